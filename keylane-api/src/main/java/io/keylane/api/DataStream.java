@@ -1,0 +1,90 @@
+package io.keylane.api;
+
+import io.keylane.api.connector.Sink;
+import io.keylane.api.function.FlatMapFunction;
+import io.keylane.api.function.SideOutput;
+import io.keylane.api.graph.GraphNode;
+import io.keylane.api.graph.Operation;
+import io.keylane.api.serialization.Serializer;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A stream of non-null records. Each operator or sink that is attached to a stream receives all of its records. */
+public final class DataStream<T> {
+    private final JobGraph graph;
+    private final GraphNode node;
+    private final @Nullable SideOutput<?> sideOutput;
+
+    DataStream(JobGraph graph, GraphNode node, @Nullable SideOutput<?> sideOutput) {
+        this.graph = graph;
+        this.node = node;
+        this.sideOutput = sideOutput;
+    }
+
+    public <R> DataStream<R> map(Function<? super T, ? extends R> mapper) {
+        return flatMap((record, output) -> output.emit(mapper.apply(record)));
+    }
+
+    public DataStream<T> filter(Predicate<? super T> predicate) {
+        return flatMap((record, output) -> {
+            if (predicate.test(record)) {
+                output.emit(record);
+            }
+        });
+    }
+
+    public <R> DataStream<R> flatMap(FlatMapFunction<T, R> function) {
+        return addOperation(new Operation.FlatMap<>(function));
+    }
+
+    /** Returns the records that the operator which produces this stream emits to {@code tag}. */
+    public <S> DataStream<S> getSideOutput(SideOutput<S> tag) {
+        return new DataStream<>(graph, node, tag);
+    }
+
+    /**
+     * Derives watermarks from the records of this stream. The watermark of a source partition is its largest event
+     * time, minus {@code maxOutOfOrderness}, minus 1 ms. The job's watermark is the minimum over these partitions.
+     */
+    public DataStream<T> withEventTime(ToLongFunction<? super T> eventTimeMillis, Duration maxOutOfOrderness) {
+        if (maxOutOfOrderness.isNegative()) {
+            throw new IllegalArgumentException(
+                    "maxOutOfOrderness=%s must not be negative".formatted(maxOutOfOrderness));
+        }
+        requireNoKeyedInput("withEventTime");
+        return addOperation(new Operation.EventTime<T>(eventTimeMillis, maxOutOfOrderness.toMillis()));
+    }
+
+    /** Partitions the stream by key. Two keys are equal if their serialized bytes are equal. */
+    public <K> KeyedStream<K, T> keyBy(
+            Function<? super T, ? extends K> keySelector, Serializer<K> keySerializer, Serializer<T> recordSerializer) {
+        requireNoKeyedInput("keyBy");
+        return new KeyedStream<>(this, keySelector, keySerializer, recordSerializer, null);
+    }
+
+    /** Publishes each record exactly once, when its checkpoint has completed. */
+    public void writeTo(Sink<? super T> sink) {
+        graph.requireDestination(sink.getDestination());
+        addOperation(new Operation.Write<>(sink));
+    }
+
+    JobGraph getGraph() {
+        return graph;
+    }
+
+    <R> DataStream<R> addOperation(Operation operation) {
+        return new DataStream<>(graph, graph.addNode(node, sideOutput, operation), null);
+    }
+
+    private void requireNoKeyedInput(String methodName) {
+        for (GraphNode ancestor = node; ancestor != null; ancestor = ancestor.input()) {
+            if (ancestor.operation() instanceof Operation.Process<?, ?, ?> process) {
+                throw new IllegalArgumentException(
+                        "%s after the keyed operator '%s' is not supported".formatted(methodName, process.name()));
+            }
+        }
+    }
+}

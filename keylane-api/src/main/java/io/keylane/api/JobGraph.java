@@ -1,0 +1,75 @@
+package io.keylane.api;
+
+import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.Source;
+import io.keylane.api.function.SideOutput;
+import io.keylane.api.graph.GraphNode;
+import io.keylane.api.graph.Operation;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The sources, operators and sinks of a job. */
+public final class JobGraph {
+    private final List<GraphNode> nodes = new ArrayList<>();
+    private final Set<String> names = new HashSet<>();
+    private @Nullable Destination destination;
+
+    /** Returns the graph that {@code job} defines for {@code arguments}. */
+    public static JobGraph buildGraph(Job job, List<String> arguments) {
+        JobGraph graph = new JobGraph();
+        job.defineGraph(graph, List.copyOf(arguments));
+        if (graph.nodes.isEmpty()) {
+            throw new IllegalArgumentException("Job '%s' has no source".formatted(job.getName()));
+        }
+        return graph;
+    }
+
+    /** Adds a source. {@code name} identifies its offsets in checkpoints. */
+    public <T> DataStream<T> readFrom(String name, Source<T> source) {
+        reserveName(name);
+        return new DataStream<>(this, addNode(null, null, new Operation.Read<>(name, source)), null);
+    }
+
+    /** Returns all nodes, each after its input. */
+    public List<GraphNode> getNodes() {
+        return List.copyOf(nodes);
+    }
+
+    /** Returns the operations of one type, in the order of their nodes. */
+    public <T extends Operation> List<T> getOperations(Class<T> type) {
+        return nodes.stream()
+                .map(GraphNode::operation)
+                .filter(type::isInstance)
+                .map(type::cast)
+                .toList();
+    }
+
+    /** Returns the destination that all sinks share, or null if the job has no sink. */
+    public @Nullable Destination getDestination() {
+        return destination;
+    }
+
+    GraphNode addNode(@Nullable GraphNode input, @Nullable SideOutput<?> sideOutput, Operation operation) {
+        GraphNode node = new GraphNode(nodes.size(), input, sideOutput, operation);
+        nodes.add(node);
+        return node;
+    }
+
+    void reserveName(String name) {
+        if (name.isEmpty() || !names.add(name)) {
+            throw new IllegalArgumentException(
+                    "Source and operator names must be non-empty and unique: name='%s'".formatted(name));
+        }
+    }
+
+    void requireDestination(Destination sinkDestination) {
+        if (destination != null && !destination.equals(sinkDestination)) {
+            throw new IllegalArgumentException("All sinks of a job must share one destination, but found %s and %s"
+                    .formatted(destination, sinkDestination));
+        }
+        destination = sinkDestination;
+    }
+}

@@ -1,0 +1,19 @@
+package io.keylane.api.connector;
+
+import java.util.List;
+
+/**
+ * A partitioned input that can be read again from any checkpointed offset. A {@link ConnectorException} stops the job;
+ * any other exception restarts it from the last checkpoint.
+ */
+public interface Source<T> {
+    /** Returns each partition at the offset where a new job starts to read it. May block. */
+    List<PartitionOffset> discoverPartitions();
+
+    /**
+     * Starts to read {@code partitions}, without blocking.
+     *
+     * @param wakeUp to be called, from any thread, when records or an error become available after a poll returned 0
+     */
+    SourceReader<T> openReader(List<PartitionOffset> partitions, Runnable wakeUp);
+}

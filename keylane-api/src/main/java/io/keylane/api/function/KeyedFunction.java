@@ -1,0 +1,22 @@
+package io.keylane.api.function;
+
+import io.keylane.api.state.State;
+import java.util.List;
+
+/**
+ * Processes the records and timers of each key in order, with per-key state.
+ *
+ * <p>Each method runs as soon as its record or timer arrives, possibly before earlier records of the key have
+ * finished. It must depend on its arguments only: it requests the state that it needs and returns a callback. The
+ * callback runs when that state is available and all earlier records and timers of the key have finished.
+ */
+public interface KeyedFunction<K, I, O> {
+    /** Returns every state that this function uses. */
+    List<State<?>> getStates();
+
+    Callback<O> processRecord(K key, I record, StateReader reader);
+
+    default Callback<O> processTimer(K key, Timer timer, StateReader reader) {
+        throw new UnsupportedOperationException(getClass().getName() + " sets timers but has no processTimer method");
+    }
+}

@@ -1,0 +1,35 @@
+package io.keylane.api.graph;
+
+import io.keylane.api.connector.Sink;
+import io.keylane.api.connector.Source;
+import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.FlatMapFunction;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.SideOutput;
+import io.keylane.api.serialization.Serializer;
+import io.keylane.api.state.State;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** What a graph node does. */
+public sealed interface Operation {
+    record Read<T>(String name, Source<T> source) implements Operation {}
+
+    record FlatMap<T, R>(FlatMapFunction<T, R> function) implements Operation {}
+
+    record EventTime<T>(ToLongFunction<? super T> eventTimeMillis, long maxOutOfOrdernessMillis) implements Operation {}
+
+    record Process<K, I, O>(
+            String name,
+            Function<? super I, ? extends K> keySelector,
+            Serializer<K> keySerializer,
+            Serializer<I> recordSerializer,
+            KeyedFunction<K, I, O> function,
+            List<State<?>> states,
+            @Nullable SideOutput<DeadLetter> deadLetters)
+            implements Operation {}
+
+    record Write<T>(Sink<T> sink) implements Operation {}
+}

@@ -1,0 +1,161 @@
+package io.keylane.api.serialization;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Objects;
+
+/** A growing byte buffer. Fixed-width numbers are big-endian; variable-width numbers are LEB128. Not thread-safe. */
+public final class ByteWriter {
+    static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private static final int MAX_VAR_LONG_BYTES = 10;
+    private static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
+
+    private byte[] array;
+    private int size;
+
+    public ByteWriter() {
+        this(64);
+    }
+
+    public ByteWriter(int initialCapacity) {
+        array = new byte[initialCapacity];
+    }
+
+    public void writeByte(int value) {
+        ensureCapacity(1);
+        array[size++] = (byte) value;
+    }
+
+    public void writeInt(int value) {
+        ensureCapacity(Integer.BYTES);
+        INT_VIEW.set(array, size, value);
+        size += Integer.BYTES;
+    }
+
+    public void writeLong(long value) {
+        ensureCapacity(Long.BYTES);
+        LONG_VIEW.set(array, size, value);
+        size += Long.BYTES;
+    }
+
+    /** Writes an unsigned number in 1 to 10 bytes. */
+    public void writeVarLong(long value) {
+        ensureCapacity(MAX_VAR_LONG_BYTES);
+        byte[] target = array;
+        int position = size;
+        while ((value & ~0x7fL) != 0) {
+            target[position++] = (byte) (value | 0x80);
+            value >>>= 7;
+        }
+        target[position] = (byte) value;
+        size = position + 1;
+    }
+
+    /** Writes a signed number in 1 to 10 bytes, with zigzag encoding. */
+    public void writeSignedVarLong(long value) {
+        writeVarLong((value << 1) ^ (value >> 63));
+    }
+
+    public void writeBytes(byte[] bytes) {
+        writeBytes(bytes, 0, bytes.length);
+    }
+
+    public void writeBytes(byte[] bytes, int offset, int length) {
+        ensureCapacity(length);
+        System.arraycopy(bytes, offset, array, size, length);
+        size += length;
+    }
+
+    /** Writes the length, then the bytes. */
+    public void writeSizedBytes(byte[] bytes, int offset, int length) {
+        writeVarLong(length);
+        writeBytes(bytes, offset, length);
+    }
+
+    /** Writes the length in bytes, then the UTF-8 bytes. */
+    public void writeString(String value) {
+        int start = beginSized();
+        writeUtf8(value);
+        endSized(start);
+    }
+
+    /**
+     * Writes the UTF-8 bytes without a length.
+     *
+     * @throws IllegalArgumentException if {@code value} has an unpaired surrogate, which would not read back equal
+     */
+    public void writeUtf8(String value) {
+        int length = value.length();
+        ensureCapacity(length);
+        byte[] target = array;
+        int start = size;
+        for (int index = 0; index < length; index++) {
+            char character = value.charAt(index);
+            if (character >= 0x80) {
+                writeNonAscii(value);
+                return;
+            }
+            target[start + index] = (byte) character;
+        }
+        size = start + length;
+    }
+
+    private void writeNonAscii(String value) {
+        if (value.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+            throw new IllegalArgumentException("A string with an unpaired surrogate cannot be encoded as UTF-8");
+        }
+        writeBytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Starts a length-prefixed section whose length is not yet known. Returns the argument for {@link #endSized}. */
+    public int beginSized() {
+        writeByte(0);
+        return size;
+    }
+
+    /** Writes the length prefix of the section that starts at {@code start}, and returns that length. */
+    public int endSized(int start) {
+        int length = size - start;
+        if (length < 0x80) {
+            array[start - 1] = (byte) length;
+            return length;
+        }
+        int extraByteCount = (31 - Integer.numberOfLeadingZeros(length)) / 7;
+        ensureCapacity(MAX_VAR_LONG_BYTES);
+        System.arraycopy(array, start, array, start + extraByteCount, length);
+        size = start - 1;
+        writeVarLong(length);
+        size += length;
+        return length;
+    }
+
+    public int getSize() {
+        return size;
+    }
+
+    /** Discards the bytes from {@code newSize} on. */
+    public void truncate(int newSize) {
+        size = Objects.checkIndex(newSize, size + 1);
+    }
+
+    /** Returns the backing array, which is valid until the next write. */
+    public byte[] getArray() {
+        return array;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(array, size);
+    }
+
+    private void ensureCapacity(int additionalBytes) {
+        if (additionalBytes > array.length - size) {
+            int requiredCapacity = Math.addExact(size, additionalBytes);
+            array = Arrays.copyOf(array, Math.max(requiredCapacity, (int) Math.min(MAX_CAPACITY, 2L * array.length)));
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** Conversion between values and bytes. */
+@NullMarked
+package io.keylane.api.serialization;
+
+import org.jspecify.annotations.NullMarked;

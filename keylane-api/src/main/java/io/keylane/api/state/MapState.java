@@ -1,0 +1,34 @@
+package io.keylane.api.state;
+
+import io.keylane.api.serialization.Serializer;
+import java.time.Duration;
+import java.util.function.ToLongFunction;
+
+/** One map per key. Each entry is read, written and cached on its own, so a map may be of any size. */
+public final class MapState<M, V> extends State<V> {
+    private final Serializer<M> keySerializer;
+
+    private MapState(
+            String name,
+            Serializer<M> keySerializer,
+            Serializer<V> valueSerializer,
+            ToLongFunction<? super V> expiryFunction) {
+        super(name, valueSerializer, expiryFunction);
+        this.keySerializer = keySerializer;
+    }
+
+    public static <M, V> MapState<M, V> declare(
+            String name, Serializer<M> keySerializer, Serializer<V> valueSerializer) {
+        return new MapState<>(name, keySerializer, valueSerializer, value -> NO_EXPIRY);
+    }
+
+    /** Returns a declaration whose entries expire once the watermark reaches their event time plus {@code ttl} - 1 ms. */
+    public MapState<M, V> withTtl(Duration ttl, ToLongFunction<? super V> eventTimeMillis) {
+        return new MapState<>(
+                getName(), keySerializer, getValueSerializer(), createExpiryFunction(ttl, eventTimeMillis));
+    }
+
+    public Serializer<M> getKeySerializer() {
+        return keySerializer;
+    }
+}

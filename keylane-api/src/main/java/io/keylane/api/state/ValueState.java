@@ -1,0 +1,21 @@
+package io.keylane.api.state;
+
+import io.keylane.api.serialization.Serializer;
+import java.time.Duration;
+import java.util.function.ToLongFunction;
+
+/** One value per key. */
+public final class ValueState<V> extends State<V> {
+    private ValueState(String name, Serializer<V> serializer, ToLongFunction<? super V> expiryFunction) {
+        super(name, serializer, expiryFunction);
+    }
+
+    public static <V> ValueState<V> declare(String name, Serializer<V> serializer) {
+        return new ValueState<>(name, serializer, value -> NO_EXPIRY);
+    }
+
+    /** Returns a declaration whose value expires once the watermark reaches its event time plus {@code ttl} - 1 ms. */
+    public ValueState<V> withTtl(Duration ttl, ToLongFunction<? super V> eventTimeMillis) {
+        return new ValueState<>(getName(), getValueSerializer(), createExpiryFunction(ttl, eventTimeMillis));
+    }
+}

@@ -1,0 +1,12 @@
+package io.keylane.engine.task;
+
+import io.keylane.protocol.SourcePosition;
+import java.util.List;
+
+/**
+ * One task's part of a checkpoint.
+ *
+ * @param outbox the epoch's output, repeated: length (variable-width), then the bytes that a sink encoded
+ */
+public record TaskCheckpoint(
+        long epoch, int placementVersion, List<SourcePosition> positions, long watermark, byte[] outbox) {}

@@ -1,0 +1,24 @@
+package io.keylane.engine.task;
+
+/**
+ * The budgets of one task. Each is enforced by pausing input, so work that was admitted always finishes.
+ *
+ * @param stateCacheBytes cached entries, their index and loaded timers
+ * @param pendingRecordBytes records that have arrived and not finished
+ * @param epochBytes the writes and output of one epoch, above which the task pauses and requests a checkpoint
+ * @param outputCreditBytes chunk bytes that the exchange has not yet granted back
+ * @param timersPerEpoch timers that become due in one epoch, beyond the number that the epoch sets
+ * @param batchDelayNanos the shortest time between two rounds of reading sources and sending requests
+ */
+public record TaskLimits(
+        long stateCacheBytes,
+        long pendingRecordBytes,
+        long epochBytes,
+        long outputCreditBytes,
+        int timersPerEpoch,
+        long batchDelayNanos) {
+    /** Returns the default limits for a cache budget. */
+    public static TaskLimits createDefault(long stateCacheBytes) {
+        return new TaskLimits(stateCacheBytes, 16 << 20, 16 << 20, 2 << 20, 10_000, 2_000_000);
+    }
+}

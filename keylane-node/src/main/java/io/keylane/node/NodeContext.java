@@ -1,0 +1,30 @@
+package io.keylane.node;
+
+import io.keylane.node.admin.AdminHandler;
+import io.keylane.node.config.Configuration;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.runtime.Environment;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.util.List;
+
+/** What a process offers its role. */
+public interface NodeContext {
+    Environment getEnvironment();
+
+    Configuration getConfiguration();
+
+    /** Returns the node's locked data directory, which is new or belongs to this cluster and node. */
+    Path getDataDirectory();
+
+    /** Returns the three coordinators, whose endpoints are registered with the transport. */
+    List<NodeEndpoint> getCoordinators();
+
+    MeterRegistry getMeterRegistry();
+
+    /** Serves authenticated admin requests with this method and exact path. */
+    void addAdminRoute(String method, String path, AdminHandler handler);
+
+    /** Logs {@code message} as the last line of the node's output, and ends the process with exit code 1. */
+    void exitWithError(String message);
+}

@@ -1,0 +1,12 @@
+package io.keylane.node.config;
+
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of the configuration file.
+ *
+ * @param defaultText the default as a user would write it, or null if the setting is required
+ * @param parser throws {@link IllegalArgumentException} with the constraint that the text breaks
+ */
+public record Setting<T>(String name, @Nullable String defaultText, String description, Function<String, T> parser) {}

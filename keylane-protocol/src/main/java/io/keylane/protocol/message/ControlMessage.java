@@ -1,0 +1,173 @@
+package io.keylane.protocol.message;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages between the coordinators and the other nodes. Each carries cumulative state, so a later one replaces a lost
+ * one. Nodes send their report to all coordinators every 100 ms, and to the leader when it changes. Only the leader
+ * answers. Attempts, checkpoints and placements in its messages are committed in Raft, and a receiver only ever moves
+ * them forward.
+ */
+public sealed interface ControlMessage extends Message {
+    /**
+     * Declares a worker's job. Sent until the worker receives a directive or a refusal, and on a
+     * {@link RegistrationRequest}.
+     *
+     * @param incarnation random, and different in each process
+     * @param graphFingerprint equal on workers that can exchange records
+     * @param startPositions each partition of each source, at the offset where a new job starts
+     */
+    record WorkerRegistration(
+            NodeEndpoint endpoint,
+            long incarnation,
+            int taskCount,
+            String jobName,
+            String graphFingerprint,
+            List<StateSchema> schemas,
+            List<SourcePosition> startPositions)
+            implements ControlMessage {}
+
+    /** The leader has a report from a worker process whose registration it lacks. */
+    record RegistrationRequest() implements ControlMessage {}
+
+    /** The worker cannot join, for example because its state formats differ from the stored ones. It exits. */
+    record RegistrationRefusal(long incarnation, String reason) implements ControlMessage {}
+
+    /**
+     * States that all segments of a worker's tasks, up to {@code epoch}, have a quorum.
+     *
+     * @param placementVersion the lowest placement version under which a task counted this epoch's quorum
+     * @param positions the worker's source partitions at the barrier
+     * @param taskWatermarks the effective watermark of each of the worker's tasks, in task order
+     */
+    record EpochAcknowledgment(
+            long epoch, int placementVersion, List<SourcePosition> positions, long[] taskWatermarks) {}
+
+    /**
+     * The heartbeat of a worker.
+     *
+     * @param attempt the attempt that the worker runs, or 0; the fields after it belong to this attempt
+     * @param triggeredEpoch the highest epoch that its sources were told to close
+     * @param acknowledgments all after the last completed checkpoint that it knows, in order
+     * @param isTakeoverComplete whether it has fenced and finished its share of the earlier output streams
+     * @param publishedEpoch the epoch through which its output is visible; initially the parent's epoch
+     * @param needsCheckpoint whether memory pressure has paused it until a checkpoint completes
+     * @param waitReason what the oldest unacknowledged epoch waits for, for display
+     */
+    record WorkerReport(
+            String jobName,
+            long incarnation,
+            int attempt,
+            int placementVersion,
+            long triggeredEpoch,
+            List<EpochAcknowledgment> acknowledgments,
+            boolean isTakeoverComplete,
+            long publishedEpoch,
+            boolean needsCheckpoint,
+            String waitReason,
+            @Nullable Failure failure)
+            implements ControlMessage {}
+
+    /** A worker of an attempt. Its index in the assignment is also the index of its output stream. */
+    record AssignedWorker(NodeEndpoint endpoint, long incarnation, int[] tasks) {}
+
+    /** A source partition at the attempt's parent checkpoint, and the task that reads it. */
+    record AssignedPartition(SourcePosition position, int task) {}
+
+    /**
+     * The output that a new attempt must publish before its own. No checkpoint of an attempt completes before all its
+     * workers have finished their takeover, so only the attempt of the parent checkpoint can have unpublished output.
+     *
+     * @param streamCount the highest worker count of any attempt so far; worker w fences the streams s with
+     *     s % workerCount == w
+     * @param outboxShards for each stream of the parent's attempt, the lowest shard of each of its tasks, in task order
+     * @param publishedEpoch the epoch through which all output is known to be visible
+     */
+    record Takeover(int streamCount, List<int[]> outboxShards, long publishedEpoch) {}
+
+    /**
+     * Starts an attempt. A worker that is not listed with its incarnation ends its tasks and stands by.
+     *
+     * @param keyGroupOwners the task of each key group; tasks are numbered from 0 and each owns at least one
+     * @param keyGroupWatermarks the effective watermark of each key group at {@code parent}
+     */
+    record Assignment(
+            int jobId,
+            String jobInstanceId,
+            int attempt,
+            CheckpointId parent,
+            List<AssignedWorker> workers,
+            int[] keyGroupOwners,
+            long[] keyGroupWatermarks,
+            List<AssignedPartition> partitions,
+            StateCatalog catalog,
+            Placement placement,
+            Takeover takeover)
+            implements ControlMessage {}
+
+    /** Sent to a worker or storage node whose report has an older placement version. */
+    record PlacementUpdate(int jobId, Placement placement) implements ControlMessage {}
+
+    /**
+     * The progress of an attempt. A worker ends its tasks if {@code attempt} is above its own.
+     *
+     * @param term the leader's Raft term; the sender with the highest term is the leader
+     * @param triggeredEpoch sources close every epoch up to this one
+     * @param completed the last completed checkpoint
+     * @param isStopping whether sources pause, for the last checkpoint; taken from the directive with the highest term
+     *     and sequence number
+     */
+    record WorkerDirective(
+            long term,
+            long sequenceNumber,
+            int attempt,
+            long triggeredEpoch,
+            CheckpointId completed,
+            boolean isStopping)
+            implements ControlMessage {}
+
+    /**
+     * The state of one job on a storage node.
+     *
+     * @param highestAttempt the highest attempt that the node has seen
+     * @param highestApplied the highest checkpoint that it has applied to any shard
+     * @param laggingShards shards of its placement, as replica or learner, that cannot acknowledge new segments
+     */
+    record StorageJobReport(
+            int jobId, int placementVersion, int highestAttempt, CheckpointId highestApplied, int[] laggingShards) {}
+
+    /**
+     * The heartbeat of a storage node.
+     *
+     * @param repairedBytes the bytes that this process has copied from peers
+     * @param diskFailure why the node acknowledges nothing; empty while its disk works
+     */
+    record StorageReport(
+            NodeEndpoint endpoint,
+            String zone,
+            long incarnation,
+            List<StorageJobReport> jobs,
+            long repairedBytes,
+            String diskFailure)
+            implements ControlMessage {}
+
+    /**
+     * The committed state of one job.
+     *
+     * @param publishedEpoch outboxes up to this epoch may be deleted
+     * @param pins checkpoints that must stay readable; a pin first appears together with its checkpoint's completion
+     */
+    record StorageJobDirective(
+            int jobId, int attempt, CheckpointId completed, long publishedEpoch, List<CheckpointId> pins) {}
+
+    /** Sent on each commit and in answer to each report. Pins come from the highest term and sequence number. */
+    record StorageDirective(long term, long sequenceNumber, List<StorageJobDirective> jobs) implements ControlMessage {}
+}

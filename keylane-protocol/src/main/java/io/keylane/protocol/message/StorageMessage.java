@@ -1,0 +1,112 @@
+package io.keylane.protocol.message;
+
+import io.keylane.protocol.CheckpointId;
+import java.util.List;
+
+/**
+ * Requests of workers and tools to storage nodes, and their responses. A response repeats the request's
+ * {@link Client}. A node refuses each request of an attempt below the highest attempt that it knows.
+ */
+public sealed interface StorageMessage extends Message {
+    Client client();
+
+    /** Routes a response within its node. {@code index} is a task index, or negative for other clients. */
+    record Client(int jobId, int attempt, int index) {}
+
+    enum Status {
+        OK,
+        /** This replica cannot serve the shard now: it is behind, under repair, failed or not in the placement. */
+        UNAVAILABLE,
+        /** A later attempt exists. */
+        FENCED
+    }
+
+    /**
+     * The changes to one shard in one epoch.
+     *
+     * @param entries puts and deletes in the format of {@code Entries}
+     * @param outbox the task's output of the epoch if this is its lowest shard, otherwise empty; opaque to storage
+     */
+    record Segment(int shard, byte[] entries, byte[] outbox) {}
+
+    /**
+     * Stages segments. A task sends one for each of its shards in each epoch, possibly in several requests.
+     *
+     * @param parent the previous epoch of the attempt, or the attempt's parent, which is committed
+     * @param watermark the task's effective watermark; a shard's watermark is the maximum over its applied segments
+     */
+    record StageRequest(
+            Client client,
+            long requestId,
+            CheckpointId checkpoint,
+            CheckpointId parent,
+            long watermark,
+            List<Segment> segments)
+            implements StorageMessage {
+        @Override
+        public boolean isBulk() {
+            return true;
+        }
+    }
+
+    /**
+     * States that this replica holds the segments of {@code durableShards} at {@code checkpoint}, and all their
+     * ancestors, durably. The request's other shards are not acknowledged, though a later response may list them.
+     */
+    record StageResponse(Client client, long requestId, CheckpointId checkpoint, Status status, int[] durableShards)
+            implements StorageMessage {}
+
+    /**
+     * Reads committed entries.
+     *
+     * @param floor a committed checkpoint or an ancestor of one; a replica answers only from this or a later one
+     * @param reads repeated: read id, shard, key length (variable-width numbers), key
+     */
+    record ReadRequest(Client client, CheckpointId floor, byte[] reads) implements StorageMessage {}
+
+    /**
+     * Answers reads of any earlier requests of the client, in any order.
+     *
+     * @param results repeated: read id (variable-width), then a cell as in {@code Entries} if the status is OK
+     */
+    record ReadResponse(Client client, Status status, byte[] results) implements StorageMessage {}
+
+    /**
+     * Reads one page of the committed entries in {@code [fromKey, toKey)}, in key order. An empty {@code toKey} means
+     * no upper bound. The node also bounds the page in bytes.
+     *
+     * @param isPinned whether to read exactly the pinned checkpoint {@code floor}; such a scan is never fenced
+     */
+    record ScanRequest(
+            Client client,
+            long requestId,
+            int shard,
+            CheckpointId floor,
+            boolean isPinned,
+            byte[] fromKey,
+            byte[] toKey,
+            int maxEntryCount)
+            implements StorageMessage {}
+
+    /** A page without deleted entries. It has at least one entry unless {@code isLast} or the status is not OK. */
+    record ScanResponse(Client client, long requestId, Status status, byte[] entries, boolean isLast)
+            implements StorageMessage {}
+
+    /** Reads the outboxes of {@code shard} in the epochs after {@code afterEpoch}, up to the committed {@code through}. */
+    record OutboxRequest(Client client, long requestId, int shard, long afterEpoch, CheckpointId through)
+            implements StorageMessage {}
+
+    record Outbox(long epoch, byte[] bytes) {}
+
+    /**
+     * All non-empty outboxes in the requested epochs up to {@code throughEpoch}, in order. A replica that cannot prove
+     * that none is missing answers UNAVAILABLE.
+     */
+    record OutboxResponse(Client client, long requestId, Status status, long throughEpoch, List<Outbox> outboxes)
+            implements StorageMessage {
+        @Override
+        public boolean isBulk() {
+            return true;
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.keylane.protocol.runtime;
+
+import java.util.concurrent.Executor;
+
+/** Runs actions one at a time. Any thread may call it. An action that throws ends the process. */
+public interface EventLoop extends Executor {
+    /** Cancels a scheduled action if it has not started. */
+    interface ScheduledAction {
+        void cancel();
+    }
+
+    /** Returns the time of a monotonic clock with an arbitrary origin. */
+    long getNanos();
+
+    /** Runs {@code action} later, after the actions that the calling thread submitted before. */
+    @Override
+    void execute(Runnable action);
+
+    ScheduledAction schedule(long delayNanos, Runnable action);
+
+    /** Stops after the actions that were submitted with {@link #execute}, without waiting. Later ones are dropped. */
+    void shutDown();
+}

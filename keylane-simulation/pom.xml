@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.keylane</groupId>
+    <artifactId>keylane-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>keylane-simulation</artifactId>
+  <description>Deterministic simulation of a whole cluster.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-engine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-coordinator</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,17 @@
+package io.keylane.store;
+
+import io.keylane.api.serialization.ByteWriter;
+
+/** An immutable view of one shard. Any thread may use it, one at a time. */
+public interface ShardSnapshot extends AutoCloseable {
+    ShardPosition getPosition();
+
+    /**
+     * Appends the first present entries of {@code range} in key order, and returns whether the range has no more.
+     * It appends at least one entry if there is one, and may include expired ones.
+     */
+    boolean scanEntries(ScanRange range, ByteWriter entries);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,57 @@
+package io.keylane.store;
+
+import io.keylane.api.serialization.ByteWriter;
+import java.util.Map;
+
+/**
+ * The committed entries of all shards of one storage node. It has no write-ahead log: after a crash, each shard is at
+ * or after its last {@link #getDurablePosition}, and the node replays its segment log from {@link #getPosition}.
+ *
+ * <p>A shard is any non-negative number. Entries and cells have the format of {@code Entries}. A failed read or write
+ * throws {@link StoreException}; data with a wrong checksum is never returned.
+ *
+ * <p>Thread ownership: one thread at a time calls the methods that change a shard or open a snapshot. Any thread may
+ * call the others concurrently. A concurrent reader may see any part of a segment that is being applied. Methods may
+ * block on the disk.
+ */
+public interface StateStore extends AutoCloseable {
+    /** Returns the shards that have a position other than {@link ShardPosition#INITIAL}. */
+    long[] listShards();
+
+    ShardPosition getPosition(long shard);
+
+    ShardPosition getDurablePosition(long shard);
+
+    /**
+     * Applies a segment and moves the shard to {@code position}. The store does not keep {@code entries}. From then on
+     * it may delete the shard's entries that are expired at the position's watermark.
+     */
+    void applySegment(long shard, ShardPosition position, byte[] entries);
+
+    /** Starts to make all current positions durable, without waiting. */
+    void requestFlush();
+
+    /** Deletes the shard's entries, and durably resets its position to {@link ShardPosition#INITIAL}. */
+    void deleteShard(long shard);
+
+    /**
+     * Adds entries to a shard at {@link ShardPosition#INITIAL}. If the process ends before {@link #finishImport}
+     * returns, the shard reopens either empty or completely imported.
+     */
+    void importEntries(long shard, byte[] entries);
+
+    /** Moves imported shards to their positions, and returns when they are durable. */
+    void finishImport(Map<Long, ShardPosition> positions);
+
+    /** Appends the cell of each key of {@code batch} to {@code cells}, in order. It may return expired values. */
+    void readCells(ReadBatch batch, ByteWriter cells);
+
+    /** Scans the current entries of {@code shard}, as {@link ShardSnapshot#scanEntries} does. */
+    boolean scanEntries(long shard, ScanRange range, ByteWriter entries);
+
+    /** Returns a view of the shard's current position that later changes, deletion and expiry do not affect. */
+    ShardSnapshot openSnapshot(long shard);
+
+    @Override
+    void close();
+}
