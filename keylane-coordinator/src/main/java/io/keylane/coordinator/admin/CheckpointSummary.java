@@ -1,0 +1,35 @@
+package io.keylane.coordinator.admin;
+
+import java.util.List;
+
+/**
+ * The outcome of one checkpoint.
+ *
+ * @param identifier {@code attempt-epoch}
+ * @param triggerEpochMillis the leader's wall-clock time at the trigger
+ * @param completionEpochMillis for a completed checkpoint, the leader's wall-clock time when it proposed the commit,
+ *     which precedes all visible output of the checkpoint; otherwise the time of the outcome
+ * @param sourceOffsets the next offset of each partition; empty unless the outcome is COMPLETED
+ * @param declineReason empty unless the outcome is DECLINED
+ */
+public record CheckpointSummary(
+        String identifier,
+        int attempt,
+        long epoch,
+        Outcome outcome,
+        long durationMillis,
+        long triggerEpochMillis,
+        long completionEpochMillis,
+        List<SourceOffset> sourceOffsets,
+        String declineReason) {
+
+    /** An epoch that was committed only as the ancestor of a later checkpoint, within its timeout, is not listed. */
+    public enum Outcome {
+        COMPLETED,
+        /** It timed out, or its attempt ended. A later completed checkpoint of the same attempt covers it. */
+        DECLINED
+    }
+
+    /** The next offset to read in one partition. */
+    public record SourceOffset(String source, int partition, long offset) {}
+}

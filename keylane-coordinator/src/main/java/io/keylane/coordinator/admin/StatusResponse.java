@@ -1,0 +1,60 @@
+package io.keylane.coordinator.admin;
+
+import io.keylane.protocol.Failure;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The response of {@code GET /status}.
+ *
+ * @param job the job name; empty before a worker has registered
+ * @param reason one line that names what is not healthy; empty otherwise
+ * @param attempt 0 before the first attempt
+ * @param leader the node name of the leading coordinator
+ * @param lastCheckpoint the last completed checkpoint, without source offsets
+ * @param publishedEpoch the epoch through which all output is visible
+ * @param underReplicatedShardCount shards with a replica that lags or whose node is unavailable
+ * @param failure the last reported failure, until the job has run for a while without one
+ * @param restartCount the consecutive failures that determine the restart back-off
+ */
+public record StatusResponse(
+        String job,
+        JobState jobState,
+        String reason,
+        int attempt,
+        String leader,
+        long term,
+        @Nullable CheckpointSummary lastCheckpoint,
+        long publishedEpoch,
+        int keyGroupCount,
+        int placementVersion,
+        int underReplicatedShardCount,
+        int movingShardCount,
+        @Nullable Failure failure,
+        int restartCount,
+        List<WorkerStatus> workers,
+        List<StorageNodeStatus> storageNodes) {
+
+    /** @param taskCount the worker's tasks in the current attempt; 0 if it stands by */
+    public record WorkerStatus(
+            String name,
+            boolean isAlive,
+            int taskCount,
+            long acknowledgedEpoch,
+            long publishedEpoch,
+            String waitReason) {}
+
+    /**
+     * @param shardCount the job's shards on this node, as replica or learner
+     * @param laggingShardCount the shards that it still has to repair
+     * @param repairedBytes the bytes that its process has copied from peers
+     */
+    public record StorageNodeStatus(
+            String name,
+            String zone,
+            boolean isAlive,
+            int shardCount,
+            int laggingShardCount,
+            long repairedBytes,
+            String diskFailure) {}
+}
