@@ -21,6 +21,7 @@
     <module>keylane-cli</module>
     <module>keylane-simulation</module>
     <module>examples/fraud</module>
+    <module>benchmarks/checker</module>
   </modules>
 
   <properties>
@@ -274,7 +275,7 @@
                   <compilerArgs>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.keylane</arg>
+                    <arg>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.keylane,fraudchecker,flinkpeer</arg>
                   </compilerArgs>
                 </configuration>
               </execution>
@@ -284,7 +285,7 @@
                   <compilerArgs>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>${errorprone.options} -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=io.keylane</arg>
+                    <arg>${errorprone.options} -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=io.keylane,fraudchecker,flinkpeer</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

@@ -1,0 +1,4 @@
+@NullMarked
+package fraudchecker.broker;
+
+import org.jspecify.annotations.NullMarked;

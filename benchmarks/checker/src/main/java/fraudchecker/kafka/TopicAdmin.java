@@ -1,0 +1,110 @@
+package fraudchecker.kafka;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** Creates, describes and deletes the topics of one job instance. */
+public final class TopicAdmin implements AutoCloseable {
+    private static final int METADATA_ATTEMPT_COUNT = 50;
+    private static final long METADATA_RETRY_DELAY_MS = 100;
+
+    /** A job may use event time as the record timestamp, so timestamps must cause neither deletion nor rejection. */
+    private static final Map<String, String> TOPIC_CONFIG =
+            Map.of("retention.ms", "-1", "message.timestamp.after.max.ms", Long.toString(Long.MAX_VALUE));
+
+    private final Topics topics;
+    private final Admin admin;
+
+    public TopicAdmin(Topics topics) {
+        this.topics = topics;
+        this.admin = Clients.createAdmin(topics);
+    }
+
+    /** Creates the missing topics and returns when all partitions answer offset requests. */
+    public void createTopics(int partitionCount) throws ExecutionException, InterruptedException {
+        Map<String, Integer> partitionCounts = new HashMap<>(Map.of(topics.getManifests(), 1));
+        topics.getJobTopics().forEach(topic -> partitionCounts.put(topic, partitionCount));
+        List<NewTopic> newTopics = new ArrayList<>();
+        partitionCounts.forEach(
+                (topic, count) -> newTopics.add(new NewTopic(topic, count, (short) -1).configs(TOPIC_CONFIG)));
+        for (var creation : admin.createTopics(newTopics).values().values()) {
+            try {
+                creation.get();
+            } catch (ExecutionException exception) {
+                if (!(exception.getCause() instanceof TopicExistsException)) {
+                    throw exception;
+                }
+            }
+        }
+        for (String topic : partitionCounts.keySet()) {
+            getEndOffsets(topic, IsolationLevel.READ_UNCOMMITTED);
+        }
+    }
+
+    public void deleteTopics() throws ExecutionException, InterruptedException {
+        Set<String> names = new HashSet<>(topics.getJobTopics());
+        names.add(topics.getManifests());
+        names.retainAll(admin.listTopics().names().get());
+        admin.deleteTopics(names).all().get();
+    }
+
+    public boolean hasTopic(String topic) throws ExecutionException, InterruptedException {
+        return admin.listTopics().names().get().contains(topic);
+    }
+
+    /** Retries for a few seconds, because the metadata of a new topic propagates asynchronously. */
+    public List<TopicPartition> getPartitions(String topic) throws ExecutionException, InterruptedException {
+        for (int attempt = 0; attempt < METADATA_ATTEMPT_COUNT; attempt++) {
+            try {
+                int count = admin.describeTopics(List.of(topic))
+                        .allTopicNames()
+                        .get()
+                        .get(topic)
+                        .partitions()
+                        .size();
+                return IntStream.range(0, count)
+                        .mapToObj(partition -> new TopicPartition(topic, partition))
+                        .toList();
+            } catch (ExecutionException exception) {
+                if (!(exception.getCause() instanceof UnknownTopicOrPartitionException)) {
+                    throw exception;
+                }
+                Thread.sleep(METADATA_RETRY_DELAY_MS);
+            }
+        }
+        throw new IllegalArgumentException("topic " + topic + " does not exist on " + topics.bootstrapServers());
+    }
+
+    /** Returns the end offsets, indexed by partition. */
+    public List<Long> getEndOffsets(String topic, IsolationLevel isolationLevel)
+            throws ExecutionException, InterruptedException {
+        List<TopicPartition> partitions = getPartitions(topic);
+        Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+        partitions.forEach(partition -> request.put(partition, OffsetSpec.latest()));
+        var response = admin.listOffsets(request, new ListOffsetsOptions(isolationLevel))
+                .all()
+                .get();
+        return partitions.stream()
+                .map(partition -> response.get(partition).offset())
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        admin.close();
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package fraudchecker.kafka;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,72 @@
+package fraudchecker.model;
+
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The contribution of one input partition to the merchant operator.
+ *
+ * <p>A seen-card entry depends on the events of one card, which are in one partition, and the window aggregates are
+ * sums. The job's windows are therefore the sums of the windows of all partitions.
+ */
+public final class MerchantModel {
+    private static final long NOT_SEEN = -1;
+
+    /** Replaces seen_at once a late event has raced with the deletion of the entry. */
+    private static final long NONDETERMINISTIC = -2;
+
+    private record Merchant(String merchantId, Object2LongMap<String> seenAtByCardId) {}
+
+    private final JobParameters parameters;
+    private final Map<String, Merchant> merchants = new Object2ObjectOpenHashMap<>();
+    private final Map<MerchantWindow.Key, MerchantWindow> windows = new Object2ObjectOpenHashMap<>();
+    private final Set<MerchantWindow.Key> reopenedWindows = new HashSet<>();
+    private final Set<MerchantWindow.Key> windowsWithUnknownNewCardCount = new HashSet<>();
+
+    MerchantModel(JobParameters parameters) {
+        this.parameters = parameters;
+    }
+
+    /** {@code cardId} is the canonical instance of the payment's card_id, which the seen-card entries share. */
+    void applyPayment(String cardId, Payment payment, long watermark) {
+        Merchant merchant = merchants.computeIfAbsent(
+                payment.merchantId(), id -> new Merchant(id, new Object2LongOpenHashMap<>(2)));
+        long windowStart = payment.eventTime() / parameters.windowMs() * parameters.windowMs();
+        MerchantWindow.Key key = new MerchantWindow.Key(merchant.merchantId(), windowStart);
+
+        long seenAt = merchant.seenAtByCardId().getOrDefault(cardId, NOT_SEEN);
+        boolean isNewCard = seenAt == NOT_SEEN || payment.eventTime() - seenAt >= parameters.retentionMs();
+        if (seenAt == NONDETERMINISTIC || (!isNewCard && parameters.isDeletable(seenAt, watermark))) {
+            merchant.seenAtByCardId().put(cardId, NONDETERMINISTIC);
+            windowsWithUnknownNewCardCount.add(key);
+        } else if (isNewCard) {
+            merchant.seenAtByCardId().put(cardId, payment.eventTime());
+        }
+
+        long refundCount = payment.type() == PaymentType.REFUND ? 1 : 0;
+        MerchantWindow increment =
+                new MerchantWindow(key.merchantId(), windowStart, 1, payment.amount(), refundCount, isNewCard ? 1 : 0);
+        windows.merge(key, increment, MerchantWindow::addAggregates);
+        if (windowStart + parameters.windowMs() - 1 <= watermark) {
+            reopenedWindows.add(key);
+        }
+    }
+
+    public Collection<MerchantWindow> getWindows() {
+        return windows.values();
+    }
+
+    /** Returns the windows whose timer may have fired before one of their events arrived. */
+    public Set<MerchantWindow.Key> getReopenedWindows() {
+        return reopenedWindows;
+    }
+
+    public Set<MerchantWindow.Key> getWindowsWithUnknownNewCardCount() {
+        return windowsWithUnknownNewCardCount;
+    }
+}

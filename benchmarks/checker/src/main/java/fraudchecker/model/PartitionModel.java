@@ -1,0 +1,63 @@
+package fraudchecker.model;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The sequential model of FRAUD_JOB.md for one input partition. */
+public final class PartitionModel {
+    private final JobParameters parameters;
+    private final int partition;
+    private final ScoreListener scoreListener;
+    private final CardModel cardModel;
+    private final MerchantModel merchantModel;
+    private final List<Rejection> rejections = new ArrayList<>();
+    private long watermark = Long.MIN_VALUE;
+    private long lateEventCount;
+
+    public PartitionModel(JobParameters parameters, int partition, ScoreListener scoreListener) {
+        this.parameters = parameters;
+        this.partition = partition;
+        this.scoreListener = scoreListener;
+        this.cardModel = new CardModel(parameters);
+        this.merchantModel = new MerchantModel(parameters);
+    }
+
+    public void applyRecord(long offset, byte[] key, byte[] value) {
+        try {
+            applyPayment(PaymentParser.parsePayment(key, value));
+        } catch (InvalidRecordException exception) {
+            rejections.add(new Rejection(partition, offset, key, value, exception.getMessage()));
+        }
+    }
+
+    void applyPayment(Payment payment) {
+        if (payment.eventTime() <= watermark) {
+            lateEventCount++;
+        }
+        CardState card = cardModel.getCard(payment.cardId());
+        Score score = cardModel.applyPayment(card, payment, watermark);
+        scoreListener.acceptScore(score, card.deterministic);
+        merchantModel.applyPayment(card.cardId, payment, watermark);
+        watermark = Math.max(watermark, payment.eventTime() - parameters.maxOutOfOrdernessMs() - 1);
+    }
+
+    public CardModel getCardModel() {
+        return cardModel;
+    }
+
+    public MerchantModel getMerchantModel() {
+        return merchantModel;
+    }
+
+    public List<Rejection> getRejections() {
+        return rejections;
+    }
+
+    public long getWatermark() {
+        return watermark;
+    }
+
+    public long getLateEventCount() {
+        return lateEventCount;
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package fraudchecker.model;
+
+import org.jspecify.annotations.NullMarked;

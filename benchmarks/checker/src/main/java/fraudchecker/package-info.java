@@ -1,0 +1,4 @@
+@NullMarked
+package fraudchecker;
+
+import org.jspecify.annotations.NullMarked;

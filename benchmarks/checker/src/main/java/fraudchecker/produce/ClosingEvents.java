@@ -1,0 +1,36 @@
+package fraudchecker.produce;
+
+import fraudchecker.model.JobParameters;
+import fraudchecker.model.Payment;
+import fraudchecker.model.PaymentType;
+import fraudchecker.util.Utf8;
+import fraudchecker.workload.PaymentFormatter;
+
+/** One PURCHASE per partition whose event_time advances the watermark past the timers of all earlier events. */
+final class ClosingEvents {
+    private final int partitionCount;
+    private final long eventTime;
+
+    ClosingEvents(JobParameters job, int partitionCount, long maxEventTime) {
+        this.partitionCount = partitionCount;
+        long advanceMs = job.holdTimeoutMs() + job.windowMs() + job.maxOutOfOrdernessMs() + 86_400_000;
+        this.eventTime = Math.min(Payment.MAX_EVENT_TIME, maxEventTime + advanceMs);
+    }
+
+    void writeEvent(InputWriter writer, int partition) {
+        String cardId = findCardId(partition);
+        Payment payment = new Payment(
+                "closing-" + partition, PaymentType.PURCHASE, cardId, "merchant-closing", "US", 1, eventTime, null);
+        writer.writeRecord(
+                partition, null, Utf8.encodeText(cardId), Utf8.encodeText(PaymentFormatter.formatPayment(payment)));
+    }
+
+    private String findCardId(int partition) {
+        for (int suffix = 0; ; suffix++) {
+            String cardId = "card-closing-" + suffix;
+            if (InputWriter.computePartition(Utf8.encodeText(cardId), partitionCount) == partition) {
+                return cardId;
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package fraudchecker.produce;
+
+import fraudchecker.kafka.Clients;
+import fraudchecker.kafka.Topics;
+import java.util.Map;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.utils.Utils;
+
+/** Writes to the input topic. A failed send makes the next call to writeRecord or close throw. */
+final class InputWriter implements AutoCloseable {
+    private final String topic;
+    private final KafkaProducer<byte[], byte[]> producer;
+    private volatile Exception sendFailure;
+    private final Callback callback = (metadata, exception) -> {
+        if (exception != null) {
+            sendFailure = exception;
+        }
+    };
+
+    InputWriter(Topics topics, Map<String, Object> producerOverrides) {
+        this.topic = topics.getPayments();
+        this.producer = Clients.createProducer(topics, producerOverrides);
+        producer.partitionsFor(topic);
+    }
+
+    /** Returns the partition that Kafka's default partitioner assigns to {@code key}. */
+    static int computePartition(byte[] key, int partitionCount) {
+        return Utils.toPositive(Utils.murmur2(key)) % partitionCount;
+    }
+
+    /** A null {@code timestampMs} means the current time. */
+    void writeRecord(int partition, Long timestampMs, byte[] key, byte[] value) {
+        throwIfFailed();
+        producer.send(new ProducerRecord<>(topic, partition, timestampMs, key, value), callback);
+    }
+
+    @Override
+    public void close() {
+        producer.close();
+        throwIfFailed();
+    }
+
+    private void throwIfFailed() {
+        if (sendFailure != null) {
+            throw new KafkaException("a write to " + topic + " failed", sendFailure);
+        }
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package fraudchecker.produce;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,4 @@
+@NullMarked
+package fraudchecker.selftest;
+
+import org.jspecify.annotations.NullMarked;

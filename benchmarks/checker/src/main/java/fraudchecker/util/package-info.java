@@ -1,0 +1,4 @@
+@NullMarked
+package fraudchecker.util;
+
+import org.jspecify.annotations.NullMarked;

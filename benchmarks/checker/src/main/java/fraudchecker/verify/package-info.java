@@ -1,0 +1,4 @@
+@NullMarked
+package fraudchecker.verify;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,35 @@
+package fraudchecker.watch;
+
+import org.HdrHistogram.Histogram;
+
+/** Latencies in microseconds, separately for the hot card and for all other cards. */
+record LatencyHistograms(Histogram hotCard, Histogram otherCards) {
+    LatencyHistograms(int significantDigits) {
+        this(new Histogram(significantDigits), new Histogram(significantDigits));
+    }
+
+    void addLatency(boolean isHotCard, long latencyMicros) {
+        (isHotCard ? hotCard : otherCards).recordValue(latencyMicros);
+    }
+
+    WatchReport.Latencies summarizeLatencies() {
+        return new WatchReport.Latencies(summarizeHistogram(hotCard), summarizeHistogram(otherCards));
+    }
+
+    /** Returns null for an empty histogram. */
+    static WatchReport.Percentiles summarizeHistogram(Histogram histogram) {
+        if (histogram.getTotalCount() == 0) {
+            return null;
+        }
+        return new WatchReport.Percentiles(
+                histogram.getTotalCount(),
+                toMillis(histogram.getValueAtPercentile(50)),
+                toMillis(histogram.getValueAtPercentile(99)),
+                toMillis(histogram.getValueAtPercentile(99.9)),
+                toMillis(histogram.getMaxValue()));
+    }
+
+    private static double toMillis(long micros) {
+        return Math.round(micros / 100.0) / 10.0;
+    }
+}

@@ -1,0 +1,37 @@
+package fraudchecker.watch;
+
+import fraudchecker.kafka.Topics;
+import fraudchecker.util.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+public final class WatchOptions {
+    @Option(names = "--idle-timeout", defaultValue = "120", description = "Seconds without a new score until failure.")
+    long idleTimeoutSeconds;
+
+    @Option(names = "--pids", split = ",", paramLabel = "NAME=PID", description = "Processes whose CPU time to report.")
+    List<String> processAssignments = new ArrayList<>();
+
+    @Option(names = "--output-directory", description = "Receives timeline.csv and observation.json.")
+    Path outputDirectory;
+
+    /** Creates the output directory first, so that an unusable path fails before the measurement. */
+    public Watcher createWatcher(Topics topics) throws IOException {
+        if (outputDirectory != null) {
+            Files.createDirectories(outputDirectory);
+        }
+        return new Watcher(topics, Duration.ofSeconds(idleTimeoutSeconds), processAssignments);
+    }
+
+    public void writeOutputFiles(Watcher.Result result) throws IOException {
+        if (outputDirectory != null) {
+            Files.write(outputDirectory.resolve("timeline.csv"), result.timelineCsv());
+            Files.write(outputDirectory.resolve("observation.json"), List.of(Json.formatValue(result.observation())));
+        }
+    }
+}

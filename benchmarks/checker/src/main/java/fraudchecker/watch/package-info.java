@@ -1,0 +1,4 @@
+@NullMarked
+package fraudchecker.watch;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,95 @@
+package fraudchecker.workload;
+
+import fraudchecker.model.JobParameters;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Properties;
+
+/** The contents of a workload file. README.md describes the properties. */
+public record Workload(
+        long seed,
+        int partitionCount,
+        long eventCount,
+        int cardCount,
+        int merchantCount,
+        double cardZipfExponent,
+        double merchantZipfExponent,
+        int zipfRankOffset,
+        double hotCardShare,
+        double hotMerchantShare,
+        double authorizationShare,
+        double captureShare,
+        double refundShare,
+        double invalidShare,
+        int preloadPurchasesPerCard,
+        long preloadHotCardPurchases,
+        long eventTimeRate,
+        long disorderMs,
+        JobParameters job) {
+
+    public Workload {
+        if (authorizationShare + captureShare + refundShare > 0.99) {
+            throw new IllegalArgumentException("authorization_share + capture_share + refund_share exceeds 0.99");
+        }
+        if (captureShare > authorizationShare) {
+            throw new IllegalArgumentException("capture_share exceeds authorization_share");
+        }
+        if (disorderMs > job.maxOutOfOrdernessMs()) {
+            throw new IllegalArgumentException(
+                    "disorder_ms exceeds max-out-of-orderness-ms, which produces late events");
+        }
+        if (preloadHotCardPurchases > (long) cardCount * preloadPurchasesPerCard) {
+            throw new IllegalArgumentException("preload_hot_card_purchases exceeds cards * preload");
+        }
+    }
+
+    public static Workload loadFile(Path file, Map<String, String> overrides) throws IOException {
+        if (!Files.isReadable(file)) {
+            throw new IllegalArgumentException("workload file " + file + " is not readable");
+        }
+        Properties properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(file)) {
+            properties.load(reader);
+        }
+        properties.putAll(overrides);
+        return parseProperties(properties);
+    }
+
+    public static Workload parseProperties(Map<?, ?> properties) {
+        PropertyReader reader = new PropertyReader(properties);
+        JobParameters job = new JobParameters(
+                reader.readLong("max-out-of-orderness-ms", JobParameters.DEFAULTS.maxOutOfOrdernessMs(), 0),
+                reader.readLong("hold-timeout-ms", JobParameters.DEFAULTS.holdTimeoutMs(), 1),
+                reader.readLong("window-ms", JobParameters.DEFAULTS.windowMs(), 1),
+                reader.readLong("retention-ms", JobParameters.DEFAULTS.retentionMs(), 1));
+        Workload workload = new Workload(
+                reader.readLong("seed", 1, Long.MIN_VALUE),
+                reader.readInt("partitions", 8, 1),
+                reader.readLong("events", 100_000, 0),
+                reader.readInt("cards", 10_000, 1),
+                reader.readInt("merchants", 500, 1),
+                reader.readDouble("card_zipf_exponent", 0.5, 10),
+                reader.readDouble("merchant_zipf_exponent", 1, 10),
+                reader.readInt("zipf_rank_offset", 10, 0),
+                reader.readDouble("hot_card_share", 0, 1),
+                reader.readDouble("hot_merchant_share", 0, 1),
+                reader.readDouble("authorization_share", 0.12, 1),
+                reader.readDouble("capture_share", 0.10, 1),
+                reader.readDouble("refund_share", 0.08, 1),
+                reader.readDouble("invalid_share", 0, 1),
+                reader.readInt("preload", 0, 0),
+                reader.readLong("preload_hot_card_purchases", 0, 0),
+                reader.readLong("event_time_rate", 2000, 1),
+                reader.readLong("disorder_ms", job.maxOutOfOrdernessMs() / 2, 0),
+                job);
+        reader.rejectUnknownProperties();
+        return workload;
+    }
+
+    public long getPreloadEventCount() {
+        return (long) cardCount * preloadPurchasesPerCard + preloadHotCardPurchases;
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package fraudchecker.workload;
+
+import org.jspecify.annotations.NullMarked;
