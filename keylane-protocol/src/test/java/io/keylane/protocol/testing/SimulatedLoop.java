@@ -1,0 +1,77 @@
+package io.keylane.protocol.testing;
+
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+
+/** A FIFO queue of actions. Each runs after a random delay, during which other loops run. */
+final class SimulatedLoop implements EventLoop {
+    private static final class DelayedAction implements ScheduledAction {
+        private boolean isCancelled;
+
+        @Override
+        public void cancel() {
+            isCancelled = true;
+        }
+    }
+
+    private final SimulatedCluster cluster;
+    private final SimulatedNode node;
+    private final ArrayDeque<Runnable> actions = new ArrayDeque<>();
+    private boolean isWakeUpScheduled;
+    private boolean isShutDown;
+
+    SimulatedLoop(SimulatedCluster cluster, SimulatedNode node) {
+        this.cluster = cluster;
+        this.node = node;
+    }
+
+    @Override
+    public long getNanos() {
+        return node.getNanos();
+    }
+
+    @Override
+    public void execute(Runnable action) {
+        if (!isShutDown && !node.isCrashed()) {
+            actions.add(action);
+            scheduleWakeUp();
+        }
+    }
+
+    @Override
+    public ScheduledAction schedule(long delayNanos, Runnable action) {
+        DelayedAction delayed = new DelayedAction();
+        cluster.schedule(delayNanos, () -> {
+            if (!delayed.isCancelled) {
+                execute(() -> {
+                    if (!delayed.isCancelled && !isShutDown) {
+                        action.run();
+                    }
+                });
+            }
+        });
+        return delayed;
+    }
+
+    @Override
+    public void shutDown() {
+        isShutDown = true;
+    }
+
+    void scheduleWakeUp() {
+        if (!isWakeUpScheduled && !actions.isEmpty()) {
+            isWakeUpScheduled = true;
+            cluster.schedule(cluster.drawActionDelayNanos(), this::runNextAction);
+        }
+    }
+
+    private void runNextAction() {
+        isWakeUpScheduled = false;
+        if (node.isCrashed()) {
+            actions.clear();
+        } else if (!node.isPaused()) {
+            node.runAction(actions.remove());
+            scheduleWakeUp();
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package io.keylane.protocol.testing;
+
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.protocol.runtime.MessageHandler;
+import io.keylane.protocol.runtime.Transport;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One process of a node, from its start to its crash. */
+public final class SimulatedNode implements Environment {
+    private static final long START_EPOCH_MILLIS = 1_700_000_000_000L;
+
+    private final SimulatedCluster cluster;
+    private final String name;
+    private final SplittableRandom random;
+    private final long clockOriginNanos;
+    private final List<SimulatedLoop> loops = new ArrayList<>();
+    private final EventLoop mainLoop;
+    private final Transport transport = new NodeTransport();
+    private final Set<String> addressableNames = new HashSet<>();
+    private final Set<String> connectedNames = new TreeSet<>();
+    private @Nullable MessageHandler handler;
+    private @Nullable Consumer<Throwable> exitHandler;
+    private boolean isPaused;
+    private boolean isCrashed;
+    private boolean refusesConnections;
+
+    SimulatedNode(SimulatedCluster cluster, String name, SplittableRandom random) {
+        this.cluster = cluster;
+        this.name = name;
+        this.random = random;
+        this.clockOriginNanos = random.nextLong(-1L << 60, 1L << 60);
+        this.mainLoop = createLoop("main");
+    }
+
+    /** Returns the endpoint that a node of this name has in every simulation. */
+    public static NodeEndpoint createEndpoint(String name) {
+        return new NodeEndpoint(name, name + ".invalid", 7000);
+    }
+
+    @Override
+    public NodeEndpoint getEndpoint() {
+        return createEndpoint(name);
+    }
+
+    @Override
+    public EventLoop getMainLoop() {
+        return mainLoop;
+    }
+
+    @Override
+    public EventLoop createLoop(String loopName) {
+        SimulatedLoop loop = new SimulatedLoop(cluster, this);
+        loops.add(loop);
+        return loop;
+    }
+
+    @Override
+    public Transport getTransport() {
+        return transport;
+    }
+
+    @Override
+    public RandomGenerator createRandom() {
+        return random.split();
+    }
+
+    @Override
+    public long getEpochMillis() {
+        return START_EPOCH_MILLIS + cluster.getNanos() / 1_000_000;
+    }
+
+    /**
+     * Makes an action that throws crash the node and call {@code exitHandler}. By default, the exception propagates
+     * to the test.
+     */
+    public void setExitHandler(Consumer<Throwable> exitHandler) {
+        this.exitHandler = exitHandler;
+    }
+
+    /** Freezes or wakes all loops. The clock advances meanwhile, and messages and due actions queue up. */
+    public void setPaused(boolean isPaused) {
+        this.isPaused = isPaused;
+        loops.forEach(SimulatedLoop::scheduleWakeUp);
+    }
+
+    /** Ends the process, as SIGKILL does: its peers, and nodes that send to it later, get disconnect hints. */
+    public void crash() {
+        isCrashed = true;
+        refusesConnections = true;
+        connectedNames.forEach(peerName -> cluster.getNetwork().sendDisconnectHint(name, peerName));
+    }
+
+    /** Ends the process, as a power loss does: no peer is told. */
+    public void crashSilently() {
+        isCrashed = true;
+    }
+
+    public boolean isPaused() {
+        return isPaused;
+    }
+
+    public boolean isCrashed() {
+        return isCrashed;
+    }
+
+    String getName() {
+        return name;
+    }
+
+    long getNanos() {
+        return clockOriginNanos + cluster.getNanos();
+    }
+
+    boolean refusesConnections() {
+        return refusesConnections;
+    }
+
+    boolean canAddress(String peerName) {
+        return peerName.equals(name) || addressableNames.contains(peerName);
+    }
+
+    void runAction(Runnable action) {
+        try {
+            action.run();
+        } catch (RuntimeException | Error exception) {
+            if (exitHandler == null) {
+                throw exception;
+            }
+            crash();
+            exitHandler.accept(exception);
+        }
+    }
+
+    void receiveMessage(String senderName, Message message) {
+        addressableNames.add(senderName);
+        connectedNames.add(senderName);
+        callHandler(receiver -> receiver.handleMessage(senderName, message));
+    }
+
+    void callHandler(Consumer<MessageHandler> call) {
+        mainLoop.execute(() -> {
+            if (handler != null) {
+                call.accept(handler);
+            }
+        });
+    }
+
+    private final class NodeTransport implements Transport {
+        @Override
+        public void setHandler(MessageHandler messageHandler) {
+            handler = messageHandler;
+        }
+
+        @Override
+        public void registerEndpoint(NodeEndpoint endpoint) {
+            addressableNames.add(endpoint.name());
+        }
+
+        @Override
+        public void sendMessage(String nodeName, Message message) {
+            if (!isCrashed) {
+                connectedNames.add(nodeName);
+                cluster.getNetwork().sendMessage(SimulatedNode.this, nodeName, message);
+            }
+        }
+    }
+}
