@@ -1,0 +1,20 @@
+package io.keylane.store;
+
+import io.keylane.store.rocksdb.RocksDbStateStore;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+
+/** Opens the production store. */
+public final class StateStores {
+    private StateStores() {}
+
+    /**
+     * Opens or creates a store that owns {@code directory}.
+     *
+     * @param cacheBytes the memory for memtables, caches, indexes and filters together
+     * @throws StoreException if the directory is unusable or its data is corrupt
+     */
+    public static StateStore open(Path directory, long cacheBytes, MeterRegistry meters) {
+        return new RocksDbStateStore(directory, cacheBytes, meters, options -> {});
+    }
+}

@@ -1,0 +1,180 @@
+package io.keylane.store;
+
+import static io.keylane.store.StoreFixtures.createPosition;
+import static io.keylane.store.StoreFixtures.flushShard;
+import static io.keylane.store.StoreFixtures.readValue;
+import static io.keylane.store.StoreFixtures.scanPages;
+import static io.keylane.store.StoreFixtures.scanShard;
+import static io.keylane.store.StoreFixtures.scanSnapshot;
+import static io.keylane.store.StoreFixtures.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.store.StoreFixtures.Segment;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What every {@link StateStore} must do. */
+public abstract class StateStoreContract {
+    private static final long SHARD = (7L << 32) + 3;
+
+    @TempDir
+    Path directory;
+
+    private StateStore store;
+
+    /** Opens the store with what is durable in {@code storeDirectory}. */
+    protected abstract StateStore openStore(Path storeDirectory);
+
+    @BeforeEach
+    void createStore() {
+        store = openStore(directory.resolve("store"));
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    private void reopenStore() {
+        closeStore();
+        createStore();
+    }
+
+    private void applySegment(long epoch, Segment segment, boolean isFlushed) {
+        store.applySegment(SHARD, createPosition(epoch), segment.encode());
+        if (isFlushed) {
+            flushShard(store, SHARD);
+        }
+    }
+
+    @Test
+    void startsEmpty() {
+        assertThat(store.listShards()).isEmpty();
+        assertThat(store.getPosition(0)).isEqualTo(ShardPosition.INITIAL);
+        assertThat(store.getDurablePosition(0)).isEqualTo(ShardPosition.INITIAL);
+        assertThat(readValue(store, 0, "a")).isNull();
+        assertThat(scanShard(store, 0)).isEmpty();
+        try (ShardSnapshot snapshot = store.openSnapshot(0)) {
+            assertThat(scanSnapshot(snapshot)).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnsLastWriteOfEachKey(boolean isFlushed) {
+        applySegment(
+                1,
+                new Segment()
+                        .put("a", "1")
+                        .put("b", "2")
+                        .put("c", "3")
+                        .put("a", "4")
+                        .put("", "5"),
+                isFlushed);
+        applySegment(2, new Segment().delete("b").put("c", "").delete("d").put("\u00ff", "6", 9), isFlushed);
+        store.applySegment(
+                SHARD + 1,
+                createPosition(1),
+                new Segment().put("b", "other shard").encode());
+
+        assertThat(readValue(store, SHARD, "a")).isEqualTo("4");
+        assertThat(readValue(store, SHARD, "b")).isNull();
+        assertThat(readValue(store, SHARD, "c")).isEmpty();
+        assertThat(scanShard(store, SHARD)).isEqualTo(Map.of("", "5", "a", "4", "c", "", "\u00ff", "6"));
+        assertThat(store.listShards()).containsExactly(SHARD, SHARD + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void limitsScanToRangeAndPageSize(boolean isFlushed) {
+        applySegment(
+                1, new Segment().put("a", "1").put("b", "2").put("b\0", "3").put("c", "4"), isFlushed);
+
+        assertThat(scanPages((range, page) -> store.scanEntries(SHARD, range, page), "b", "c", 1, createPosition(1)))
+                .isEqualTo(Map.of("b", "2", "b\0", "3"));
+        ByteWriter page = new ByteWriter();
+        assertThat(store.scanEntries(SHARD, new ScanRange(toBytes(""), toBytes(""), 10, 1), page))
+                .isFalse();
+        assertThat(page.toByteArray()).isEqualTo(new Segment().put("a", "1").encode());
+        assertThat(store.scanEntries(SHARD, new ScanRange(toBytes("c"), toBytes(""), 1, 1), page))
+                .isTrue();
+    }
+
+    @Test
+    void keepsDurablePositionAndEntriesAfterReopen() {
+        applySegment(1, new Segment().put("a", "1"), true);
+        applySegment(2, new Segment(), true);
+        reopenStore();
+
+        assertThat(store.getPosition(SHARD)).isEqualTo(createPosition(2));
+        assertThat(store.getDurablePosition(SHARD)).isEqualTo(createPosition(2));
+        assertThat(scanShard(store, SHARD)).isEqualTo(Map.of("a", "1"));
+    }
+
+    @Test
+    void doesNotResurrectValueThatExpiredValueReplaced() {
+        applySegment(1, new Segment().put("a", "old"), true);
+        applySegment(2, new Segment().put("a", "new", 3), true);
+        applySegment(3, new Segment(), true);
+
+        assertThat(readValue(store, SHARD, "a")).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void isolatesSnapshotFromWritesExpiryAndDeletion(boolean isFlushed) {
+        applySegment(1, new Segment().put("a", "1").put("b", "2", 2), isFlushed);
+        try (ShardSnapshot snapshot = store.openSnapshot(SHARD)) {
+            applySegment(2, new Segment().delete("a").put("c", "3"), isFlushed);
+            assertThat(scanSnapshot(snapshot)).isEqualTo(Map.of("a", "1", "b", "2"));
+            store.deleteShard(SHARD);
+
+            assertThat(snapshot.getPosition()).isEqualTo(createPosition(1));
+            assertThat(scanSnapshot(snapshot)).isEqualTo(Map.of("a", "1", "b", "2"));
+        }
+    }
+
+    @Test
+    void deletesShardDurably() {
+        applySegment(1, new Segment().put("a", "1"), true);
+        store.deleteShard(SHARD);
+        assertThat(store.getDurablePosition(SHARD)).isEqualTo(ShardPosition.INITIAL);
+        reopenStore();
+
+        assertThat(store.listShards()).isEmpty();
+        assertThat(scanShard(store, SHARD)).isEmpty();
+    }
+
+    @Test
+    void keepsFinishedImportAndDiscardsUnfinishedImport() {
+        store.importEntries(1, new Segment().put("b", "1").encode());
+        store.importEntries(2, new Segment().put("a", "2").encode());
+        store.importEntries(1, new Segment().put("a", "3").encode());
+        store.finishImport(Map.of(1L, createPosition(5), 3L, createPosition(6)));
+        assertThat(store.getDurablePosition(1)).isEqualTo(createPosition(5));
+        reopenStore();
+
+        assertThat(store.listShards()).containsExactly(1, 3);
+        assertThat(scanShard(store, 1)).isEqualTo(Map.of("a", "3", "b", "1"));
+        assertThat(scanShard(store, 2)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesLargestKeyAndValue(boolean isFlushed) {
+        String key = "k".repeat(33 << 10);
+        String value = "v".repeat(16 << 20);
+        applySegment(1, new Segment().put("a", "1").put(key, value).put(key + "x", "2"), isFlushed);
+
+        assertThat(value.equals(readValue(store, SHARD, key))).isTrue();
+        assertThat(readValue(store, SHARD, key + "x")).isEqualTo("2");
+        assertThat(scanShard(store, SHARD).size()).isEqualTo(3);
+    }
+}

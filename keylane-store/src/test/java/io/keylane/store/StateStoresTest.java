@@ -1,0 +1,11 @@
+package io.keylane.store;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+
+class StateStoresTest extends StateStoreContract {
+    @Override
+    protected StateStore openStore(Path storeDirectory) {
+        return StateStores.open(storeDirectory, 4 << 20, new SimpleMeterRegistry());
+    }
+}

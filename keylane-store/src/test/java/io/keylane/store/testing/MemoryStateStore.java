@@ -1,0 +1,260 @@
+package io.keylane.store.testing;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.store.ReadBatch;
+import io.keylane.store.ScanRange;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.ShardSnapshot;
+import io.keylane.store.StateStore;
+import io.keylane.store.StoreException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * A deterministic store without threads or files. It deletes an entry as soon as the contract allows. Only
+ * {@link #requestFlush}, {@link #deleteShard} and {@link #finishImport} change what survives {@link #simulateCrash}.
+ * {@link #close} does nothing, so one instance can serve as the disk of a node that restarts.
+ */
+public final class MemoryStateStore implements StateStore {
+    private final NavigableMap<Long, Shard> shards = new TreeMap<>();
+    private final NavigableMap<Long, Shard> durableShards = new TreeMap<>();
+    private final Set<Long> corruptShards = new TreeSet<>();
+    private boolean isFailing;
+    private boolean isFlushSuspended;
+    private boolean isFlushRequested;
+
+    /** Once {@code isShared}, a shard is immutable, and a change replaces it with a copy. */
+    private static final class Shard {
+        private final NavigableMap<byte[], byte[]> cells = new TreeMap<>(Arrays::compareUnsigned);
+        private ShardPosition position = ShardPosition.INITIAL;
+        private long minExpiry = Long.MAX_VALUE;
+        private boolean isShared;
+
+        private boolean scanEntries(ScanRange range, ByteWriter entries) {
+            int startSize = entries.getSize();
+            int entryCount = 0;
+            for (var entry : cells.tailMap(range.fromKey(), true).entrySet()) {
+                if (range.toKey().length > 0 && Arrays.compareUnsigned(entry.getKey(), range.toKey()) >= 0) {
+                    break;
+                }
+                if (range.isPageFull(entryCount++, entries.getSize() - startSize)) {
+                    return false;
+                }
+                Entries.writeKey(entries, entry.getKey(), 0, entry.getKey().length);
+                entries.writeBytes(entry.getValue());
+            }
+            return true;
+        }
+
+        private void deleteExpiredEntries() {
+            minExpiry = Long.MAX_VALUE;
+            EntryCursor cursor = new EntryCursor();
+            for (var iterator = cells.values().iterator(); iterator.hasNext(); ) {
+                cursor.readCell(new ByteReader(iterator.next()));
+                if (cursor.isLive(position.watermark())) {
+                    minExpiry = Math.min(minExpiry, cursor.getExpiry());
+                } else {
+                    iterator.remove();
+                }
+            }
+        }
+    }
+
+    /** Discards everything that is not durable. */
+    public synchronized void simulateCrash() {
+        shards.clear();
+        shards.putAll(durableShards);
+        isFlushRequested = false;
+    }
+
+    /** Returns an independent store with what a crash would leave now, such as an old copy of the disk. */
+    public synchronized MemoryStateStore copyDurableState() {
+        MemoryStateStore copy = new MemoryStateStore();
+        copy.durableShards.putAll(durableShards);
+        copy.corruptShards.addAll(corruptShards);
+        copy.simulateCrash();
+        return copy;
+    }
+
+    /** Makes reads and scans of {@code shard} report corruption until it is deleted. */
+    public synchronized void corruptShard(long shard) {
+        corruptShards.add(shard);
+    }
+
+    /** While {@code isFailing}, reads, scans and changes report a disk failure. */
+    public synchronized void setFailing(boolean isFailing) {
+        this.isFailing = isFailing;
+    }
+
+    /** While {@code isFlushSuspended}, a requested flush stays pending. */
+    public synchronized void setFlushSuspended(boolean isFlushSuspended) {
+        this.isFlushSuspended = isFlushSuspended;
+        if (isFlushRequested) {
+            requestFlush();
+        }
+    }
+
+    public synchronized int getEntryCount() {
+        return shards.values().stream().mapToInt(shard -> shard.cells.size()).sum();
+    }
+
+    @Override
+    public synchronized long[] listShards() {
+        return shards.keySet().stream()
+                .filter(shard -> !getPosition(shard).equals(ShardPosition.INITIAL))
+                .mapToLong(Long::longValue)
+                .toArray();
+    }
+
+    @Override
+    public synchronized ShardPosition getPosition(long shard) {
+        return shards.containsKey(shard) ? shards.get(shard).position : ShardPosition.INITIAL;
+    }
+
+    @Override
+    public synchronized ShardPosition getDurablePosition(long shard) {
+        return durableShards.containsKey(shard) ? durableShards.get(shard).position : ShardPosition.INITIAL;
+    }
+
+    @Override
+    public synchronized void applySegment(long shard, ShardPosition position, byte[] entries) {
+        checkDisk();
+        Shard target = getMutableShard(shard);
+        EntryCursor cursor = new EntryCursor();
+        for (ByteReader reader = new ByteReader(entries); reader.getRemainingBytes() > 0; ) {
+            cursor.readEntry(reader);
+            byte[] key = Arrays.copyOfRange(entries, cursor.getKeyOffset(), cursor.getCellOffset());
+            if (cursor.isPresent()) {
+                target.cells.put(key, Arrays.copyOfRange(entries, cursor.getCellOffset(), reader.getPosition()));
+                target.minExpiry = Math.min(target.minExpiry, cursor.getExpiry());
+            } else {
+                target.cells.remove(key);
+            }
+        }
+        target.position = position;
+        if (target.minExpiry <= position.watermark()) {
+            target.deleteExpiredEntries();
+        }
+    }
+
+    private Shard getMutableShard(long shard) {
+        Shard current = shards.computeIfAbsent(shard, key -> new Shard());
+        if (!current.isShared) {
+            return current;
+        }
+        Shard copy = new Shard();
+        copy.cells.putAll(current.cells);
+        copy.position = current.position;
+        copy.minExpiry = current.minExpiry;
+        shards.put(shard, copy);
+        return copy;
+    }
+
+    @Override
+    public synchronized void requestFlush() {
+        isFlushRequested = isFlushSuspended || isFailing;
+        if (!isFlushRequested) {
+            Arrays.stream(listShards()).forEach(this::persistShard);
+        }
+    }
+
+    private void persistShard(long shard) {
+        shards.get(shard).isShared = true;
+        durableShards.put(shard, shards.get(shard));
+    }
+
+    @Override
+    public synchronized void deleteShard(long shard) {
+        checkDisk();
+        shards.remove(shard);
+        durableShards.remove(shard);
+        corruptShards.remove(shard);
+    }
+
+    @Override
+    public synchronized void importEntries(long shard, byte[] entries) {
+        if (!getPosition(shard).equals(ShardPosition.INITIAL)) {
+            throw new IllegalStateException("Cannot import into shard=%d: position=%s, expected the initial position"
+                    .formatted(shard, getPosition(shard)));
+        }
+        applySegment(shard, ShardPosition.INITIAL, entries);
+    }
+
+    @Override
+    public synchronized void finishImport(Map<Long, ShardPosition> positions) {
+        positions.forEach((shard, position) -> {
+            applySegment(shard, position, new byte[0]);
+            persistShard(shard);
+        });
+    }
+
+    @Override
+    public synchronized void readCells(ReadBatch batch, ByteWriter cells) {
+        for (int index = 0; index < batch.keyCount(); index++) {
+            int offset = batch.keyOffsets()[index];
+            byte[] key = Arrays.copyOfRange(batch.keyBytes(), offset, offset + batch.keyLengths()[index]);
+            byte[] cell = getReadableShard(batch.shards()[index]).cells.get(key);
+            if (cell == null) {
+                Entries.writeAbsentCell(cells);
+            } else {
+                cells.writeBytes(cell);
+            }
+        }
+    }
+
+    @Override
+    public synchronized boolean scanEntries(long shard, ScanRange range, ByteWriter entries) {
+        return getReadableShard(shard).scanEntries(range, entries);
+    }
+
+    @Override
+    public synchronized ShardSnapshot openSnapshot(long shard) {
+        Shard source = shards.getOrDefault(shard, new Shard());
+        source.isShared = true;
+        return new ShardSnapshot() {
+            @Override
+            public ShardPosition getPosition() {
+                return source.position;
+            }
+
+            @Override
+            public boolean scanEntries(ScanRange range, ByteWriter entries) {
+                synchronized (MemoryStateStore.this) {
+                    checkReadable(shard);
+                }
+                return source.scanEntries(range, entries);
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    private Shard getReadableShard(long shard) {
+        checkReadable(shard);
+        return shards.containsKey(shard) ? shards.get(shard) : new Shard();
+    }
+
+    private void checkReadable(long shard) {
+        checkDisk();
+        if (corruptShards.contains(shard)) {
+            throw new StoreException("Injected corruption in shard=" + shard, true, null);
+        }
+    }
+
+    private void checkDisk() {
+        if (isFailing) {
+            throw new StoreException("Injected disk failure", false, null);
+        }
+    }
+
+    @Override
+    public void close() {}
+}
