@@ -10,4 +10,12 @@
 
   <artifactId>keylane-api</artifactId>
   <description>All that a job compiles against.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

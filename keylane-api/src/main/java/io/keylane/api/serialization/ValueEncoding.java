@@ -1,0 +1,244 @@
+package io.keylane.api.serialization;
+
+import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The byte format of record components. {@link CodecCompiler} looks these methods up by name.
+ *
+ * <p>Integers are zigzag varints. A reference starts with a varint that is 0 for null and otherwise its <i>header</i>
+ * plus 1. The header is the length of a string, array or collection, the ordinal of an enum constant, the component
+ * count of a record (so that a reader can tell layouts with appended components apart), or 0 for a box.
+ *
+ * <p>Every value takes at least one byte, so the remaining input bounds each length before anything is allocated.
+ */
+final class ValueEncoding {
+    private ValueEncoding() {}
+
+    static void checkEnd(ByteReader reader, String format) {
+        if (reader.getRemainingBytes() != 0) {
+            throw new MalformedBytesException("Found remainingBytes=%d after a value of format=%s, expected 0"
+                    .formatted(reader.getRemainingBytes(), format));
+        }
+    }
+
+    static void writeBoolean(boolean value, ByteWriter writer) {
+        writer.writeByte(value ? 1 : 0);
+    }
+
+    static boolean readBoolean(ByteReader reader) {
+        return checkRange(reader.readByte(), 0, 1) == 1;
+    }
+
+    static void writeByte(byte value, ByteWriter writer) {
+        writer.writeByte(value);
+    }
+
+    static byte readByte(ByteReader reader) {
+        return reader.readByte();
+    }
+
+    static void writeShort(short value, ByteWriter writer) {
+        writer.writeSignedVarLong(value);
+    }
+
+    static short readShort(ByteReader reader) {
+        return (short) checkRange(reader.readSignedVarLong(), Short.MIN_VALUE, Short.MAX_VALUE);
+    }
+
+    static void writeChar(char value, ByteWriter writer) {
+        writer.writeVarLong(value);
+    }
+
+    static char readChar(ByteReader reader) {
+        return (char) checkRange(reader.readVarLong(), Character.MIN_VALUE, Character.MAX_VALUE);
+    }
+
+    static void writeInt(int value, ByteWriter writer) {
+        writer.writeSignedVarLong(value);
+    }
+
+    static int readInt(ByteReader reader) {
+        return (int) checkRange(reader.readSignedVarLong(), Integer.MIN_VALUE, Integer.MAX_VALUE);
+    }
+
+    static void writeLong(long value, ByteWriter writer) {
+        writer.writeSignedVarLong(value);
+    }
+
+    static long readLong(ByteReader reader) {
+        return reader.readSignedVarLong();
+    }
+
+    static void writeFloat(float value, ByteWriter writer) {
+        writer.writeInt(Float.floatToIntBits(value));
+    }
+
+    static float readFloat(ByteReader reader) {
+        return Float.intBitsToFloat(reader.readInt());
+    }
+
+    static void writeDouble(double value, ByteWriter writer) {
+        writer.writeLong(Double.doubleToLongBits(value));
+    }
+
+    static double readDouble(ByteReader reader) {
+        return Double.longBitsToDouble(reader.readLong());
+    }
+
+    static void writeHeader(int header, ByteWriter writer) {
+        writer.writeVarLong(header + 1L);
+    }
+
+    /** Returns -1 for null. */
+    static int readHeader(ByteReader reader) {
+        return reader.readVarInt() - 1;
+    }
+
+    static void checkHeader(int expectedHeader, String path, int header) {
+        if (header != expectedHeader) {
+            throw new MalformedBytesException(
+                    "Found header=%d for %s, expected %d".formatted(header, path, expectedHeader));
+        }
+    }
+
+    static boolean isNull(Object value) {
+        return value == null;
+    }
+
+    static boolean isNullHeader(int header) {
+        return header < 0;
+    }
+
+    static void rejectNullValue(String path) {
+        throw new IllegalArgumentException(path + " is null, but its type is not @Nullable");
+    }
+
+    static Object rejectNullHeader(String path) {
+        throw new MalformedBytesException("Decoded null for " + path + ", whose type is not @Nullable");
+    }
+
+    static void writeString(String value, ByteWriter writer) {
+        // Assumes ASCII, and otherwise writes again with the length that is then known.
+        int headerStart = writer.getSize();
+        writeHeader(value.length(), writer);
+        int start = writer.getSize();
+        writer.writeUtf8(value);
+        int byteCount = writer.getSize() - start;
+        if (byteCount != value.length()) {
+            writer.truncate(headerStart);
+            writeHeader(byteCount, writer);
+            writer.writeUtf8(value);
+        }
+    }
+
+    static String readString(int length, ByteReader reader) {
+        return reader.readUtf8(length);
+    }
+
+    static void writeEnum(Enum<?> value, ByteWriter writer) {
+        writeHeader(value.ordinal(), writer);
+    }
+
+    static Object readEnum(Object[] constants, int ordinal) {
+        return constants[(int) checkRange(ordinal, 0, constants.length - 1L)];
+    }
+
+    static void writeByteArray(byte[] values, ByteWriter writer) {
+        writeHeader(values.length, writer);
+        writer.writeBytes(values);
+    }
+
+    static byte[] readByteArray(int length, ByteReader reader) {
+        return reader.readBytes(length);
+    }
+
+    static void writeIntArray(int[] values, ByteWriter writer) {
+        writeHeader(values.length, writer);
+        for (int value : values) {
+            writeInt(value, writer);
+        }
+    }
+
+    static int[] readIntArray(int length, ByteReader reader) {
+        int[] values = new int[checkLength(length, reader)];
+        for (int index = 0; index < length; index++) {
+            values[index] = readInt(reader);
+        }
+        return values;
+    }
+
+    static void writeLongArray(long[] values, ByteWriter writer) {
+        writeHeader(values.length, writer);
+        for (long value : values) {
+            writeLong(value, writer);
+        }
+    }
+
+    static long[] readLongArray(int length, ByteReader reader) {
+        long[] values = new long[checkLength(length, reader)];
+        for (int index = 0; index < length; index++) {
+            values[index] = readLong(reader);
+        }
+        return values;
+    }
+
+    static void writeList(MethodHandle elementEncoder, List<?> elements, ByteWriter writer) throws Throwable {
+        writeHeader(elements.size(), writer);
+        for (Object element : elements) {
+            elementEncoder.invokeExact(element, writer);
+        }
+    }
+
+    static List<Object> readList(MethodHandle elementDecoder, int size, ByteReader reader) throws Throwable {
+        List<Object> elements = new ArrayList<>(checkLength(size, reader));
+        for (int index = 0; index < size; index++) {
+            elements.add((Object) elementDecoder.invokeExact(reader));
+        }
+        return elements;
+    }
+
+    /** Orders the entries by their bytes, so that equal maps give equal bytes. */
+    static void writeMap(MethodHandle keyEncoder, MethodHandle valueEncoder, Map<?, ?> map, ByteWriter writer)
+            throws Throwable {
+        writeHeader(map.size(), writer);
+        int start = writer.getSize();
+        List<byte[]> entries = new ArrayList<>(map.size());
+        for (Map.Entry<?, ?> entry : map.entrySet()) {
+            keyEncoder.invokeExact((Object) entry.getKey(), writer);
+            valueEncoder.invokeExact((Object) entry.getValue(), writer);
+            entries.add(Arrays.copyOfRange(writer.getArray(), start, writer.getSize()));
+            writer.truncate(start);
+        }
+        entries.sort(Arrays::compareUnsigned);
+        entries.forEach(writer::writeBytes);
+    }
+
+    static Map<Object, Object> readMap(MethodHandle keyDecoder, MethodHandle valueDecoder, int size, ByteReader reader)
+            throws Throwable {
+        Map<Object, Object> map = new LinkedHashMap<>();
+        for (int index = 0; index < size; index++) {
+            map.put((Object) keyDecoder.invokeExact(reader), (Object) valueDecoder.invokeExact(reader));
+        }
+        return map;
+    }
+
+    private static int checkLength(int length, ByteReader reader) {
+        if (length > reader.getRemainingBytes()) {
+            throw new MalformedBytesException(
+                    "Decoded length=%d exceeds remainingBytes=%d".formatted(length, reader.getRemainingBytes()));
+        }
+        return length;
+    }
+
+    private static long checkRange(long value, long minimum, long maximum) {
+        if (value < minimum || value > maximum) {
+            throw new MalformedBytesException("A decoded number is outside of [%d, %d]".formatted(minimum, maximum));
+        }
+        return value;
+    }
+}
