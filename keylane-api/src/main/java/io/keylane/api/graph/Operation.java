@@ -21,6 +21,7 @@ public sealed interface Operation {
 
     record EventTime<T>(ToLongFunction<? super T> eventTimeMillis, long maxOutOfOrdernessMillis) implements Operation {}
 
+    @SuppressWarnings("JavaLangClash") // Always qualified as Operation.Process.
     record Process<K, I, O>(
             String name,
             Function<? super I, ? extends K> keySelector,
