@@ -280,6 +280,13 @@
   </build>
 
   <profiles>
+    <!-- The Flink baseline has large dependencies, so only the lint step of CI builds it with the reactor. -->
+    <profile>
+      <id>flink-peer</id>
+      <modules>
+        <module>benchmarks/flink-peer</module>
+      </modules>
+    </profile>
     <!-- The formatter check and Error Prone on all code, and NullAway on the main sources. -->
     <profile>
       <id>lint</id>
@@ -322,7 +329,7 @@
                   <compilerArgs>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.keylane,fraudchecker,flinkpeer</arg>
+                    <arg>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.ArgGroup,picocli.CommandLine.Spec -XepOpt:NullAway:AnnotatedPackages=io.keylane,fraudchecker</arg>
                   </compilerArgs>
                 </configuration>
               </execution>
@@ -332,7 +339,7 @@
                   <compilerArgs>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>${errorprone.options} -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=io.keylane,fraudchecker,flinkpeer</arg>
+                    <arg>${errorprone.options} -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=io.keylane,fraudchecker</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.apache.kafka.common.IsolationLevel;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,7 +31,11 @@ import picocli.CommandLine.Option;
 final class RunCommand implements Callable<Integer> {
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record RunReport(
-            boolean passed, WatchReport preload, ProduceReport produce, WatchReport watch, VerifyReport verify) {}
+            boolean passed,
+            @Nullable WatchReport preload,
+            @Nullable ProduceReport produce,
+            @Nullable WatchReport watch,
+            @Nullable VerifyReport verify) {}
 
     @Mixin
     TopicOptions topicOptions;

@@ -13,6 +13,7 @@ import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Time;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -28,6 +29,7 @@ public final class BrokerCommand implements Callable<Integer> {
     String host;
 
     @Option(names = "--advertised-host", description = "Host name that clients connect to. Default: --host.")
+    @Nullable
     String advertisedHost;
 
     @Override

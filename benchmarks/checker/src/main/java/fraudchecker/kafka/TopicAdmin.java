@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
@@ -70,10 +71,9 @@ public final class TopicAdmin implements AutoCloseable {
     public List<TopicPartition> getPartitions(String topic) throws ExecutionException, InterruptedException {
         for (int attempt = 0; attempt < METADATA_ATTEMPT_COUNT; attempt++) {
             try {
-                int count = admin.describeTopics(List.of(topic))
-                        .allTopicNames()
-                        .get()
-                        .get(topic)
+                var descriptions =
+                        admin.describeTopics(List.of(topic)).allTopicNames().get();
+                int count = Objects.requireNonNull(descriptions.get(topic))
                         .partitions()
                         .size();
                 return IntStream.range(0, count)
@@ -99,7 +99,8 @@ public final class TopicAdmin implements AutoCloseable {
                 .all()
                 .get();
         return partitions.stream()
-                .map(partition -> response.get(partition).offset())
+                .map(partition ->
+                        Objects.requireNonNull(response.get(partition)).offset())
                 .toList();
     }
 

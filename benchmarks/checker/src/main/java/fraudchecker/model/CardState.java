@@ -1,6 +1,7 @@
 package fraudchecker.model;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The scalar state and the rolling features of one card. */
 final class CardState {
@@ -17,7 +18,10 @@ final class CardState {
     long balance;
     long settledCount;
     long settledAmount;
+
+    @Nullable
     String previousCountry;
+
     long previousEventTime;
 
     /** False once a late event has raced with the expiry of its hold or the deletion of its transaction. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import fraudchecker.util.Utf8;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The top-level string and 64-bit integer fields of one JSON object. Types are never coerced. */
 public final class JsonFields {
@@ -14,7 +15,7 @@ public final class JsonFields {
 
     private final List<String> names;
     private final Object[] values;
-    private String unknownName;
+    private @Nullable String unknownName;
 
     private JsonFields(List<String> names) {
         this.names = names;

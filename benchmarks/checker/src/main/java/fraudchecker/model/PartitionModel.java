@@ -26,7 +26,7 @@ public final class PartitionModel {
         try {
             applyPayment(PaymentParser.parsePayment(key, value));
         } catch (InvalidRecordException exception) {
-            rejections.add(new Rejection(partition, offset, key, value, exception.getMessage()));
+            rejections.add(new Rejection(partition, offset, key, value, String.valueOf(exception.getMessage())));
         }
     }
 

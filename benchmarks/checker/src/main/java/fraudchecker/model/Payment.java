@@ -1,5 +1,7 @@
 package fraudchecker.model;
 
+import org.jspecify.annotations.Nullable;
+
 /** An input event. {@code referenceId} is null unless the type requires a reference. */
 public record Payment(
         String eventId,
@@ -9,7 +11,7 @@ public record Payment(
         String country,
         long amount,
         long eventTime,
-        String referenceId) {
+        @Nullable String referenceId) {
     public static final long MAX_AMOUNT = 1_000_000_000_000L;
     public static final long MAX_EVENT_TIME = (1L << 53) - 1;
     public static final int MAX_STRING_BYTES = 256;

@@ -3,7 +3,7 @@ package fraudchecker.model;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
-/** A value of the topic {@code scores}. */
+/** A value of the scores topic. */
 public record Score(
         String eventId,
         String cardId,

@@ -8,12 +8,13 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** Writes to the input topic. A failed send makes the next call to writeRecord or close throw. */
 final class InputWriter implements AutoCloseable {
     private final String topic;
     private final KafkaProducer<byte[], byte[]> producer;
-    private volatile Exception sendFailure;
+    private volatile @Nullable Exception sendFailure;
     private final Callback callback = (metadata, exception) -> {
         if (exception != null) {
             sendFailure = exception;
@@ -32,7 +33,8 @@ final class InputWriter implements AutoCloseable {
     }
 
     /** A null {@code timestampMs} means the current time. */
-    void writeRecord(int partition, Long timestampMs, byte[] key, byte[] value) {
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback records a failure.
+    void writeRecord(int partition, @Nullable Long timestampMs, byte @Nullable [] key, byte @Nullable [] value) {
         throwIfFailed();
         producer.send(new ProducerRecord<>(topic, partition, timestampMs, key, value), callback);
     }

@@ -61,7 +61,7 @@ public final class PhaseProducer {
             senders.add(() -> sendEvents(manifest, threadIndex, threadCount));
         }
         long maxLagMicros = Collections.max(Tasks.runInParallel(threadCount, senders));
-        double seconds = (Clocks.getEpochMicros() - manifest.startEpochMicros()) / 1000 / 1000.0;
+        double seconds = Clocks.convertToSeconds(Clocks.getEpochMicros() - manifest.startEpochMicros());
         long recordCount = manifest.endIndex() - manifest.startIndex();
         int closingEventCount = phase == Phase.PRELOAD ? 0 : workload.partitionCount();
         return ProduceReport.createReport(

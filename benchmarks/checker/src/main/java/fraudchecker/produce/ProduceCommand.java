@@ -9,6 +9,7 @@ import java.io.FileInputStream;
 import java.io.InputStream;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,6 +29,7 @@ public final class ProduceCommand implements Callable<Integer> {
     long rate;
 
     @Option(names = "--input", description = "Replays KEY<TAB>VALUE lines from this file, or from stdin for -.")
+    @Nullable
     String inputFile;
 
     @Option(names = "--topics-only", description = "Creates the topics and writes nothing.")

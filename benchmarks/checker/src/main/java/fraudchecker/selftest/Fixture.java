@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.IsolationLevel;
+import org.jspecify.annotations.Nullable;
 
 /** The topics of one scenario. They are deleted on close. */
 final class Fixture implements AutoCloseable {
@@ -38,8 +39,8 @@ final class Fixture implements AutoCloseable {
 
     private final Topics topics;
     private final TopicAdmin admin;
-    private OutputPublisher publisher;
-    private Observation observation;
+    private @Nullable OutputPublisher publisher;
+    private @Nullable Observation observation;
 
     Fixture(Topics topics) {
         this.topics = topics;

@@ -9,6 +9,7 @@ import fraudchecker.workload.PaymentFormatter;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Scenarios with a late CAPTURE that reopens window 0 and races with the timer of its hold. */
 final class LateEventScenarios {
@@ -50,7 +51,7 @@ final class LateEventScenarios {
         output.windows.add(new MerchantWindow("merchant", 0, 1, 100, 0, 0));
     }
 
-    private static String formatLine(String eventId, PaymentType type, long eventTime, String referenceId) {
+    private static String formatLine(String eventId, PaymentType type, long eventTime, @Nullable String referenceId) {
         Payment payment = new Payment(eventId, type, "card", "merchant", "US", 100, eventTime, referenceId);
         return "card\t" + PaymentFormatter.formatPayment(payment) + "\n";
     }

@@ -11,6 +11,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** Writes simulated job output in Kafka transactions, with another partitioner than that of the input. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed send fails the commit of its transaction.
 final class OutputPublisher implements AutoCloseable {
     private final Topics topics;
     private final KafkaProducer<byte[], byte[]> producer;

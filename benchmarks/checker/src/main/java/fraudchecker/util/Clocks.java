@@ -12,6 +12,12 @@ public final class Clocks {
 
     /** Returns the seconds since {@code startNanos}, a value of System.nanoTime, with millisecond resolution. */
     public static double getElapsedSeconds(long startNanos) {
-        return (System.nanoTime() - startNanos) / 1_000_000 / 1000.0;
+        return convertToSeconds((System.nanoTime() - startNanos) / 1000);
+    }
+
+    /** Converts with millisecond resolution. */
+    public static double convertToSeconds(long micros) {
+        long millis = micros / 1000;
+        return millis / 1000.0;
     }
 }

@@ -2,12 +2,15 @@ package fraudchecker.util;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jetbrains.annotations.Contract;
+import org.jspecify.annotations.Nullable;
 
 /** UTF-8 conversion that maps null to null, for Kafka keys and values. */
 public final class Utf8 {
     private Utf8() {}
 
-    public static byte[] encodeText(String text) {
+    @Contract("!null -> !null")
+    public static byte @Nullable [] encodeText(@Nullable String text) {
         return text == null ? null : text.getBytes(StandardCharsets.UTF_8);
     }
 
@@ -21,7 +24,8 @@ public final class Utf8 {
         return true;
     }
 
-    public static String decodeBytes(byte[] bytes) {
+    @Contract("!null -> !null")
+    public static @Nullable String decodeBytes(byte @Nullable [] bytes) {
         return bytes == null ? null : new String(bytes, StandardCharsets.UTF_8);
     }
 }

@@ -3,6 +3,7 @@ package fraudchecker.verify;
 import fraudchecker.model.Score;
 import fraudchecker.util.Hashing;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The expected scores of one card, as 8-byte fingerprints indexed by sequence - 1. Not thread-safe. */
 final class ExpectedCard {
@@ -46,6 +47,7 @@ final class ExpectedCard {
     }
 
     /** Returns null if a score with {@code sequence} may come next in {@code partition}, otherwise the reason. */
+    @Nullable
     String findOrderViolation(long sequence, int partition) {
         if (outputPartition != NO_PARTITION && outputPartition != partition) {
             return "the card also has scores in partition " + outputPartition;

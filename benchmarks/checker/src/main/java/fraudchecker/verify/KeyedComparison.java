@@ -61,7 +61,7 @@ abstract class KeyedComparison<K, V> extends TopicComparison {
 
     @Override
     long getExpectedCount() {
-        return expectedValues.size() - optionalIdentities.size();
+        return (long) expectedValues.size() - optionalIdentities.size();
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -67,7 +68,8 @@ final class OutputReader {
             }
             Map<TopicPartition, Long> endOffsets = consumer.endOffsets(assignment);
             while (assignment.stream()
-                    .anyMatch(partition -> consumer.position(partition) < endOffsets.get(partition))) {
+                    .anyMatch(partition ->
+                            consumer.position(partition) < Objects.requireNonNull(endOffsets.get(partition)))) {
                 consumer.poll(POLL_TIMEOUT).forEach(handler);
             }
         }

@@ -5,6 +5,7 @@ import fraudchecker.model.Score;
 import fraudchecker.util.Json;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -101,7 +102,7 @@ final class ScoreComparison extends TopicComparison {
         Set<Integer> partitions = new HashSet<>();
         for (ScoreId id : exampleIds) {
             cardIds.add(id.cardId());
-            partitions.add(cards.get(id.cardId()).inputPartition);
+            partitions.add(Objects.requireNonNull(cards.get(id.cardId())).inputPartition);
         }
         input.recomputeScores(partitions, cardIds, (score, deterministic) -> {
             ScoreId id = new ScoreId(score.cardId(), score.sequence());

@@ -12,14 +12,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the model over the input topic and compares the four output topics with its result. */
 public record Verifier(Topics topics, JobParameters parameters, Duration timeout, Duration settleTime) {
     /** {@code observation} may be null. */
-    public VerifyReport verifyOutput(Observation observation) throws Exception {
+    public VerifyReport verifyOutput(@Nullable Observation observation) throws Exception {
         if (observation != null && !observation.topic().equals(topics.getScores())) {
             throw new IllegalArgumentException(
                     "the observation is of topic " + observation.topic() + ", expected " + topics.getScores());
@@ -82,7 +84,8 @@ public record Verifier(Topics topics, JobParameters parameters, Duration timeout
         new OutputReader(
                         topics,
                         record -> {
-                            comparisonsByTopic.get(record.topic()).acceptRecord(record);
+                            Objects.requireNonNull(comparisonsByTopic.get(record.topic()))
+                                    .acceptRecord(record);
                             observationCheck.acceptRecord(record);
                         },
                         () -> comparisons.stream()

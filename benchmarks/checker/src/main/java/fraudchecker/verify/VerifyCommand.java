@@ -7,6 +7,7 @@ import fraudchecker.workload.WorkloadOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +24,7 @@ public final class VerifyCommand implements Callable<Integer> {
     VerifyOptions verifyOptions;
 
     @Option(names = "--observation", description = "The observation.json of watch, whose records must be unchanged.")
+    @Nullable
     Path observationFile;
 
     @Override

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Samples the user plus system CPU time of named groups of processes, including their descendants. */
 final class CpuSampler {
@@ -29,7 +30,7 @@ final class CpuSampler {
             if (!assignment.matches("[^=]+=\\d{1,9}")) {
                 throw new IllegalArgumentException("--pids entry " + assignment + " does not have the form NAME=PID");
             }
-            String[] parts = assignment.split("=");
+            String[] parts = assignment.split("=", 2);
             ProcessHandle process = ProcessHandle.of(Long.parseLong(parts[1]))
                     .orElseThrow(
                             () -> new IllegalArgumentException("--pids entry " + assignment + ": no such process"));
@@ -51,6 +52,7 @@ final class CpuSampler {
     }
 
     /** Returns the usage of each group and, under the name "total", their sum. Returns null without groups. */
+    @Nullable
     Map<String, WatchReport.CpuUsage> computeUsage(ProgressCurve.Interval interval) {
         if (groups.isEmpty()) {
             return null;

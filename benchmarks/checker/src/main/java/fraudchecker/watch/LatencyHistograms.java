@@ -1,6 +1,7 @@
 package fraudchecker.watch;
 
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Latencies in microseconds, separately for the hot card and for all other cards. */
 record LatencyHistograms(Histogram hotCard, Histogram otherCards) {
@@ -17,7 +18,7 @@ record LatencyHistograms(Histogram hotCard, Histogram otherCards) {
     }
 
     /** Returns null for an empty histogram. */
-    static WatchReport.Percentiles summarizeHistogram(Histogram histogram) {
+    static WatchReport.@Nullable Percentiles summarizeHistogram(Histogram histogram) {
         if (histogram.getTotalCount() == 0) {
             return null;
         }

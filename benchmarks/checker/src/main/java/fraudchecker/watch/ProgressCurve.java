@@ -1,8 +1,10 @@
 package fraudchecker.watch;
 
+import fraudchecker.util.Clocks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The cumulative number of visible events over time. */
 final class ProgressCurve {
@@ -13,7 +15,7 @@ final class ProgressCurve {
 
     record Interval(long startEpochMicros, long endEpochMicros, long eventCount) {
         double getSeconds() {
-            return (endEpochMicros - startEpochMicros) / 1000 / 1000.0;
+            return Clocks.convertToSeconds(endEpochMicros - startEpochMicros);
         }
 
         long getEventsPerSecond() {
@@ -43,6 +45,7 @@ final class ProgressCurve {
     }
 
     /** Returns the interval without the first and last 10% of the events, or null if there are too few commits. */
+    @Nullable
     Interval getSteadyInterval() {
         long totalCount = getTotalInterval().eventCount();
         Point start = alignToCommit(findIndex(totalCount / 10));

@@ -5,6 +5,7 @@ import fraudchecker.produce.Phase;
 import fraudchecker.util.Json;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,6 +22,7 @@ public final class WatchCommand implements Callable<Integer> {
     Phase phase;
 
     @Option(names = "--workload", description = "Ignored, so that produce, watch and verify can share arguments.")
+    @Nullable
     Path ignoredWorkloadFile;
 
     @Override

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 public final class WatchOptions {
@@ -18,6 +19,7 @@ public final class WatchOptions {
     List<String> processAssignments = new ArrayList<>();
 
     @Option(names = "--output-directory", description = "Receives timeline.csv and observation.json.")
+    @Nullable
     Path outputDirectory;
 
     /** Creates the output directory first, so that an unusable path fails before the measurement. */

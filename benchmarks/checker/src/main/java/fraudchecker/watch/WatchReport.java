@@ -3,6 +3,7 @@ package fraudchecker.watch;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** README.md describes the fields. A null field could not be measured and is omitted from the JSON. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -12,17 +13,22 @@ public record WatchReport(
         long expectedEventCount,
         long eventCount,
         long offeredRate,
-        Double firstOutputSeconds,
-        Double lastOutputSeconds,
-        Long longestGapMs,
-        Latencies latencyMs,
-        SteadyState steadyState) {
+        @Nullable Double firstOutputSeconds,
+        @Nullable Double lastOutputSeconds,
+        @Nullable Long longestGapMs,
+        @Nullable Latencies latencyMs,
+        @Nullable SteadyState steadyState) {
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record SteadyState(
-            long eventsPerSecond, long eventCount, double seconds, Latencies latencyMs, Map<String, CpuUsage> cpu) {}
+            long eventsPerSecond,
+            long eventCount,
+            double seconds,
+            @Nullable Latencies latencyMs,
+            @Nullable Map<String, CpuUsage> cpu) {}
 
-    public record Latencies(Percentiles hotCard, Percentiles otherCards) {}
+    public record Latencies(
+            @Nullable Percentiles hotCard, @Nullable Percentiles otherCards) {}
 
     public record Percentiles(
             long count,
@@ -31,5 +37,6 @@ public record WatchReport(
             @JsonProperty("p99_9") double p999,
             double max) {}
 
-    public record CpuUsage(double cpuSeconds, double cores, Long eventsPerCpuSecond) {}
+    public record CpuUsage(
+            double cpuSeconds, double cores, @Nullable Long eventsPerCpuSecond) {}
 }

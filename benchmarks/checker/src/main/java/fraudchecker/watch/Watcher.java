@@ -105,8 +105,8 @@ public final class Watcher {
                 manifest.validEventCount(),
                 measurements.getEventCount(),
                 manifest.rate(),
-                (total.startEpochMicros() - startEpochMicros) / 1000 / 1000.0,
-                (total.endEpochMicros() - startEpochMicros) / 1000 / 1000.0,
+                Clocks.convertToSeconds(total.startEpochMicros() - startEpochMicros),
+                Clocks.convertToSeconds(total.endEpochMicros() - startEpochMicros),
                 Math.max(curve.getLongestGapMicros(), complete ? 0 : getIdleMicros(measurements)) / 1000,
                 hasSchedule ? measurements.latencies.summarizeLatencies() : null,
                 steady == null

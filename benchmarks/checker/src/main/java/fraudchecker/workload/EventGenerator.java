@@ -6,6 +6,7 @@ import fraudchecker.util.Utf8;
 import fraudchecker.workload.EventRandom.Stream;
 import fraudchecker.workload.ReferencePlanner.Plan;
 import fraudchecker.workload.TypeSchedule.CaptureTiming;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates the event at an index as a pure function of the workload, so that threads and phases share no state.
@@ -59,7 +60,7 @@ public final class EventGenerator {
     }
 
     /** Returns the record value, which is null for one kind of invalid record. */
-    public byte[] generateValue(long index) {
+    public byte @Nullable [] generateValue(long index) {
         Payment payment = generatePayment(index);
         double selector = random.drawDouble(Stream.ENCODING, index);
         if (isInvalid(index)) {

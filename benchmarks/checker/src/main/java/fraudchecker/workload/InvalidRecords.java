@@ -5,10 +5,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a valid payment into a record that violates one input rule. A value in [0, 1) selects the rule. */
 final class InvalidRecords {
-    private static final UnaryOperator<String> NULL_KEY = json -> json;
+    private static final UnaryOperator<String> NULL_KEY = UnaryOperator.identity();
 
     private static final List<UnaryOperator<String>> CORRUPTIONS = List.of(
             NULL_KEY,
@@ -42,7 +43,7 @@ final class InvalidRecords {
     }
 
     /** The text is ASCII except for the character 0xff, which ISO-8859-1 encodes as a byte that is invalid in UTF-8. */
-    static byte[] encodeValue(Payment payment, double selector) {
+    static byte @Nullable [] encodeValue(Payment payment, double selector) {
         String text = selectCorruption(selector).apply(PaymentFormatter.formatPayment(payment));
         return text == null ? null : text.getBytes(StandardCharsets.ISO_8859_1);
     }

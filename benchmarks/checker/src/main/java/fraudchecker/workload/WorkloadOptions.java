@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 public final class WorkloadOptions {
@@ -14,12 +15,15 @@ public final class WorkloadOptions {
     Map<String, String> overrides = new HashMap<>();
 
     @Option(names = "--seed", description = "Overrides the property seed.")
+    @Nullable
     Long seed;
 
     @Option(names = "--events", description = "Overrides the property events: the size of the measured phase.")
+    @Nullable
     Long eventCount;
 
     @Option(names = "--partitions", description = "Overrides the property partitions.")
+    @Nullable
     Integer partitionCount;
 
     public Workload loadWorkload() throws IOException {
@@ -30,7 +34,7 @@ public final class WorkloadOptions {
         return Workload.loadFile(file, allOverrides);
     }
 
-    private static void addOverride(Map<String, String> overrides, String name, Number value) {
+    private static void addOverride(Map<String, String> overrides, String name, @Nullable Number value) {
         if (value != null) {
             overrides.put(name, value.toString());
         }

@@ -15,7 +15,7 @@ class ProgressCurveTest {
         List<Arrival> arrivals = new ArrayList<>();
         for (int commit = 0; commit < 6; commit++) {
             for (int poll = 0; poll < (commit == 5 ? 7 : 10); poll++) {
-                arrivals.add(new Arrival(commit * 2_000_000L + poll * 10_000, 200));
+                arrivals.add(new Arrival(commit * 2_000_000L + poll * 10_000L, 200));
             }
         }
         ProgressCurve curve = new ProgressCurve(arrivals);
