@@ -2,23 +2,38 @@ package io.keylane.protocol.message;
 
 import java.util.List;
 
-/** Messages between the workers of one attempt. */
+/** Messages between the workers of one attempt. Each pair of workers has one reliable ordered stream per direction. */
 public sealed interface ExchangeMessage extends Message {
+    Sender sender();
+
+    /** Returns the number of frames that the sender has received in order from the receiver of this message. */
+    long receivedFrameCount();
+
+    /** Identifies a worker by its index in the assignment of an attempt. */
+    record Sender(int jobId, int attempt, int workerIndex) {}
+
     /** Serialized keyed records of one epoch for one task. */
     record RecordChunk(int task, long epoch, byte[] records) {}
 
     /**
-     * One element of the ordered stream from one worker to another: {@code chunks}, then the sender's watermark, then
-     * the barrier of {@code epoch} if {@code closesEpoch}.
+     * One element of a stream: {@code chunks}, then the sender's watermark, then the barrier of {@code epoch} if
+     * {@code closesEpoch}.
+     *
+     * @param finishedBytes for each task of the sender, in task order, the chunk bytes from the receiver that it has
+     *     finished in this attempt
      */
-    record Frame(
-            int jobId,
-            int attempt,
-            int senderIndex,
-            long sequenceNumber,
-            long epoch,
-            List<RecordChunk> chunks,
-            long watermark,
-            boolean closesEpoch)
-            implements ExchangeMessage {}
+    record StreamElement(
+            long epoch, List<RecordChunk> chunks, long watermark, boolean closesEpoch, long[] finishedBytes) {}
+
+    /** Carries the element with index {@code sequenceNumber}, counted from 0. It is resent until it is acknowledged. */
+    record Frame(Sender sender, long receivedFrameCount, long sequenceNumber, StreamElement element)
+            implements ExchangeMessage {
+        @Override
+        public boolean isBulk() {
+            return true;
+        }
+    }
+
+    /** Sent if no frame has carried the acknowledgment in time. */
+    record FrameAcknowledgment(Sender sender, long receivedFrameCount) implements ExchangeMessage {}
 }
