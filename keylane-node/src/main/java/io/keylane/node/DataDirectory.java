@@ -1,0 +1,104 @@
+package io.keylane.node;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Properties;
+import java.util.zip.CRC32C;
+
+/** A data directory that this process has locked, and whose identity file names this cluster, role and node. */
+final class DataDirectory implements AutoCloseable {
+    static final String IDENTITY_FILE = "node.identity";
+
+    private static final String LOCK_FILE = "node.lock";
+    private static final String FORMAT_VERSION = "1";
+    private static final String CHECKSUM_PREFIX = "crc32c=";
+
+    private final FileChannel lockChannel;
+
+    private DataDirectory(FileChannel lockChannel) {
+        this.lockChannel = lockChannel;
+    }
+
+    /** Creates the directory and its identity file if they are missing. Failures are {@link StartupException}s. */
+    static DataDirectory open(Path directory, String clusterId, String roleName, String nodeName) {
+        Map<String, String> identity = new LinkedHashMap<>();
+        identity.put("format-version", FORMAT_VERSION);
+        identity.put("cluster-id", clusterId);
+        identity.put("node-name", nodeName);
+        identity.put("role", roleName);
+        try {
+            PrivateFiles.createDirectory(directory);
+            FileChannel channel =
+                    FileChannel.open(directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            try {
+                if (!tryLock(channel)) {
+                    throw new StartupException("Data directory %s is in use by another node".formatted(directory));
+                }
+                if (Files.exists(directory.resolve(IDENTITY_FILE))) {
+                    checkIdentity(directory, identity);
+                } else {
+                    writeIdentity(directory, identity);
+                }
+                return new DataDirectory(channel);
+            } catch (IOException | RuntimeException exception) {
+                channel.close();
+                throw exception;
+            }
+        } catch (IOException exception) {
+            throw new StartupException("Cannot use data directory %s: %s".formatted(directory, exception), exception);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockChannel.close();
+    }
+
+    private static boolean tryLock(FileChannel channel) throws IOException {
+        try {
+            return channel.tryLock() != null;
+        } catch (OverlappingFileLockException lockedInThisProcess) {
+            return false;
+        }
+    }
+
+    private static void writeIdentity(Path directory, Map<String, String> identity) throws IOException {
+        StringBuilder body = new StringBuilder();
+        identity.forEach(
+                (name, value) -> body.append(name).append('=').append(value).append('\n'));
+        PrivateFiles.writeFile(directory.resolve(IDENTITY_FILE), appendChecksum(body.toString()));
+    }
+
+    private static void checkIdentity(Path directory, Map<String, String> expectedIdentity) throws IOException {
+        Path file = directory.resolve(IDENTITY_FILE);
+        String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+        String body = text.substring(0, Math.max(0, text.lastIndexOf(CHECKSUM_PREFIX)));
+        if (!text.equals(appendChecksum(body))) {
+            throw new StartupException(
+                    "%s is corrupt; delete that file if the directory belongs to this node".formatted(file));
+        }
+        Properties identity = new Properties();
+        identity.load(new StringReader(body));
+        expectedIdentity.forEach((name, expected) -> {
+            if (!expected.equals(identity.getProperty(name))) {
+                throw new StartupException(
+                        "Data directory %s belongs to another cluster, node or version: %s=%s, expected %s"
+                                .formatted(directory, name, identity.getProperty(name), expected));
+            }
+        });
+    }
+
+    private static String appendChecksum(String body) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(body.getBytes(StandardCharsets.ISO_8859_1));
+        return "%s%s%08x\n".formatted(body, CHECKSUM_PREFIX, checksum.getValue());
+    }
+}

@@ -1,0 +1,42 @@
+package io.keylane.node;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Creates files and directories that only their owner can access. */
+public final class PrivateFiles {
+    private PrivateFiles() {}
+
+    /** Creates {@code directory} and its missing parents with mode 0700. An existing directory keeps its mode. */
+    public static void createDirectory(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            Files.createDirectories(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            forcePath(directory.toAbsolutePath().resolveSibling(""));
+        }
+    }
+
+    /** Atomically and durably replaces {@code file} with one of mode 0600. */
+    public static void writeFile(Path file, String text) throws IOException {
+        Path directory = file.toAbsolutePath().resolveSibling("");
+        Path temporaryFile = Files.createTempFile(
+                directory,
+                ".",
+                ".tmp",
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(temporaryFile, text);
+        forcePath(temporaryFile);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        forcePath(directory);
+    }
+
+    private static void forcePath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,170 @@
+package io.keylane.node.admin;
+
+import io.keylane.node.StartupException;
+import io.keylane.node.config.CommonSettings;
+import io.keylane.node.loop.SocketLoop;
+import io.keylane.node.security.TlsContexts;
+import io.keylane.protocol.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The admin API: one request per connection, each with the bearer token. It has its own socket thread, so it never
+ * delays the main loop, and only an authenticated request occupies a handler thread.
+ */
+public final class AdminServer implements AutoCloseable {
+    private static final int MAX_BODY_BYTES = 64 << 10;
+    private static final int MAX_CONCURRENT_REQUESTS = 64;
+    private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final AdminRoutes routes = new AdminRoutes();
+    private final byte[] expectedToken;
+    private final SocketLoop loop;
+    private final ExecutorService handlerThreads = new ThreadPoolExecutor(
+            0,
+            MAX_CONCURRENT_REQUESTS,
+            60,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            new DefaultThreadFactory("admin", true));
+    private final int port;
+
+    /** Listens on {@code address}. Until {@link #markStarted}, it answers 503. */
+    public AdminServer(
+            InetSocketAddress address, String token, @Nullable TlsContexts tls, Consumer<Throwable> failureHandler) {
+        expectedToken = token.getBytes(StandardCharsets.UTF_8);
+        SslContext context = tls == null ? null : tls.createServerContext();
+        loop = new SocketLoop("admin-loop", failureHandler);
+        try {
+            port = loop.bindPort(
+                    address, CommonSettings.ADMIN_PORT.name(), channel -> initializeChannel(channel, context));
+        } catch (StartupException exception) {
+            loop.close();
+            throw exception;
+        }
+    }
+
+    public int getPort() {
+        return port;
+    }
+
+    public void addRoute(String method, String path, AdminHandler handler) {
+        routes.addRoute(method, path, handler);
+    }
+
+    public void markStarted() {
+        routes.markStarted();
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+        handlerThreads.shutdownNow();
+    }
+
+    private void initializeChannel(Channel channel, @Nullable SslContext context) {
+        if (context != null) {
+            channel.pipeline().addLast(context.newHandler(channel.alloc()));
+        }
+        RequestHandler handler = new RequestHandler(loop.schedule(REQUEST_TIMEOUT_NANOS, channel::close));
+        channel.pipeline().addLast(new HttpServerCodec(), new HttpObjectAggregator(MAX_BODY_BYTES), handler);
+    }
+
+    private boolean isAuthenticated(FullHttpRequest request) {
+        String[] fields =
+                request.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
+        return fields.length == 2
+                && fields[0].equalsIgnoreCase("Bearer")
+                && MessageDigest.isEqual(expectedToken, fields[1].getBytes(StandardCharsets.UTF_8));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The connection closes whether or not a write succeeds.
+    private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+        private final EventLoop.ScheduledAction requestTimeout;
+        private boolean hasRequest;
+
+        RequestHandler(EventLoop.ScheduledAction requestTimeout) {
+            this.requestTimeout = requestTimeout;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+            if (hasRequest) {
+                return;
+            }
+            hasRequest = true;
+            if (request.decoderResult().isFailure()) {
+                sendResponse(context, AdminResponse.ofError(400, "Malformed or oversized HTTP request"));
+            } else if (!isAuthenticated(request)) {
+                sendResponse(
+                        context,
+                        AdminResponse.ofError(401, "Expected the header 'Authorization: Bearer <admin.token>'"));
+            } else {
+                requestTimeout.cancel();
+                submitRequest(context, request.method().name(), request.uri());
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            requestTimeout.cancel();
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+            if (cause instanceof Error) {
+                loop.reportFailure(cause);
+            }
+        }
+
+        private void submitRequest(ChannelHandlerContext context, String method, String uri) {
+            try {
+                handlerThreads.execute(() -> sendResponse(context, routes.handleRequest(method, uri)));
+            } catch (RejectedExecutionException exception) {
+                sendResponse(
+                        context,
+                        AdminResponse.ofError(503, "More than " + MAX_CONCURRENT_REQUESTS + " concurrent requests"));
+            }
+        }
+
+        private void sendResponse(ChannelHandlerContext context, AdminResponse response) {
+            ByteBuf body = Unpooled.wrappedBuffer(response.body().getBytes(StandardCharsets.UTF_8));
+            HttpResponseStatus status = HttpResponseStatus.valueOf(response.statusCode());
+            FullHttpResponse message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
+            message.headers()
+                    .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+                    .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes())
+                    .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+            if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
+                message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+            }
+            context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.keylane.node.config;
+
+import io.keylane.node.StartupException;
+import io.keylane.protocol.NodeEndpoint;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** The settings of every node, and the values that follow from them. */
+public final class CommonSettings {
+    public static final Setting<String> NODE_NAME =
+            new Setting<>("node.name", null, "The node's name, unique in the cluster.", SettingParsers::parseName);
+    public static final Setting<Path> DATA_DIRECTORY = new Setting<>(
+            "node.data-directory", null, "The directory for all that the node stores.", SettingParsers::parsePath);
+    public static final Setting<String> BIND_HOST = new Setting<>(
+            "node.bind-host",
+            "127.0.0.1",
+            "The address on which both ports listen.",
+            SettingParsers::parseNonEmptyText);
+    public static final Setting<Optional<String>> ADVERTISED_HOST = new Setting<>(
+            "node.advertised-host",
+            "auto",
+            "The address at which other nodes reach this one; auto is node.bind-host.",
+            SettingParsers.createOptionalParser("auto", SettingParsers::parseNonEmptyText));
+    public static final Setting<Integer> PORT = new Setting<>(
+            "node.port",
+            null,
+            "The port for other nodes; 0 selects a free one.",
+            SettingParsers.createIntParser(0, 65535));
+    public static final Setting<Integer> ADMIN_PORT = new Setting<>(
+            "node.admin-port",
+            null,
+            "The port of the admin API and the metrics; 0 selects a free one.",
+            SettingParsers.createIntParser(0, 65535));
+    public static final Setting<String> ZONE = new Setting<>(
+            "node.zone", "", "The node's failure domain, for the placement of replicas.", Function.identity());
+    public static final Setting<List<NodeEndpoint>> COORDINATORS = new Setting<>(
+            "cluster.coordinators",
+            null,
+            "The three coordinators, as name@host:port separated by commas.",
+            SettingParsers::parseEndpoints);
+    public static final Setting<Path> SECURITY_DIRECTORY = new Setting<>(
+            "cluster.security-directory",
+            null,
+            "The directory with the cluster's credentials, from keylane init.",
+            SettingParsers::parsePath);
+    public static final Setting<Optional<Boolean>> TLS = new Setting<>(
+            "cluster.tls",
+            "auto",
+            "Whether all connections use mutual TLS; auto is true unless node.bind-host is a loopback address.",
+            SettingParsers.createOptionalParser("auto", SettingParsers::parseBoolean));
+    public static final Setting<Boolean> FAULT_INJECTION = new Setting<>(
+            "cluster.fault-injection",
+            "false",
+            "Whether the admin API may partition this node from others, for fault tests.",
+            SettingParsers::parseBoolean);
+
+    public static final List<Setting<?>> ALL = List.of(
+            NODE_NAME,
+            DATA_DIRECTORY,
+            BIND_HOST,
+            ADVERTISED_HOST,
+            PORT,
+            ADMIN_PORT,
+            ZONE,
+            COORDINATORS,
+            SECURITY_DIRECTORY,
+            TLS,
+            FAULT_INJECTION);
+
+    private CommonSettings() {}
+
+    public static InetAddress resolveBindAddress(Configuration configuration) {
+        String host = configuration.get(BIND_HOST);
+        try {
+            return InetAddress.getByName(host);
+        } catch (UnknownHostException exception) {
+            throw new StartupException("Cannot resolve %s=%s".formatted(BIND_HOST.name(), host), exception);
+        }
+    }
+
+    /** Throws {@link StartupException} if TLS is disabled on an address that other machines can reach. */
+    public static boolean isTlsEnabled(Configuration configuration) {
+        boolean isRequired = !resolveBindAddress(configuration).isLoopbackAddress();
+        boolean isEnabled = configuration.get(TLS).orElse(isRequired);
+        if (isRequired && !isEnabled) {
+            throw new StartupException("%s=false requires a loopback address, but %s=%s"
+                    .formatted(TLS.name(), BIND_HOST.name(), configuration.get(BIND_HOST)));
+        }
+        return isEnabled;
+    }
+
+    public static String getAdvertisedHost(Configuration configuration) {
+        return configuration.get(ADVERTISED_HOST).orElseGet(() -> {
+            if (resolveBindAddress(configuration).isAnyLocalAddress()) {
+                throw new StartupException("%s is required because %s=%s is a wildcard address"
+                        .formatted(ADVERTISED_HOST.name(), BIND_HOST.name(), configuration.get(BIND_HOST)));
+            }
+            return configuration.get(BIND_HOST);
+        });
+    }
+}

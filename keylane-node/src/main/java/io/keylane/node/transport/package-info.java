@@ -1,0 +1,5 @@
+/** Messages over TCP: framing, the handshake, connections and send buffers. */
+@NullMarked
+package io.keylane.node.transport;
+
+import org.jspecify.annotations.NullMarked;
