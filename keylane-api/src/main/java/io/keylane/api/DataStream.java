@@ -55,6 +55,9 @@ public final class DataStream<T> {
                     "maxOutOfOrderness=%s must not be negative".formatted(maxOutOfOrderness));
         }
         requireNoKeyedInput("withEventTime");
+        if (graph.hasEventTime(node.getSource())) {
+            throw new IllegalArgumentException("withEventTime may be called only once per source");
+        }
         return addOperation(new Operation.EventTime<T>(eventTimeMillis, maxOutOfOrderness.toMillis()));
     }
 

@@ -10,4 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param inputSideOutput the side output of {@code input} that this node consumes; null for its main output
  */
 public record GraphNode(
-        int index, @Nullable GraphNode input, @Nullable SideOutput<?> inputSideOutput, Operation operation) {}
+        int index, @Nullable GraphNode input, @Nullable SideOutput<?> inputSideOutput, Operation operation) {
+    /** Returns the source node from which this node's records derive. */
+    public GraphNode getSource() {
+        return input == null ? this : input.getSource();
+    }
+}

@@ -1,0 +1,201 @@
+package io.keylane.engine.cache;
+
+import java.util.function.IntFunction;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.KeyGroups;
+import java.util.Arrays;
+
+/**
+ * A write-back cache that appends serialized entries to pages and evicts the oldest page. A hit on an old page copies
+ * the entry forward, which approximates LRU.
+ *
+ * <p>Thread ownership: the task's loop.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>An entry that is written or pinned stays until the newest epoch of that moment has completed. So it outlasts
+ *       each record that was pending then, and each read that such a record waits for.
+ *   <li>An entry has one version per epoch that wrote it; the index points to the newest.
+ *   <li>The last write of an entry that is not cached is at or below {@link #getEvictedEpoch}.
+ * </ul>
+ */
+public final class StateCache {
+    private final long budgetBytes;
+    private final PageLog pages;
+    private final CacheIndex index = new CacheIndex();
+    private final ByteReader reader = new ByteReader(new byte[0]);
+    private final EntryCursor cursor = new EntryCursor();
+    private final ByteWriter entryWriter = new ByteWriter();
+    private long newestEpoch;
+    private long completedEpoch;
+    private long evictedEpoch;
+
+    public StateCache(long budgetBytes, long parentEpoch) {
+        this.budgetBytes = Math.min(budgetBytes, PageLog.MAX_BUDGET_BYTES);
+        pages = new PageLog(budgetBytes);
+        newestEpoch = parentEpoch + 1;
+        completedEpoch = parentEpoch;
+        evictedEpoch = parentEpoch;
+    }
+
+    public static int hashKey(byte[] key, int offset, int length) {
+        return KeyGroups.hashKey(key, offset, length);
+    }
+
+    /** Must be called before a record of {@code epoch} uses the cache. */
+    public void openEpoch(long epoch) {
+        newestEpoch = Math.max(newestEpoch, epoch);
+    }
+
+    public void completeCheckpoint(long epoch) {
+        completedEpoch = epoch;
+    }
+
+    /** Returns whether the entry is cached, and if so keeps it for all pending records. */
+    public boolean pinEntry(int hash, byte[] key) {
+        int slot = findSlot(hash, key, 0, key.length);
+        if (slot == CacheIndex.NO_SLOT) {
+            return false;
+        }
+        int address = index.getAddress(slot);
+        CachePage page = pages.getPage(address);
+        int offset = PageLog.getOffset(address);
+        if (pages.getAge(page) > budgetBytes / 2 && page.getEpoch(offset) <= completedEpoch) {
+            int bodyOffset = offset + CachePage.HEADER_BYTES;
+            int length = reader.getPosition() - bodyOffset;
+            page.addFlags(offset, CachePage.UNINDEXED);
+            int copy = appendEntry(hash, page.getShard(offset), completedEpoch, page.bytes, bodyOffset, length, length);
+            index.setAddress(slot, hash, copy);
+        } else {
+            page.pinEpoch = newestEpoch;
+        }
+        return true;
+    }
+
+    /** Points {@code cellReader} at the entry's cell, valid until the cache changes. Returns false if not cached. */
+    public boolean findCell(int hash, byte[] key, ByteReader cellReader) {
+        if (findSlot(hash, key, 0, key.length) == CacheIndex.NO_SLOT) {
+            return false;
+        }
+        cellReader.reset(reader.getArray(), cursor.getCellOffset(), cursor.getCellLength());
+        return true;
+    }
+
+    /** Caches a cell from storage, unless the entry is cached already. */
+    public void addCleanEntry(int hash, int shard, byte[] key, byte[] cell, int cellOffset, int cellLength) {
+        if (findSlot(hash, key, 0, key.length) == CacheIndex.NO_SLOT) {
+            entryWriter.truncate(0);
+            Entries.writeKey(entryWriter, key, 0, key.length);
+            entryWriter.writeBytes(cell, cellOffset, cellLength);
+            int length = entryWriter.getSize();
+            index.addEntry(hash, appendEntry(hash, shard, completedEpoch, entryWriter.getArray(), 0, length, length));
+        }
+    }
+
+    /** Writes the entry at {@code entryOffset} of {@code bytes}, which {@code entry} has read. */
+    public void writeEntry(DirtyEntries dirty, int shard, byte[] bytes, int entryOffset, EntryCursor entry) {
+        int length = entry.getCellOffset() + entry.getCellLength() - entryOffset;
+        int hash = hashKey(bytes, entry.getKeyOffset(), entry.getKeyLength());
+        int slot = findSlot(hash, bytes, entry.getKeyOffset(), entry.getKeyLength());
+        int capacity = length;
+        if (slot != CacheIndex.NO_SLOT) {
+            int oldAddress = index.getAddress(slot);
+            CachePage page = pages.getPage(oldAddress);
+            int offset = PageLog.getOffset(oldAddress);
+            if (page.getEpoch(offset) != dirty.epoch) {
+                page.addFlags(offset, CachePage.UNINDEXED);
+            } else if (length <= page.getCapacity(offset)) {
+                System.arraycopy(bytes, entryOffset, page.bytes, offset + CachePage.HEADER_BYTES, length);
+                page.pinEpoch = newestEpoch;
+                return;
+            } else {
+                page.addFlags(offset, CachePage.UNINDEXED | CachePage.OVERWRITTEN);
+                // A value that grows with each write is then moved only a logarithmic number of times.
+                capacity += length / 4;
+            }
+        }
+        int address = appendEntry(hash, shard, dirty.epoch, bytes, entryOffset, length, capacity);
+        dirty.addEntry(address, length);
+        if (slot == CacheIndex.NO_SLOT) {
+            index.addEntry(hash, address);
+        } else {
+            index.setAddress(slot, hash, address);
+        }
+    }
+
+    /** Appends the last version of each entry of a drained epoch to the writer of its shard. Returns their number. */
+    public int copyDirtyEntries(DirtyEntries dirty, IntFunction<ByteWriter> shardWriters) {
+ int entryCount = 0;
+        for (int dirtyIndex = 0; dirtyIndex < dirty.addressCount; dirtyIndex++) {
+            int address = dirty.addresses[dirtyIndex];
+            CachePage page = pages.getPage(address);
+            int offset = PageLog.getOffset(address);
+            if (!page.hasFlag(offset, CachePage.OVERWRITTEN)) {
+                readBody(page, offset);
+                int bodyOffset = offset + CachePage.HEADER_BYTES;
+                shardWriters.apply(page.getShard(offset)).writeBytes(page.bytes, bodyOffset, reader.getPosition() - bodyOffset);
+entryCount++;}
+        }
+return entryCount;
+    }
+
+    /**
+     * Evicts pages until the cache and {@code reservedBytes} fit the budget. Returns false if a pinned page prevents
+     * that.
+     */
+    public boolean evictPages(long reservedBytes) {
+        CachePage page;
+        while (getByteCount() + reservedBytes > budgetBytes && (page = pages.getOldestPage()) != null) {
+            if (page.pinEpoch > completedEpoch) {
+                return false;
+            }
+            for (int offset = 0; offset < page.size; offset += CachePage.HEADER_BYTES + page.getCapacity(offset)) {
+                if (!page.hasFlag(offset, CachePage.UNINDEXED)) {
+                    index.removeEntry(page.getHash(offset), PageLog.getAddress(page, offset));
+                }
+            }
+            evictedEpoch = Math.max(evictedEpoch, page.pinEpoch);
+            pages.removeOldestPage();
+        }
+        return true;
+    }
+
+    public long getEvictedEpoch() {
+        return evictedEpoch;
+    }
+
+    public long getByteCount() {
+        return pages.getByteCount() + index.getByteCount();
+    }
+
+    /** Returns the entry's index slot, and leaves {@code reader} and {@code cursor} on its body. */
+    private int findSlot(int hash, byte[] key, int keyOffset, int keyLength) {
+        for (int slot = index.findFirstSlot(hash); slot != CacheIndex.NO_SLOT; slot = index.findNextSlot(hash, slot)) {
+            int address = index.getAddress(slot);
+            CachePage page = pages.getPage(address);
+            readBody(page, PageLog.getOffset(address));
+            int start = cursor.getKeyOffset();
+            if (Arrays.equals(page.bytes, start, start + cursor.getKeyLength(), key, keyOffset, keyOffset + keyLength)) {
+                return slot;
+            }
+        }
+        return CacheIndex.NO_SLOT;
+    }
+
+    private void readBody(CachePage page, int offset) {
+        cursor.readEntry(reader.reset(page.bytes, offset + CachePage.HEADER_BYTES, page.getCapacity(offset)));
+    }
+
+    private int appendEntry(int hash, int shard, long epoch, byte[] body, int bodyOffset, int length, int minCapacity) {
+        int capacity = (minCapacity + CachePage.ALIGNMENT - 1) & -CachePage.ALIGNMENT;
+        CachePage page = pages.reservePage(CachePage.HEADER_BYTES + capacity);
+        int offset = page.appendEntry(hash, capacity, epoch, shard);
+        System.arraycopy(body, bodyOffset, page.bytes, offset + CachePage.HEADER_BYTES, length);
+        page.pinEpoch = newestEpoch;
+        return PageLog.getAddress(page, offset);
+    }
+}

@@ -1,0 +1,96 @@
+package io.keylane.engine.epoch;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.cache.DirtyEntries;
+import io.keylane.engine.timer.TimerChanges;
+import io.keylane.engine.timer.TimerCursor;
+import io.keylane.protocol.SourcePosition;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The effects and the pending work of one checkpoint epoch of a task. */
+public final class Epoch {
+    private final long number;
+    private final DirtyEntries dirtyEntries;
+    private final TimerChanges timerChanges;
+    private final ByteWriter outbox;
+    private @Nullable Epoch next;
+    private @Nullable TimerCursor endCursor;
+    private List<SourcePosition> positions = List.of();
+    private int pendingCount;
+
+    Epoch(long number, TimerChanges timerChanges, ByteWriter outbox) {
+        this.number = number;
+        this.dirtyEntries = new DirtyEntries(number);
+        this.timerChanges = timerChanges;
+        this.outbox = outbox;
+    }
+
+    public long getNumber() {
+        return number;
+    }
+
+    public DirtyEntries getDirtyEntries() {
+        return dirtyEntries;
+    }
+
+    public TimerChanges getTimerChanges() {
+        return timerChanges;
+    }
+
+    public ByteWriter getOutbox() {
+        return outbox;
+    }
+
+    public void addPendingWork() {
+        pendingCount++;
+    }
+
+    public void finishPendingWork() {
+        pendingCount--;
+    }
+
+    /** Returns the first epoch from this one on in which the cursor passes the due timer {@code timerKey}. */
+    public Epoch findFiringEpoch(byte[] timerKey) {
+        Epoch epoch = this;
+        while (epoch.endCursor != null && !epoch.endCursor.isDue(timerKey)) {
+            epoch = Objects.requireNonNull(epoch.next);
+        }
+        return epoch;
+    }
+
+    public void setPositions(List<SourcePosition> sourcePositions) {
+        positions = sourcePositions;
+    }
+
+    public List<SourcePosition> getPositions() {
+        return positions;
+    }
+
+    /** Returns the effective watermark at the epoch's barrier. */
+    public long getEndWatermark() {
+        return Objects.requireNonNull(endCursor).watermark();
+    }
+
+    long getByteCount() {
+        return dirtyEntries.getByteCount() + timerChanges.getByteCount() + outbox.getSize();
+    }
+
+    boolean isDrained() {
+        return endCursor != null && pendingCount == 0;
+    }
+
+    void close(TimerCursor cursor) {
+        endCursor = cursor;
+    }
+
+    @Nullable
+    Epoch getNext() {
+        return next;
+    }
+
+    void setNext(Epoch epoch) {
+        next = epoch;
+    }
+}

@@ -1,0 +1,169 @@
+package io.keylane.engine.epoch;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.cache.StateCache;
+import io.keylane.engine.client.StateClient;
+import io.keylane.engine.timer.TimerService;
+import io.keylane.protocol.message.StorageMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The epochs of a task, which overlap: closed ones drain, the open one runs, and later ones only prefetch. Epochs are
+ * staged in order, each when it has drained.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+public final class EpochQueue {
+    private static final byte[] NO_BYTES = {};
+    private static final int MAX_REUSED_WRITER_BYTES = 256 << 10;
+
+    /** Receives each epoch whose segments have a quorum, in order. */
+    public interface DurabilityListener {
+        void handleDurableEpoch(Epoch epoch, byte[] outbox, int placementVersion);
+    }
+
+    private record StagedEpoch(long number, long byteCount) {}
+
+    private final int[] shards;
+    private final StateCache cache;
+    private final TimerService timers;
+    private final StateClient client;
+    private final DurabilityListener listener;
+    private final @Nullable ByteWriter[] shardWriters;
+    private final ArrayDeque<StagedEpoch> stagedEpochs = new ArrayDeque<>();
+    private Epoch oldestEpoch;
+    private Epoch openEpoch;
+    private @Nullable ByteWriter spareOutbox;
+    private long stagedBytes;
+    private long stagedEntryCount;
+
+    /** {@code shards} is ascending. */
+    public EpochQueue(long parentEpoch, int[] shards, StateCache cache, TimerService timers, StateClient client, DurabilityListener listener) {
+        this.shards = shards;
+        this.cache = cache;
+        this.timers = timers;
+        this.client = client;
+        this.listener = listener;
+        shardWriters = new ByteWriter[shards[shards.length - 1] + 1];
+        oldestEpoch = createEpoch(parentEpoch + 1);
+        openEpoch = oldestEpoch;
+    }
+
+    /** Returns the epoch after the last aligned barrier. */
+    public Epoch getOpenEpoch() {
+        return openEpoch;
+    }
+
+    /** Returns the open epoch or a later one. */
+    public Epoch getEpoch(long number) {
+        if (number < openEpoch.getNumber()) {
+            throw new IllegalStateException("epoch=%d is closed: openEpoch=%d".formatted(number, openEpoch.getNumber()));
+        }
+        Epoch epoch = openEpoch;
+        while (epoch.getNumber() < number) {
+            Epoch next = epoch.getNext();
+            if (next == null) {
+                next = createEpoch(epoch.getNumber() + 1);
+                epoch.setNext(next);
+            }
+            epoch = next;
+        }
+        return epoch;
+    }
+
+    public void closeEpoch(long number) {
+        if (number != openEpoch.getNumber()) {
+            throw new IllegalStateException("Barrier of epoch=%d arrived in epoch=%d".formatted(number, openEpoch.getNumber()));
+        }
+        openEpoch.close(timers.getCursor());
+        openEpoch = getEpoch(number + 1);
+    }
+
+    /** Returns whether any epoch was staged. */
+    public boolean stageDrainedEpochs() {
+        boolean isAnyStaged = oldestEpoch.isDrained();
+        while (oldestEpoch.isDrained()) {
+            stageEpoch(oldestEpoch);
+            oldestEpoch = Objects.requireNonNull(oldestEpoch.getNext());
+        }
+        return isAnyStaged;
+    }
+
+    public void completeCheckpoint(long number) {
+        while (!stagedEpochs.isEmpty() && stagedEpochs.getFirst().number() <= number) {
+            stagedBytes -= stagedEpochs.removeFirst().byteCount();
+        }
+    }
+
+    /** Returns the size of the largest epoch that still receives input. */
+    public long getOpenBytes() {
+        long byteCount = 0;
+        for (Epoch epoch = openEpoch; epoch != null; epoch = epoch.getNext()) {
+            byteCount = Math.max(byteCount, epoch.getByteCount());
+        }
+        return byteCount;
+    }
+
+    /** Returns the size of all epochs whose checkpoint has not completed. */
+    public long getIncompleteBytes() {
+        long byteCount = stagedBytes;
+        for (Epoch epoch = oldestEpoch; epoch != null; epoch = epoch.getNext()) {
+            byteCount += epoch.getByteCount();
+        }
+        return byteCount;
+    }
+
+    public long getStagedEntryCount() {
+        return stagedEntryCount;
+    }
+
+    private Epoch createEpoch(long number) {
+        ByteWriter outbox = spareOutbox == null ? new ByteWriter() : spareOutbox;
+        spareOutbox = null;
+        cache.openEpoch(number);
+        return new Epoch(number, timers.openEpoch(number), outbox);
+    }
+
+    private void stageEpoch(Epoch epoch) {
+        stagedEpochs.addLast(new StagedEpoch(epoch.getNumber(), epoch.getByteCount()));
+        stagedBytes += epoch.getByteCount();
+        stagedEntryCount += cache.copyDirtyEntries(epoch.getDirtyEntries(), this::getShardWriter);
+        stagedEntryCount += epoch.getTimerChanges().writeEntries(this::getShardWriter);
+        byte[] outbox = epoch.getOutbox().toByteArray();
+        spareOutbox = epoch.getOutbox();
+        spareOutbox.truncate(0);
+
+        List<StorageMessage.Segment> segments = new ArrayList<>(shards.length);
+        for (int shard : shards) {
+            segments.add(new StorageMessage.Segment(shard, takeEntries(shard), shard == shards[0] ? outbox : NO_BYTES));
+        }
+        client.stageEpoch(epoch.getNumber(), epoch.getEndWatermark(), segments,
+                placementVersion -> listener.handleDurableEpoch(epoch, outbox, placementVersion));
+    }
+
+    private ByteWriter getShardWriter(int shard) {
+        ByteWriter writer = shardWriters[shard];
+        if (writer == null) {
+            writer = new ByteWriter();
+            shardWriters[shard] = writer;
+        }
+        return writer;
+    }
+
+    private byte[] takeEntries(int shard) {
+        ByteWriter writer = shardWriters[shard];
+        if (writer == null || writer.getSize() == 0) {
+            return NO_BYTES;
+        }
+        byte[] entries = writer.toByteArray();
+        writer.truncate(0);
+        if (entries.length > MAX_REUSED_WRITER_BYTES) {
+            shardWriters[shard] = null;
+        }
+        return entries;
+    }
+}

@@ -1,0 +1,81 @@
+package io.keylane.engine.keyed;
+
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.SideOutput;
+import io.keylane.api.function.Timer;
+import java.util.Objects;
+
+/** Calls keyed functions, and applies their operator's policy for exceptions. */
+final class FunctionRunner {
+    private final StateLoader loader;
+    private final OutboxTarget outboxTarget;
+    private final RequestReader bodyReader;
+    private final CallbackContext context;
+
+    FunctionRunner(StateLoader loader, OutboxTarget outboxTarget) {
+        this.loader = loader;
+        this.outboxTarget = outboxTarget;
+        bodyReader = new RequestReader(loader);
+        context = new CallbackContext(loader);
+    }
+
+    /** Runs the body, which requests state. An exception takes effect at the invocation's position in its key's order. */
+    void runBody(Invocation invocation, Object key) {
+        KeyedFunction<Object, Object, Object> function = invocation.key.operator.operation.function();
+        bodyReader.bind(invocation, null);
+        try {
+            invocation.callback = Objects.requireNonNull(
+                    invocation.timerKey == null
+                            ? function.processRecord(key, invocation.input, bodyReader)
+                            : function.processTimer(key, (Timer) invocation.input, bodyReader),
+                    "The keyed function returned no callback");
+        } catch (RuntimeException exception) {
+            invocation.callback = unused -> {
+                throw exception;
+            };
+        } catch (Throwable error) {
+            throw invocation.locateException(error);
+        } finally {
+            bodyReader.bind(null, null);
+        }
+    }
+
+    /** Runs the next callback. Afterwards, {@code invocation.callback} is its continuation or null. */
+    void runCallback(Invocation invocation, WriteSet writeSet) {
+        Callback<Object> callback = Objects.requireNonNull(invocation.callback);
+        invocation.callback = null;
+        invocation.callbackCount++;
+        context.bind(invocation, writeSet);
+        loader.setRunningInvocation(invocation);
+        outboxTarget.setWriter(writeSet.output);
+        try {
+            try {
+                callback.run(context);
+            } catch (Exception exception) {
+                if (!emitDeadLetter(invocation, writeSet, exception)) {
+                    throw exception;
+                }
+            }
+        } catch (Throwable exception) {
+            throw invocation.locateException(exception);
+        } finally {
+            context.bind(null, null);
+            loader.setRunningInvocation(null);
+        }
+    }
+
+    private static boolean emitDeadLetter(Invocation invocation, WriteSet writeSet, Exception exception) {
+        KeyedOperator operator = invocation.key.operator;
+        SideOutput<DeadLetter> tag = operator.operation.deadLetters();
+        if (tag == null) {
+            return false;
+        }
+        writeSet.clear();
+        invocation.callback = null;
+        Object key = operator.operation.keySerializer().fromBytes(invocation.key.bytes);
+        operator.output.emit(tag, new DeadLetter(operator.operation.name(), key, invocation.input, invocation.partition, invocation.offset, exception));
+        return true;
+    }
+}

@@ -1,0 +1,81 @@
+package io.keylane.engine.keyed;
+
+import io.keylane.api.function.Callback;
+import io.keylane.engine.epoch.Epoch;
+import io.keylane.engine.timer.TimerCursor;
+import io.keylane.protocol.format.StorageKeys;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A record or due timer, from its arrival until its effects are applied. */
+public final class Invocation {
+    /** The sender index of a record that did not come through the exchange, and of a timer. */
+    public static final int NO_SENDER = -1;
+
+    final OperatorKey key;
+    final Epoch epoch;
+
+    /** The record, or the {@code Timer}. */
+    final Object input;
+
+    final int partition;
+    final long offset;
+    final int senderIndex;
+
+    /** The serialized size of the input. */
+    final int byteCount;
+
+    /** The storage key of a timer; null for a record. */
+    byte @Nullable [] timerKey;
+
+    /** Whether the timer was deleted after it became due. */
+    boolean isCancelled;
+
+    /** The position of a record among the timers of its key. Set with {@code queue}. */
+    @Nullable
+    TimerCursor cursor;
+
+    long watermark;
+
+    /** Null while the record is held behind an early barrier. */
+    @Nullable
+    KeyQueue queue;
+
+    @Nullable
+    Invocation nextRecord;
+
+    @Nullable
+    Callback<Object> callback;
+
+    /** The number of callbacks that have started. */
+    int callbackCount;
+
+    int outstandingReadCount;
+
+    /** The last of the reads that hold a fetch. */
+    @Nullable
+    StateRead<?> lastFetchedRead;
+
+    /** The effects so far, between two callbacks. */
+    @Nullable
+    WriteSet writeSet;
+
+    public Invocation(OperatorKey key, Epoch epoch, Object input, int partition, long offset, int senderIndex, int byteCount) {
+        this.key = key;
+        this.epoch = epoch;
+        this.input = input;
+        this.partition = partition;
+        this.offset = offset;
+        this.senderIndex = senderIndex;
+        this.byteCount = byteCount;
+    }
+
+    /** Returns whether {@code dueTimerKey} precedes this record in the order of its key. */
+    boolean followsTimer(byte[] dueTimerKey) {
+        return Objects.requireNonNull(cursor).isDue(dueTimerKey) || StorageKeys.getTimerTime(dueTimerKey) <= watermark;
+    }
+
+    OperatorException locateException(Throwable cause) {
+        return new OperatorException(key.operator.operation.name(), partition, offset, cause);
+    }
+}

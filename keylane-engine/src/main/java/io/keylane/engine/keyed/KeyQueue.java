@@ -1,0 +1,80 @@
+package io.keylane.engine.keyed;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The pending records and due timers of one key. It exists only while there are any. */
+final class KeyQueue {
+    final OperatorKey key;
+
+    /** Whether the queue is in the executor's ready list, or running. */
+    boolean isScheduled;
+
+    /** The invocation whose first callback has started and whose last has not finished. */
+    private @Nullable Invocation owner;
+
+    private @Nullable Invocation firstRecord;
+    private @Nullable Invocation lastRecord;
+    private @Nullable TreeMap<byte[], Invocation> dueTimers;
+
+    KeyQueue(OperatorKey key) {
+        this.key = key;
+    }
+
+    void addRecord(Invocation record) {
+        if (lastRecord == null) {
+            firstRecord = record;
+        } else {
+            lastRecord.nextRecord = record;
+        }
+        lastRecord = record;
+    }
+
+    void addTimer(byte[] timerKey, Invocation timer) {
+        if (dueTimers == null) {
+            dueTimers = new TreeMap<>(Arrays::compareUnsigned);
+        }
+        dueTimers.put(timerKey, timer);
+    }
+
+    /** Returns a due timer that has not started. */
+    @Nullable
+    Invocation findTimer(byte[] timerKey) {
+        return dueTimers == null ? null : dueTimers.get(timerKey);
+    }
+
+    /** Returns the invocation that runs next, or null if the queue is empty. */
+    @Nullable
+    Invocation peekInvocation() {
+        if (owner != null) {
+            return owner;
+        }
+        Map.Entry<byte[], Invocation> timer = dueTimers == null ? null : dueTimers.firstEntry();
+        return timer != null && (firstRecord == null || firstRecord.followsTimer(timer.getKey())) ? timer.getValue() : firstRecord;
+    }
+
+    /** Gives the key to the result of {@link #peekInvocation}. */
+    void acquireKey(Invocation invocation) {
+        if (owner != null) {
+            return;
+        }
+        owner = invocation;
+        if (invocation.timerKey != null) {
+            Objects.requireNonNull(dueTimers).remove(invocation.timerKey);
+        } else {
+            firstRecord = invocation.nextRecord;
+            // A dead object in the old generation would otherwise keep all later records of a busy key alive.
+            invocation.nextRecord = null;
+            if (firstRecord == null) {
+                lastRecord = null;
+            }
+        }
+    }
+
+    void releaseKey() {
+        owner = null;
+    }
+}

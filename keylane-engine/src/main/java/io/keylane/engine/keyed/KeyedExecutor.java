@@ -1,0 +1,283 @@
+package io.keylane.engine.keyed;
+
+import io.keylane.api.function.Timer;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.engine.cache.StateCache;
+import io.keylane.engine.client.StateClient;
+import io.keylane.engine.epoch.Epoch;
+import io.keylane.engine.epoch.EpochQueue;
+import io.keylane.engine.timer.TimerChanges;
+import io.keylane.engine.timer.TimerCursor;
+import io.keylane.engine.timer.TimerService;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.KeyGroups;
+import io.keylane.protocol.format.StorageKeys;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The in-flight tracker: it runs the records and timers of each key in order, and different keys independently.
+ *
+ * <p>Thread ownership: the task's loop. User callbacks run only within {@link #runReadyKeys}.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>A record carries the timer cursor of the moment when it joined its key's queue. Timers below that cursor run
+ *       before it, even those that an earlier record sets afterwards.
+ *   <li>The epochs of a key's invocations never decrease.
+ *   <li>An invocation counts as pending in its epoch until all its reads have returned.
+ * </ul>
+ */
+public final class KeyedExecutor {
+    /** The approximate heap size of an invocation with its reads, without its input and the fetched cells. */
+    public static final int INVOCATION_OVERHEAD_BYTES = 512;
+
+    /** The callbacks that one key runs before the other keys get their turn. */
+    private static final int KEY_SLICE_LENGTH = 256;
+
+    /** Is told of progress. */
+    public interface Listener {
+        /** A key has become ready, so {@link #runReadyKeys} must be called. */
+        void handleReadyKey();
+
+        void handleFinishedRecord(int senderIndex, int byteCount);
+    }
+
+    private final EpochQueue epochs;
+    private final StateCache cache;
+    private final TimerService timers;
+    private final long[] keyGroupWatermarks;
+    private final Listener listener;
+    private final StateLoader loader;
+    private final FunctionRunner runner;
+    private final Map<Integer, KeyedOperator> operatorsById = new HashMap<>();
+    private final Map<OperatorKey, KeyQueue> queues = new HashMap<>();
+    private final ArrayDeque<KeyQueue> readyQueues = new ArrayDeque<>();
+    private final ByteReader entryReader = new ByteReader(new byte[0]);
+    private final EntryCursor entry = new EntryCursor();
+    private List<Invocation> heldRecords = new ArrayList<>();
+    private WriteSet spareWriteSet = new WriteSet();
+    private long pendingCount;
+    private long pendingInputBytes;
+    private long finishedRecordCount;
+    private long firedTimerCount;
+    private long timersSetByRecords;
+
+    public KeyedExecutor(EpochQueue epochs, StateCache cache, TimerService timers, StateClient client, OutboxTarget outboxTarget, long[] keyGroupWatermarks, Listener listener) {
+        this.epochs = epochs;
+        this.cache = cache;
+        this.timers = timers;
+        this.keyGroupWatermarks = keyGroupWatermarks;
+        this.listener = listener;
+        loader = new StateLoader(cache, client, this::scheduleIfNext);
+        runner = new FunctionRunner(loader, outboxTarget);
+    }
+
+    public void addOperator(KeyedOperator operator) {
+        operatorsById.put(operator.id, operator);
+    }
+
+    /** Runs the body of a record. It joins its key's queue when its epoch is open. */
+    public void admitRecord(Invocation record, Object key) {
+        startInvocation(record, key);
+        if (record.epoch == epochs.getOpenEpoch()) {
+            enqueueRecord(record);
+        } else {
+            heldRecords.add(record);
+        }
+    }
+
+    /** Queues the held records of the epoch that has just been opened. */
+    public void releaseHeldRecords() {
+        List<Invocation> records = heldRecords;
+        heldRecords = new ArrayList<>();
+        for (Invocation record : records) {
+            if (record.epoch == epochs.getOpenEpoch()) {
+                enqueueRecord(record);
+            } else {
+                heldRecords.add(record);
+            }
+        }
+    }
+
+    /** Queues a timer that the cursor passes. The timer of an operator that the job no longer has is deleted. */
+    public void admitTimer(int shard, byte[] timerKey) {
+        StorageKeys.DecodedKey decoded = StorageKeys.decodeKey(timerKey);
+        KeyedOperator operator = operatorsById.get(decoded.stateId());
+        Epoch epoch = epochs.getOpenEpoch();
+        if (operator == null) {
+            epoch.getTimerChanges().recordChange(shard, timerKey, false);
+            return;
+        }
+        int keyHash = KeyGroups.hashKey(decoded.key(), 0, decoded.key().length);
+        KeyQueue queue = getQueue(new OperatorKey(operator, decoded.key(), keyHash, keyGroupWatermarks.length));
+        enqueueTimer(queue, timerKey, decoded, epoch, decoded.timeMillis() - 1);
+    }
+
+    /** Runs about {@code maxCallbackCount} callbacks at most, and returns whether keys are still ready. */
+    public boolean runReadyKeys(int maxCallbackCount) {
+        for (int callbackCount = 0; callbackCount < maxCallbackCount && !readyQueues.isEmpty(); ) {
+            callbackCount += runQueue(readyQueues.removeFirst());
+        }
+        return !readyQueues.isEmpty();
+    }
+
+    public long getPendingCount() {
+        return pendingCount;
+    }
+
+    /** Returns whether every pending record waits for a barrier. */
+    public boolean isDrained() {
+        return queues.isEmpty();
+    }
+
+    /** Returns the number of invocations that wait behind another one of their key, or behind a barrier. */
+    public long getBlockedCount() {
+        return pendingCount - queues.size();
+    }
+
+    public long getPendingBytes() {
+        return pendingCount * INVOCATION_OVERHEAD_BYTES + pendingInputBytes + loader.getFetchBytes();
+    }
+
+    public long getFinishedRecordCount() {
+        return finishedRecordCount;
+    }
+
+    public long getFiredTimerCount() {
+        return firedTimerCount;
+    }
+
+    public long getTimersSetByRecords() {
+        return timersSetByRecords;
+    }
+
+    private void startInvocation(Invocation invocation, Object key) {
+        invocation.epoch.addPendingWork();
+        pendingCount++;
+        pendingInputBytes += invocation.byteCount;
+        runner.runBody(invocation, key);
+    }
+
+    private KeyQueue getQueue(OperatorKey key) {
+        return queues.computeIfAbsent(key, KeyQueue::new);
+    }
+
+    private void enqueueRecord(Invocation record) {
+        TimerCursor cursor = timers.getCursor();
+        KeyQueue queue = getQueue(record.key);
+        record.cursor = cursor;
+        // After rescaling, a key group can be ahead of the task's cursor.
+        record.watermark = Math.max(cursor.watermark(), keyGroupWatermarks[record.key.shard]);
+        record.queue = queue;
+        queue.addRecord(record);
+        scheduleIfNext(record);
+    }
+
+    private void enqueueTimer(KeyQueue queue, byte[] timerKey, StorageKeys.DecodedKey decoded, Epoch epoch, long watermark) {
+        Timer input = new Timer(decoded.timeMillis(), new String(decoded.suffix(), StandardCharsets.UTF_8));
+        Invocation timer = new Invocation(queue.key, epoch, input, -1, -1, Invocation.NO_SENDER, timerKey.length);
+        timer.timerKey = timerKey;
+        timer.watermark = watermark;
+        timer.queue = queue;
+        startInvocation(timer, queue.key.operator.operation.keySerializer().fromBytes(decoded.key()));
+        queue.addTimer(timerKey, timer);
+        scheduleIfNext(timer);
+    }
+
+    private void scheduleIfNext(Invocation invocation) {
+        KeyQueue queue = invocation.queue;
+        if (invocation.outstandingReadCount == 0 && queue != null && !queue.isScheduled && queue.peekInvocation() == invocation) {
+            queue.isScheduled = true;
+            readyQueues.addLast(queue);
+            listener.handleReadyKey();
+        }
+    }
+
+    private int runQueue(KeyQueue queue) {
+        for (int stepCount = 0; stepCount < KEY_SLICE_LENGTH; stepCount++) {
+            Invocation invocation = queue.peekInvocation();
+            if (invocation == null || invocation.outstandingReadCount > 0) {
+                queue.isScheduled = false;
+                if (invocation == null) {
+                    queues.remove(queue.key);
+                }
+                return stepCount;
+            }
+            queue.acquireKey(invocation);
+            runStep(queue, invocation);
+        }
+        readyQueues.addLast(queue);
+        return KEY_SLICE_LENGTH;
+    }
+
+    private void runStep(KeyQueue queue, Invocation invocation) {
+        WriteSet writeSet = invocation.writeSet == null ? spareWriteSet : invocation.writeSet;
+        if (!invocation.isCancelled && invocation.callback != null) {
+            runner.runCallback(invocation, writeSet);
+            if (invocation.callback != null || invocation.outstandingReadCount > 0) {
+                if (invocation.writeSet == null) {
+                    invocation.writeSet = writeSet;
+                    spareWriteSet = new WriteSet();
+                }
+                return;
+            }
+        }
+        applyEffects(queue, invocation, writeSet);
+        writeSet.clear();
+        loader.releaseFetches(invocation);
+        queue.releaseKey();
+        invocation.epoch.finishPendingWork();
+        pendingCount--;
+        pendingInputBytes -= invocation.byteCount;
+        if (invocation.senderIndex != Invocation.NO_SENDER) {
+            listener.handleFinishedRecord(invocation.senderIndex, invocation.byteCount);
+        }
+    }
+
+    private void applyEffects(KeyQueue queue, Invocation invocation, WriteSet writeSet) {
+        Epoch epoch = invocation.epoch;
+        int shard = queue.key.shard;
+        if (invocation.timerKey == null) {
+            finishedRecordCount++;
+        } else if (!invocation.isCancelled) {
+            firedTimerCount++;
+            epoch.getTimerChanges().recordChange(shard, invocation.timerKey, false);
+        }
+        entryReader.reset(writeSet.entries.getArray(), 0, writeSet.entries.getSize());
+        while (entryReader.getRemainingBytes() > 0) {
+            int entryOffset = entryReader.getPosition();
+            entry.readEntry(entryReader);
+            cache.writeEntry(epoch.getDirtyEntries(), shard, entryReader.getArray(), entryOffset, entry);
+        }
+        epoch.getOutbox().writeBytes(writeSet.output.getArray(), 0, writeSet.output.getSize());
+        for (int index = 0; index < writeSet.timerChanges.size(); index++) {
+            WriteSet.TimerChange change = writeSet.timerChanges.get(index);
+            applyTimerChange(queue, invocation, change.timerKey(), change.isSet());
+        }
+    }
+
+    private void applyTimerChange(KeyQueue queue, Invocation cause, byte[] timerKey, boolean isSet) {
+        TimerChanges changes = cause.epoch.getTimerChanges();
+        long timeMillis = StorageKeys.getTimerTime(timerKey);
+        boolean isLate = timeMillis <= cause.watermark;
+        if (!isLate && !timers.getCursor().isDue(timerKey)) {
+            timersSetByRecords += isSet && cause.timerKey == null ? 1 : 0;
+            timers.changeTimer(changes, queue.key.shard, timerKey, isSet);
+            return;
+        }
+        changes.recordChange(queue.key.shard, timerKey, isSet);
+        Invocation dueTimer = queue.findTimer(timerKey);
+        if (dueTimer != null) {
+            dueTimer.isCancelled = !isSet;
+        } else if (isSet) {
+            Epoch epoch = isLate ? cause.epoch : cause.epoch.findFiringEpoch(timerKey);
+            enqueueTimer(queue, timerKey, StorageKeys.decodeKey(timerKey), epoch, isLate ? cause.watermark : timeMillis - 1);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.keylane.engine.keyed;
+
+import io.keylane.api.function.Output;
+import io.keylane.api.graph.Operation;
+import io.keylane.api.state.State;
+import io.keylane.protocol.StateCatalog;
+
+/** A keyed operation of the graph, bound to its state ids and its downstream operators. */
+public final class KeyedOperator {
+    final Operation.Process<Object, Object, Object> operation;
+    final Output<Object> output;
+
+    /** The state id of the operator's timers, which also identifies the operator. */
+    final int id;
+
+    private final State<?>[] states;
+    private final int[] stateIds;
+
+    public KeyedOperator(Operation.Process<Object, Object, Object> operation, StateCatalog catalog, Output<Object> output) {
+        this.operation = operation;
+        this.output = output;
+        id = catalog.getStateId(operation.name(), "");
+        states = operation.states().toArray(State<?>[]::new);
+        stateIds = operation.states().stream()
+                .mapToInt(state -> catalog.getStateId(operation.name(), state.getName()))
+                .toArray();
+    }
+
+    public int getId() {
+        return id;
+    }
+
+    public Operation.Process<Object, Object, Object> getOperation() {
+        return operation;
+    }
+
+    int getStateId(State<?> state) {
+        for (int index = 0; index < states.length; index++) {
+            if (states[index] == state) {
+                return stateIds[index];
+            }
+        }
+        throw new IllegalArgumentException("Operator '%s' uses a state '%s' that its getStates() did not return"
+                .formatted(operation.name(), state.getName()));
+    }
+}

@@ -1,0 +1,103 @@
+package io.keylane.engine.task;
+
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.Sink;
+import io.keylane.api.function.FlatMapFunction;
+import io.keylane.api.function.Output;
+import io.keylane.api.function.SideOutput;
+import io.keylane.api.graph.GraphNode;
+import io.keylane.api.graph.Operation;
+import io.keylane.engine.keyed.KeyedOperator;
+import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.protocol.StateCatalog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Connects the operations of a job graph, so that a record passes through the stateless ones by direct calls. */
+final class Pipeline {
+    private final JobGraph graph;
+    private final StateCatalog catalog;
+    private final SourceDriver sources;
+    private final RecordRouter router;
+    private final OutboxTarget outboxTarget;
+
+    private Pipeline(JobGraph graph, StateCatalog catalog, SourceDriver sources, RecordRouter router, OutboxTarget outboxTarget) {
+        this.graph = graph;
+        this.catalog = catalog;
+        this.sources = sources;
+        this.router = router;
+        this.outboxTarget = outboxTarget;
+    }
+
+    /** Registers the graph's sources with {@code sources} and its keyed operators with {@code router}. */
+    @SuppressWarnings("unchecked")
+    static void connectGraph(JobGraph graph, StateCatalog catalog, SourceDriver sources, RecordRouter router, OutboxTarget outboxTarget) {
+        Pipeline pipeline = new Pipeline(graph, catalog, sources, router, outboxTarget);
+        for (GraphNode node : graph.getNodes()) {
+            if (node.operation() instanceof Operation.Read<?> read) {
+                                sources.addSource((Operation.Read<Object>) read, graph.hasEventTime(node), pipeline.createOutput(node));
+            }
+        }
+    }
+
+    private Output<Object> createOutput(GraphNode node) {
+        List<Consumer<Object>> mainConsumers = new ArrayList<>();
+        Map<SideOutput<?>, List<Consumer<Object>>> sideConsumers = new HashMap<>();
+        for (GraphNode child : graph.getNodes()) {
+            if (child.input() != null && child.input().index() == node.index()) {
+                SideOutput<?> tag = child.inputSideOutput();
+                (tag == null ? mainConsumers : sideConsumers.computeIfAbsent(tag, unused -> new ArrayList<>()))
+                        .add(createConsumer(child));
+            }
+        }
+        return new FanOut(mainConsumers, sideConsumers);
+    }
+
+    @SuppressWarnings("unchecked")
+    private Consumer<Object> createConsumer(GraphNode node) {
+        Output<Object> output = createOutput(node);
+        Operation operation = node.operation();
+        if (operation instanceof Operation.FlatMap) {
+            FlatMapFunction<Object, Object> function = ((Operation.FlatMap<Object, Object>) operation).function();
+            return record -> function.processRecord(record, output);
+        }
+        if (operation instanceof Operation.EventTime) {
+            Operation.EventTime<Object> eventTime = (Operation.EventTime<Object>) operation;
+            return record -> {
+                sources.observeEventTime(eventTime.eventTimeMillis().applyAsLong(record), eventTime.maxOutOfOrdernessMillis());
+                output.emit(record);
+            };
+        }
+        if (operation instanceof Operation.Process) {
+            RecordRouter.Route route = router.addOperator(
+                    new KeyedOperator((Operation.Process<Object, Object, Object>) operation, catalog, output));
+            return record -> router.routeRecord(route, record, sources.getEpoch(), sources.getCurrentPartition(), sources.getCurrentOffset());
+        }
+        Sink<Object> sink = ((Operation.Write<Object>) operation).sink();
+        return record -> outboxTarget.writeRecord(sink, record);
+    }
+
+    private record FanOut(List<Consumer<Object>> mainConsumers, Map<SideOutput<?>, List<Consumer<Object>>> sideConsumers)
+            implements Output<Object> {
+        @Override
+        public void emit(Object record) {
+            emitTo(mainConsumers, record);
+        }
+
+        @Override
+        public <S> void emit(SideOutput<S> tag, S record) {
+            emitTo(sideConsumers.getOrDefault(tag, List.of()), record);
+        }
+
+        private static void emitTo(List<Consumer<Object>> consumers, Object record) {
+            Objects.requireNonNull(record, "A function emitted a null record");
+            for (int index = 0; index < consumers.size(); index++) {
+                consumers.get(index).accept(record);
+            }
+        }
+    }
+}

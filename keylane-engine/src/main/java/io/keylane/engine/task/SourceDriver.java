@@ -1,0 +1,180 @@
+package io.keylane.engine.task;
+
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.SourceOutput;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.Output;
+import io.keylane.api.graph.Operation;
+import io.keylane.engine.epoch.Epoch;
+import io.keylane.engine.keyed.OperatorException;
+import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.protocol.SourcePosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Polls the source partitions of one task, and tracks their offsets and watermarks. */
+final class SourceDriver {
+    private static final class Partition {
+        final SourcePosition start;
+        long offset;
+        long watermark;
+
+        Partition(SourcePosition start) {
+            this.start = start;
+            offset = start.offset();
+            watermark = start.watermark();
+        }
+    }
+
+    private final class Input implements SourceOutput<Object> {
+        final Operation.Read<Object> operation;
+        final boolean hasEventTime;
+        final Output<Object> output;
+        final Map<Integer, Partition> partitions = new TreeMap<>();
+
+        @Nullable
+        SourceReader<Object> reader;
+
+        Input(Operation.Read<Object> operation, boolean hasEventTime, Output<Object> output) {
+            this.operation = operation;
+            this.hasEventTime = hasEventTime;
+            this.output = output;
+        }
+
+        @Override
+        public void emitRecord(int partition, long offset, Object record) {
+            Partition state = selectPartition(partition);
+            state.offset = offset;
+            try {
+                output.emit(record);
+            } catch (OperatorException exception) {
+                throw exception;
+            } catch (Throwable exception) {
+                throw new OperatorException(operation.name(), partition, offset, exception);
+            }
+            state.offset = offset + 1;
+        }
+
+        @Override
+        public void advanceOffset(int partition, long nextOffset) {
+            Partition state = selectPartition(partition);
+            state.offset = Math.max(state.offset, nextOffset);
+        }
+
+        private Partition selectPartition(int partition) {
+            Partition state = currentPartition;
+            if (state == null || state.start.partition() != partition) {
+                state = Objects.requireNonNull(partitions.get(partition), "The source emitted an unassigned partition");
+                currentPartition = state;
+            }
+            return state;
+        }
+    }
+
+    private final List<SourcePosition> startPositions;
+    private final OutboxTarget outboxTarget;
+    private final List<Input> inputs = new ArrayList<>();
+    private Epoch epoch;
+    private @Nullable Partition currentPartition;
+    private int nextInputIndex;
+    private long recordCount;
+
+    SourceDriver(List<SourcePosition> startPositions, Epoch firstEpoch, OutboxTarget outboxTarget) {
+        this.startPositions = startPositions;
+        this.epoch = firstEpoch;
+        this.outboxTarget = outboxTarget;
+    }
+
+    void addSource(Operation.Read<Object> operation, boolean hasEventTime, Output<Object> output) {
+        Input input = new Input(operation, hasEventTime, output);
+        for (SourcePosition position : startPositions) {
+            if (position.source().equals(operation.name())) {
+                input.partitions.put(position.partition(), new Partition(position));
+            }
+        }
+        if (!input.partitions.isEmpty()) {
+            inputs.add(input);
+        }
+    }
+
+    void openReaders(Runnable wakeUp) {
+        for (Input input : inputs) {
+            List<PartitionOffset> offsets = input.partitions.values().stream()
+                    .map(state -> new PartitionOffset(state.start.partition(), state.start.identity(), state.offset))
+                    .toList();
+            input.reader = input.operation.source().openReader(offsets, wakeUp);
+        }
+    }
+
+    /** Reads from the next source that has records. Returns false if none has. */
+    boolean pollRecords(int maxRecordCount) {
+        outboxTarget.setWriter(epoch.getOutbox());
+        for (int pollCount = 0; pollCount < inputs.size(); pollCount++) {
+            Input input = inputs.get(nextInputIndex);
+            nextInputIndex = (nextInputIndex + 1) % inputs.size();
+            currentPartition = null;
+            int polledCount = Objects.requireNonNull(input.reader).pollRecords(input, maxRecordCount);
+            if (polledCount > 0) {
+                recordCount += polledCount;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void observeEventTime(long eventTimeMillis, long maxOutOfOrdernessMillis) {
+        Partition state = Objects.requireNonNull(currentPartition);
+        if (eventTimeMillis > Long.MIN_VALUE + maxOutOfOrdernessMillis) {
+            state.watermark = Math.max(state.watermark, eventTimeMillis - maxOutOfOrdernessMillis - 1);
+        }
+    }
+
+    long getWatermark() {
+        long watermark = TaskListener.NO_WATERMARK_INPUT;
+        for (Input input : inputs) {
+            if (input.hasEventTime) {
+                for (Partition state : input.partitions.values()) {
+                    watermark = Math.min(watermark, state.watermark);
+                }
+            }
+        }
+        return watermark;
+    }
+
+    /** Records the positions at the end of the current epoch. */
+    void switchEpoch(Epoch nextEpoch) {
+        epoch.setPositions(inputs.stream()
+                .flatMap(input -> input.partitions.values().stream())
+                .map(state -> new SourcePosition(state.start.source(), state.start.partition(), state.start.identity(), state.offset, state.watermark))
+                .toList());
+        epoch = nextEpoch;
+    }
+
+    Epoch getEpoch() {
+        return epoch;
+    }
+
+    int getCurrentPartition() {
+        return Objects.requireNonNull(currentPartition).start.partition();
+    }
+
+    long getCurrentOffset() {
+        return Objects.requireNonNull(currentPartition).offset;
+    }
+
+    long getRecordCount() {
+        return recordCount;
+    }
+
+    void closeReaders() {
+        for (Input input : inputs) {
+            if (input.reader != null) {
+                input.reader.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,389 @@
+package io.keylane.engine.task;
+
+import java.util.stream.IntStream;
+import io.keylane.api.JobGraph;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.engine.cache.StateCache;
+import io.keylane.engine.client.StateClient;
+import io.keylane.engine.epoch.Epoch;
+import io.keylane.engine.epoch.EpochQueue;
+import io.keylane.engine.keyed.KeyedExecutor;
+import io.keylane.engine.keyed.OperatorException;
+import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.timer.TimerService;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.ExchangeMessage;
+import io.keylane.protocol.runtime.EventLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one task in rounds. A round admits timers and input as far as the budgets allow, runs the keys that are ready,
+ * and stages the epochs that have drained. Each part is bounded, so that the loop's other actions get their turn.
+ *
+ * <p>Thread ownership: the task's loop, except for the constructor.
+ *
+ * <p>A budget that only a checkpoint can relieve pauses sources and timers, but never input from the exchange, because
+ * the barrier is behind that input.
+ */
+public final class Task implements TaskInput {
+    private static final Logger LOG = LoggerFactory.getLogger(Task.class);
+    private static final int MAX_ADMISSIONS_PER_ROUND = 1024;
+    private static final int MAX_RECORDS_PER_POLL = 128;
+    private static final int MAX_CALLBACKS_PER_ROUND = 4096;
+    private static final int MAX_INCOMPLETE_EPOCH_BUDGETS = 4;
+
+    /** One element of the input from the exchange. */
+    private sealed interface Input {}
+
+    private record Chunk(int senderIndex, long epoch, ByteReader records) implements Input {}
+
+    private record Watermark(long timeMillis) implements Input {}
+
+    private record Barrier(long epoch) implements Input {}
+
+    private final int attempt;
+    private final TaskLimits limits;
+    private final EventLoop loop;
+    private final StateClient client;
+    private final TaskListener listener;
+    private final TaskMeters meters;
+    private final StateCache cache;
+    private final TimerService timers;
+    private final EpochQueue epochs;
+    private final KeyedExecutor executor;
+    private final RecordRouter router;
+    private final SourceDriver sources;
+    private final InputCredits inputCredits;
+    private final TimerAdmission timerAdmission = new TimerAdmission();
+    private final ArrayDeque<Input> inputs = new ArrayDeque<>();
+    private final Runnable roundAction = () -> runGuarded(this::runRound);
+    private final Runnable connectGraph;
+    private boolean isRunning;
+    private boolean isClosed;
+    private boolean isRoundScheduled;
+    private boolean isPaused;
+    private boolean isCacheFull;
+    private boolean mayHaveSourceRecords = true;
+    private long nextPollNanos;
+    private long outputCreditBytes;
+    private long emittedWatermark = Long.MIN_VALUE;
+    private long completedEpoch;
+    private long floorEpoch;
+    private long checkpointRequestEpoch;
+
+    public Task(int taskIndex, ControlMessage.Assignment assignment, JobGraph graph, TaskLimits limits, EventLoop loop, StateClient client, TaskListener listener, MeterRegistry registry) {
+        this.limits = limits;
+        this.loop = loop;
+        this.client = client;
+        this.listener = listener;
+        attempt = assignment.attempt();
+        outputCreditBytes = limits.outputCreditBytes();
+        completedEpoch = assignment.parent().epoch();
+        floorEpoch = completedEpoch;
+        int[] owners = assignment.keyGroupOwners();
+        int[] shards = IntStream.range(0, owners.length).filter(shard -> owners[shard] == taskIndex).toArray();
+        List<SourcePosition> positions = assignment.partitions().stream()
+                .filter(partition -> partition.task() == taskIndex)
+                .map(ControlMessage.AssignedPartition::position)
+                .toList();
+        OutboxTarget outboxTarget = new OutboxTarget();
+        meters = new TaskMeters(registry, taskIndex);
+        inputCredits = new InputCredits(assignment.workers().size(), limits.outputCreditBytes() / 16, listener);
+        cache = new StateCache(limits.stateCacheBytes(), completedEpoch);
+        timers = new TimerService(client, shards, assignment.keyGroupWatermarks(), assignment.parent(), limits.stateCacheBytes() / 4, this::scheduleRound);
+        epochs = new EpochQueue(completedEpoch, shards, cache, timers, client, this::acknowledgeEpoch);
+        executor = new KeyedExecutor(epochs, cache, timers, client, outboxTarget, assignment.keyGroupWatermarks(), new ExecutorListener());
+        router = new RecordRouter(taskIndex, owners, executor);
+        sources = new SourceDriver(positions, epochs.getOpenEpoch(), outboxTarget);
+        connectGraph = () -> Pipeline.connectGraph(graph, assignment.catalog(), sources, router, outboxTarget);
+    }
+
+    @Override
+    public void start() {
+        isRunning = !isClosed;
+        runGuarded(() -> {
+            connectGraph.run();
+            registerMeters();
+            nextPollNanos = loop.getNanos();
+            timers.startLoading();
+            sources.openReaders(() -> loop.execute(this::handleSourceWakeUp));
+            scheduleRound();
+        });
+    }
+
+    @Override
+    public void triggerCheckpoint(long epoch) {
+        runGuarded(() -> {
+            while (sources.getEpoch().getNumber() <= epoch) {
+                emitOutput(true);
+                sources.switchEpoch(epochs.getEpoch(sources.getEpoch().getNumber() + 1));
+            }
+        });
+    }
+
+    @Override
+    public void receiveChunk(int senderIndex, ExchangeMessage.RecordChunk chunk) {
+        addInput(new Chunk(senderIndex, chunk.epoch(), new ByteReader(chunk.records())));
+    }
+
+    @Override
+    public void receiveWatermark(long watermark) {
+        addInput(new Watermark(watermark));
+    }
+
+    @Override
+    public void receiveBarrier(long epoch) {
+        addInput(new Barrier(epoch));
+    }
+
+    @Override
+    public void completeCheckpoint(long epoch) {
+        if (isRunning && epoch > completedEpoch) {
+            completedEpoch = epoch;
+            client.completeCheckpoint(epoch);
+            cache.completeCheckpoint(epoch);
+            timers.completeCheckpoint(new CheckpointId(attempt, epoch));
+            epochs.completeCheckpoint(epoch);
+            scheduleRound();
+        }
+    }
+
+    @Override
+    public void grantOutputCredit(long byteCount) {
+        outputCreditBytes += byteCount;
+        scheduleRound();
+    }
+
+    @Override
+    public void setPaused(boolean paused) {
+        isPaused = paused;
+        scheduleRound();
+    }
+
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            isRunning = false;
+            client.close();
+            meters.removeMeters();
+            try {
+                sources.closeReaders();
+            } catch (RuntimeException exception) {
+                LOG.warn("Closing a source reader failed", exception);
+            }
+        }
+    }
+
+    private void addInput(Input input) {
+        if (!isClosed) {
+            inputs.addLast(input);
+            scheduleRound();
+        }
+    }
+
+    private void handleSourceWakeUp() {
+        long delayNanos = nextPollNanos - loop.getNanos();
+        if (delayNanos > 0) {
+            loop.schedule(delayNanos, this::handleSourceWakeUp);
+        } else {
+            mayHaveSourceRecords = true;
+            scheduleRound();
+        }
+    }
+
+    private void scheduleRound() {
+        if (isRunning && !isRoundScheduled) {
+            isRoundScheduled = true;
+            loop.execute(roundAction);
+        }
+    }
+
+    private void runGuarded(Runnable action) {
+        if (!isRunning) {
+            return;
+        }
+        try {
+            action.run();
+        } catch (Throwable exception) {
+            LOG.warn("Task failed in attempt={}", attempt, exception);
+            close();
+            listener.reportFailure(OperatorException.describeFailure(exception));
+        }
+    }
+
+    private void runRound() {
+        evictEntries();
+        timerAdmission.beginRound();
+        timers.advanceCursor(timerAdmission);
+        int admissionCount = admitInputs();
+        admissionCount += inputs.isEmpty() ? pollSources() : 0;
+        emitOutput(false);
+        client.flushReads();
+
+        long oldPendingCount = executor.getPendingCount();
+        boolean hasReadyKeys = executor.runReadyKeys(MAX_CALLBACKS_PER_ROUND);
+        client.flushReads();
+        boolean hasStaged = epochs.stageDrainedEpochs();
+        evictEntries();
+        boolean needsCheckpoint = needsCheckpoint();
+        if (!isPaused && !needsCheckpoint) {
+            inputCredits.returnCredits(hasStaged || executor.isDrained());
+        }
+        if (needsCheckpoint && checkpointRequestEpoch < sources.getEpoch().getNumber()) {
+            checkpointRequestEpoch = sources.getEpoch().getNumber();
+            listener.requestCheckpoint();
+        }
+
+        // Finished work frees budget, which input that was refused in this round can use.
+        boolean hasProgress = admissionCount + timerAdmission.roundCount > 0 || executor.getPendingCount() != oldPendingCount;
+        boolean hasWaitingWork = !inputs.isEmpty() || mayHaveSourceRecords || timerAdmission.hasRefusedTimer;
+        isRoundScheduled = false;
+        if (hasReadyKeys || (hasProgress && hasWaitingWork)) {
+            scheduleRound();
+        }
+    }
+
+    /** Returns the number of records and barriers that were admitted. */
+    private int admitInputs() {
+        int admissionCount = 0;
+        while (!inputs.isEmpty() && admissionCount < MAX_ADMISSIONS_PER_ROUND) {
+            Input input = inputs.getFirst();
+            if (input instanceof Chunk chunk && chunk.records().getRemainingBytes() > 0) {
+                // Held records can fill the budget, and finish only after a barrier that is behind this chunk.
+                if (!hasPendingBudget() && !executor.isDrained()) {
+                    break;
+                }
+                router.admitRecord(chunk.records(), epochs.getEpoch(chunk.epoch()), chunk.senderIndex());
+                admissionCount++;
+                continue;
+            }
+            inputs.removeFirst();
+            if (input instanceof Watermark watermark) {
+                timers.raiseInputWatermark(watermark.timeMillis());
+                timers.advanceCursor(timerAdmission);
+            } else if (input instanceof Barrier barrier) {
+                epochs.closeEpoch(barrier.epoch());
+                executor.releaseHeldRecords();
+                timerAdmission.beginEpoch();
+                admissionCount++;
+            }
+        }
+        return admissionCount;
+    }
+
+    /** Returns the number of records that were read. */
+    private int pollSources() {
+        long oldRecordCount = sources.getRecordCount();
+        while (mayHaveSourceRecords
+                && sources.getRecordCount() - oldRecordCount < MAX_ADMISSIONS_PER_ROUND
+                && outputCreditBytes > router.getBufferedBytes()
+                && canAdmitNewWork()) {
+            long freeBytes = limits.pendingRecordBytes() - executor.getPendingBytes();
+            int maxRecordCount = (int) Math.max(1, Math.min(MAX_RECORDS_PER_POLL, freeBytes / KeyedExecutor.INVOCATION_OVERHEAD_BYTES));
+            if (!sources.pollRecords(maxRecordCount)) {
+                mayHaveSourceRecords = false;
+                nextPollNanos = loop.getNanos() + limits.batchDelayNanos();
+            }
+        }
+        return (int) (sources.getRecordCount() - oldRecordCount);
+    }
+
+    private void emitOutput(boolean closesEpoch) {
+        long watermark = sources.getWatermark();
+        if (closesEpoch || router.getBufferedBytes() > 0 || watermark != emittedWatermark) {
+            long epoch = sources.getEpoch().getNumber();
+            emittedWatermark = watermark;
+            outputCreditBytes -= router.getBufferedBytes();
+            listener.emitOutput(epoch, router.takeChunks(epoch), watermark, closesEpoch);
+        }
+    }
+
+    private void evictEntries() {
+        isCacheFull = !cache.evictPages(timers.getLoadedBytes());
+        if (cache.getEvictedEpoch() > floorEpoch) {
+            floorEpoch = cache.getEvictedEpoch();
+            client.setReadFloor(new CheckpointId(attempt, floorEpoch));
+        }
+    }
+
+    private boolean hasPendingBudget() {
+        return executor.getPendingBytes() < limits.pendingRecordBytes() || executor.getPendingCount() == 0;
+    }
+
+    private boolean needsCheckpoint() {
+        return isCacheFull
+                || epochs.getOpenBytes() > limits.epochBytes()
+                || epochs.getIncompleteBytes() / MAX_INCOMPLETE_EPOCH_BUDGETS > limits.epochBytes();
+    }
+
+    private boolean canAdmitNewWork() {
+        return !isPaused && hasPendingBudget() && !needsCheckpoint();
+    }
+
+    private void acknowledgeEpoch(Epoch epoch, byte[] outbox, int placementVersion) {
+        listener.acknowledgeEpoch(new TaskCheckpoint(epoch.getNumber(), placementVersion, epoch.getPositions(), epoch.getEndWatermark(), outbox));
+    }
+
+    private void registerMeters() {
+        meters.addCounter("keylane.task.source.records", sources::getRecordCount);
+        meters.addCounter("keylane.task.keyed.records", executor::getFinishedRecordCount);
+        meters.addCounter("keylane.task.timers.fired", executor::getFiredTimerCount);
+        meters.addCounter("keylane.task.remote.writes", epochs::getStagedEntryCount);
+        meters.addGauge("keylane.task.records.pending", executor::getPendingCount);
+        meters.addGauge("keylane.task.records.blocked", executor::getBlockedCount);
+        meters.addGauge("keylane.task.cache.bytes", () -> cache.getByteCount() + timers.getLoadedBytes());
+        meters.addGauge("keylane.task.watermark", () -> timers.getCursor().watermark());
+    }
+
+    /** Limits the timers that become due. Timers that records set raise the quota, so that firing keeps pace. */
+    private final class TimerAdmission implements TimerService.DueTimerHandler {
+        private long epochCount;
+        private long setCountAtEpochStart;
+        private int roundCount;
+        private boolean hasRefusedTimer;
+
+        void beginRound() {
+            roundCount = 0;
+            hasRefusedTimer = false;
+        }
+
+        void beginEpoch() {
+            epochCount = 0;
+            setCountAtEpochStart = executor.getTimersSetByRecords();
+        }
+
+        @Override
+        public boolean canAcceptTimer() {
+            long quota = limits.timersPerEpoch() + executor.getTimersSetByRecords() - setCountAtEpochStart;
+            boolean canAccept = epochCount < quota && roundCount < MAX_ADMISSIONS_PER_ROUND && canAdmitNewWork();
+            hasRefusedTimer |= !canAccept;
+            return canAccept;
+        }
+
+        @Override
+        public void acceptTimer(int shard, byte[] timerKey) {
+            epochCount++;
+            roundCount++;
+            executor.admitTimer(shard, timerKey);
+        }
+    }
+
+    private final class ExecutorListener implements KeyedExecutor.Listener {
+        @Override
+        public void handleReadyKey() {
+            scheduleRound();
+        }
+
+        @Override
+        public void handleFinishedRecord(int senderIndex, int byteCount) {
+            inputCredits.addFinishedBytes(senderIndex, byteCount);
+        }
+    }
+}

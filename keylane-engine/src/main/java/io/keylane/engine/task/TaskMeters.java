@@ -1,0 +1,41 @@
+package io.keylane.engine.task;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** The meters of one task. They read its fields without synchronization, so a value may be slightly old. */
+final class TaskMeters {
+    private final MeterRegistry registry;
+    private final Tags tags;
+    private final List<Meter> meters = new ArrayList<>();
+
+    /** The registry refers to the suppliers weakly. */
+    private final List<LongSupplier> suppliers = new ArrayList<>();
+
+    TaskMeters(MeterRegistry registry, int taskIndex) {
+        this.registry = registry;
+        this.tags = Tags.of("task", Integer.toString(taskIndex));
+    }
+
+    void addCounter(String name, LongSupplier supplier) {
+        suppliers.add(supplier);
+        meters.add(FunctionCounter.builder(name, supplier, value -> (double) value.getAsLong()).tags(tags).register(registry));
+    }
+
+    void addGauge(String name, LongSupplier supplier) {
+        suppliers.add(supplier);
+        meters.add(Gauge.builder(name, supplier, value -> (double) value.getAsLong()).tags(tags).register(registry));
+    }
+
+    void removeMeters() {
+        meters.forEach(registry::remove);
+        meters.clear();
+        suppliers.clear();
+    }
+}

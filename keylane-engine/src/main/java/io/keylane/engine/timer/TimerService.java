@@ -1,0 +1,203 @@
+package io.keylane.engine.timer;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.engine.client.StateClient;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.StorageKeys;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the timers that are not yet due, and moves the cursor over them.
+ *
+ * <p>Thread ownership: the task's loop.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>The cursor never passes a shard's bound, so it passes no timer that is only in storage.
+ *   <li>An epoch's changes stay until its checkpoint has completed and no scan with a lower floor is outstanding. So a
+ *       page, overlaid with the retained changes, is current.
+ * </ul>
+ */
+public final class TimerService {
+    private static final int MAX_PAGE_ENTRY_COUNT = 4096;
+    private static final int TYPICAL_TIMER_BYTES = ShardTimers.TIMER_OVERHEAD_BYTES + 32;
+
+    /** Receives the timers that the cursor passes, in order. */
+    public interface DueTimerHandler {
+        boolean canAcceptTimer();
+
+        void acceptTimer(int shard, byte[] timerKey);
+    }
+
+    private final StateClient client;
+    private final Runnable onPageLoaded;
+    private final List<ShardTimers> ownedShards = new ArrayList<>();
+    private final @Nullable ShardTimers[] shardsByKeyGroup;
+    private final TreeSet<ShardTimers> shardsByHead = new TreeSet<>(TimerService::compareHeads);
+    private final ArrayDeque<TimerChanges> retainedChanges = new ArrayDeque<>();
+    private final long shardBudgetBytes;
+    private CheckpointId completed;
+    private TimerCursor cursor;
+    private byte[] targetBound = StorageKeys.getTimerUpperBound(Long.MIN_VALUE);
+    private long inputWatermark = Long.MIN_VALUE;
+    private long loadedBytes;
+
+    /** All timers of a shard at or below its watermark in {@code keyGroupWatermarks} have fired. */
+    public TimerService(
+            StateClient client, int[] shards, long[] keyGroupWatermarks, CheckpointId parent, long budgetBytes, Runnable onPageLoaded) {
+        this.client = client;
+        this.onPageLoaded = onPageLoaded;
+        completed = parent;
+        shardBudgetBytes = budgetBytes / shards.length;
+        shardsByKeyGroup = new ShardTimers[keyGroupWatermarks.length];
+        for (int shard : shards) {
+            ShardTimers timers = new ShardTimers(shard, StorageKeys.getTimerUpperBound(keyGroupWatermarks[shard]));
+            shardsByKeyGroup[shard] = timers;
+            ownedShards.add(timers);
+            shardsByHead.add(timers);
+        }
+        cursor = TimerCursor.createAt(shardsByHead.first().head);
+    }
+
+    public void startLoading() {
+        ownedShards.forEach(this::scanIfLow);
+    }
+
+    /** Must be called for each epoch in order. */
+    public TimerChanges openEpoch(long epoch) {
+        TimerChanges changes = new TimerChanges(epoch);
+        retainedChanges.addLast(changes);
+        return changes;
+    }
+
+    public void completeCheckpoint(CheckpointId checkpoint) {
+        completed = checkpoint;
+        long releasableEpoch = checkpoint.epoch();
+        for (ShardTimers timers : ownedShards) {
+            releasableEpoch = Math.min(releasableEpoch, timers.scanFloorEpoch);
+        }
+        while (!retainedChanges.isEmpty() && retainedChanges.getFirst().epoch <= releasableEpoch) {
+            retainedChanges.removeFirst();
+        }
+    }
+
+    public void raiseInputWatermark(long watermark) {
+        if (watermark > inputWatermark) {
+            inputWatermark = watermark;
+            targetBound = StorageKeys.getTimerUpperBound(watermark);
+        }
+    }
+
+    public TimerCursor getCursor() {
+        return cursor;
+    }
+
+    public long getLoadedBytes() {
+        return loadedBytes;
+    }
+
+    /** Sets or deletes a timer that is not due. */
+    public void changeTimer(TimerChanges changes, int shard, byte[] timerKey, boolean isSet) {
+        ShardTimers timers = Objects.requireNonNull(shardsByKeyGroup[shard]);
+        if (timers.isLoaded(timerKey)) {
+            long oldByteCount = timers.byteCount;
+            if (!(isSet ? timers.addTimer(timerKey) : timers.removeTimer(timerKey))) {
+                return;
+            }
+            updateShard(timers, oldByteCount);
+        }
+        changes.recordChange(shard, timerKey, isSet);
+    }
+
+    /** Moves the cursor toward the input watermark, as far as timers are loaded and {@code handler} accepts them. */
+    public void advanceCursor(DueTimerHandler handler) {
+        byte[] bound = targetBound;
+        while (Arrays.compareUnsigned(shardsByHead.first().head, targetBound) < 0) {
+            ShardTimers timers = shardsByHead.first();
+            byte[] head = timers.head;
+            if (timers.timers.isEmpty() || !handler.canAcceptTimer()) {
+                bound = head;
+                break;
+            }
+            long oldByteCount = timers.byteCount;
+            timers.removeTimer(head);
+            updateShard(timers, oldByteCount);
+            handler.acceptTimer(timers.shard, head);
+        }
+        if (Arrays.compareUnsigned(bound, cursor.bound()) > 0) {
+            cursor = TimerCursor.createAt(bound);
+        }
+    }
+
+    private void updateShard(ShardTimers timers, long oldByteCount) {
+        timers.trimTimers(shardBudgetBytes);
+        loadedBytes += timers.byteCount - oldByteCount;
+        byte[] head = timers.timers.isEmpty() ? timers.bound : timers.timers.first();
+        if (!Arrays.equals(head, timers.head)) {
+            shardsByHead.remove(timers);
+            timers.head = head;
+            shardsByHead.add(timers);
+        }
+        scanIfLow(timers);
+    }
+
+    private void scanIfLow(ShardTimers timers) {
+        byte[] fromKey = timers.bound;
+        if (timers.byteCount > shardBudgetBytes / 4
+                || timers.scanFloorEpoch != ShardTimers.NO_SCAN
+                || Arrays.equals(fromKey, TimerCursor.END_BOUND)) {
+            return;
+        }
+        timers.scanFloorEpoch = completed.epoch();
+        int entryCount = (int) Math.max(1, Math.min(MAX_PAGE_ENTRY_COUNT, shardBudgetBytes / 2 / TYPICAL_TIMER_BYTES));
+        client.scanEntries(timers.shard, completed, fromKey, TimerCursor.END_BOUND, entryCount, (entries, isLast) -> {
+            long oldByteCount = timers.byteCount;
+            timers.scanFloorEpoch = ShardTimers.NO_SCAN;
+            // If timers were unloaded meanwhile, the page is not adjacent to the loaded range.
+            if (Arrays.equals(fromKey, timers.bound)) {
+                mergePage(timers, entries, isLast);
+            }
+            updateShard(timers, oldByteCount);
+            onPageLoaded.run();
+        });
+    }
+
+    private void mergePage(ShardTimers timers, byte[] entries, boolean isLast) {
+        byte[] fromKey = timers.bound;
+        byte[] timerKey = fromKey;
+        EntryCursor entry = new EntryCursor();
+        for (ByteReader reader = new ByteReader(entries); reader.getRemainingBytes() > 0; ) {
+            entry.readEntry(reader);
+            timerKey = Arrays.copyOfRange(entries, entry.getKeyOffset(), entry.getKeyOffset() + entry.getKeyLength());
+            timers.addTimer(timerKey);
+        }
+        // Appending a zero byte gives the next possible key.
+        timers.bound = isLast ? TimerCursor.END_BOUND : Arrays.copyOf(timerKey, timerKey.length + 1);
+        for (TimerChanges changes : retainedChanges) {
+            TreeMap<byte[], Boolean> shardChanges = changes.changesByShard.get(timers.shard);
+            if (shardChanges != null) {
+                shardChanges.subMap(fromKey, timers.bound).forEach((changedKey, isSet) -> {
+                    if (isSet) {
+                        timers.addTimer(changedKey);
+                    } else {
+                        timers.removeTimer(changedKey);
+                    }
+                });
+            }
+        }
+    }
+
+    private static int compareHeads(ShardTimers first, ShardTimers second) {
+        int order = Arrays.compareUnsigned(first.head, second.head);
+        return order != 0 ? order : Integer.compare(first.shard, second.shard);
+    }
+}

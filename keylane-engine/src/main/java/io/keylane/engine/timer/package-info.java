@@ -1,0 +1,5 @@
+/** A task's timers, which are stored remotely and loaded shortly before they are due. */
+@NullMarked
+package io.keylane.engine.timer;
+
+import org.jspecify.annotations.NullMarked;
