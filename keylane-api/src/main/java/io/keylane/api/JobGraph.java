@@ -47,10 +47,12 @@ public final class JobGraph {
                 .toList();
     }
 
-/** Returns whether the partitions of {@code source} have watermarks. */
-public boolean hasEventTime(GraphNode source) {
-return nodes.stream().anyMatch(node -> node.operation() instanceof Operation.EventTime && node.getSource().index() == source.index());
-}
+    /** Returns whether the partitions of {@code source} have watermarks. */
+    public boolean hasEventTime(GraphNode source) {
+        return nodes.stream()
+                .anyMatch(node -> node.operation() instanceof Operation.EventTime
+                        && node.getSource().index() == source.index());
+    }
 
     /** Returns the destination that all sinks share, or null if the job has no sink. */
     public @Nullable Destination getDestination() {

@@ -1,12 +1,12 @@
 package io.keylane.engine.cache;
 
-import java.util.function.IntFunction;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.KeyGroups;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 
 /**
  * A write-back cache that appends serialized entries to pages and evicts the oldest page. A hit on an old page copies
@@ -129,7 +129,7 @@ public final class StateCache {
 
     /** Appends the last version of each entry of a drained epoch to the writer of its shard. Returns their number. */
     public int copyDirtyEntries(DirtyEntries dirty, IntFunction<ByteWriter> shardWriters) {
- int entryCount = 0;
+        int entryCount = 0;
         for (int dirtyIndex = 0; dirtyIndex < dirty.addressCount; dirtyIndex++) {
             int address = dirty.addresses[dirtyIndex];
             CachePage page = pages.getPage(address);
@@ -137,10 +137,13 @@ public final class StateCache {
             if (!page.hasFlag(offset, CachePage.OVERWRITTEN)) {
                 readBody(page, offset);
                 int bodyOffset = offset + CachePage.HEADER_BYTES;
-                shardWriters.apply(page.getShard(offset)).writeBytes(page.bytes, bodyOffset, reader.getPosition() - bodyOffset);
-entryCount++;}
+                shardWriters
+                        .apply(page.getShard(offset))
+                        .writeBytes(page.bytes, bodyOffset, reader.getPosition() - bodyOffset);
+                entryCount++;
+            }
         }
-return entryCount;
+        return entryCount;
     }
 
     /**
@@ -179,7 +182,8 @@ return entryCount;
             CachePage page = pages.getPage(address);
             readBody(page, PageLog.getOffset(address));
             int start = cursor.getKeyOffset();
-            if (Arrays.equals(page.bytes, start, start + cursor.getKeyLength(), key, keyOffset, keyOffset + keyLength)) {
+            if (Arrays.equals(
+                    page.bytes, start, start + cursor.getKeyLength(), key, keyOffset, keyOffset + keyLength)) {
                 return slot;
             }
         }

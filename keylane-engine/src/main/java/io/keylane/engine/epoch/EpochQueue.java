@@ -42,7 +42,13 @@ public final class EpochQueue {
     private long stagedEntryCount;
 
     /** {@code shards} is ascending. */
-    public EpochQueue(long parentEpoch, int[] shards, StateCache cache, TimerService timers, StateClient client, DurabilityListener listener) {
+    public EpochQueue(
+            long parentEpoch,
+            int[] shards,
+            StateCache cache,
+            TimerService timers,
+            StateClient client,
+            DurabilityListener listener) {
         this.shards = shards;
         this.cache = cache;
         this.timers = timers;
@@ -61,7 +67,8 @@ public final class EpochQueue {
     /** Returns the open epoch or a later one. */
     public Epoch getEpoch(long number) {
         if (number < openEpoch.getNumber()) {
-            throw new IllegalStateException("epoch=%d is closed: openEpoch=%d".formatted(number, openEpoch.getNumber()));
+            throw new IllegalStateException(
+                    "epoch=%d is closed: openEpoch=%d".formatted(number, openEpoch.getNumber()));
         }
         Epoch epoch = openEpoch;
         while (epoch.getNumber() < number) {
@@ -77,7 +84,8 @@ public final class EpochQueue {
 
     public void closeEpoch(long number) {
         if (number != openEpoch.getNumber()) {
-            throw new IllegalStateException("Barrier of epoch=%d arrived in epoch=%d".formatted(number, openEpoch.getNumber()));
+            throw new IllegalStateException(
+                    "Barrier of epoch=%d arrived in epoch=%d".formatted(number, openEpoch.getNumber()));
         }
         openEpoch.close(timers.getCursor());
         openEpoch = getEpoch(number + 1);
@@ -141,7 +149,10 @@ public final class EpochQueue {
         for (int shard : shards) {
             segments.add(new StorageMessage.Segment(shard, takeEntries(shard), shard == shards[0] ? outbox : NO_BYTES));
         }
-        client.stageEpoch(epoch.getNumber(), epoch.getEndWatermark(), segments,
+        client.stageEpoch(
+                epoch.getNumber(),
+                epoch.getEndWatermark(),
+                segments,
                 placementVersion -> listener.handleDurableEpoch(epoch, outbox, placementVersion));
     }
 

@@ -75,7 +75,15 @@ final class FunctionRunner {
         writeSet.clear();
         invocation.callback = null;
         Object key = operator.operation.keySerializer().fromBytes(invocation.key.bytes);
-        operator.output.emit(tag, new DeadLetter(operator.operation.name(), key, invocation.input, invocation.partition, invocation.offset, exception));
+        operator.output.emit(
+                tag,
+                new DeadLetter(
+                        operator.operation.name(),
+                        key,
+                        invocation.input,
+                        invocation.partition,
+                        invocation.offset,
+                        exception));
         return true;
     }
 }

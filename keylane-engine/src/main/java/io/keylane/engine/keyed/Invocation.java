@@ -60,7 +60,8 @@ public final class Invocation {
     @Nullable
     WriteSet writeSet;
 
-    public Invocation(OperatorKey key, Epoch epoch, Object input, int partition, long offset, int senderIndex, int byteCount) {
+    public Invocation(
+            OperatorKey key, Epoch epoch, Object input, int partition, long offset, int senderIndex, int byteCount) {
         this.key = key;
         this.epoch = epoch;
         this.input = input;

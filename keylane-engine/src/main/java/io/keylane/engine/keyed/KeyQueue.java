@@ -53,7 +53,9 @@ final class KeyQueue {
             return owner;
         }
         Map.Entry<byte[], Invocation> timer = dueTimers == null ? null : dueTimers.firstEntry();
-        return timer != null && (firstRecord == null || firstRecord.followsTimer(timer.getKey())) ? timer.getValue() : firstRecord;
+        return timer != null && (firstRecord == null || firstRecord.followsTimer(timer.getKey()))
+                ? timer.getValue()
+                : firstRecord;
     }
 
     /** Gives the key to the result of {@link #peekInvocation}. */

@@ -68,7 +68,14 @@ public final class KeyedExecutor {
     private long firedTimerCount;
     private long timersSetByRecords;
 
-    public KeyedExecutor(EpochQueue epochs, StateCache cache, TimerService timers, StateClient client, OutboxTarget outboxTarget, long[] keyGroupWatermarks, Listener listener) {
+    public KeyedExecutor(
+            EpochQueue epochs,
+            StateCache cache,
+            TimerService timers,
+            StateClient client,
+            OutboxTarget outboxTarget,
+            long[] keyGroupWatermarks,
+            Listener listener) {
         this.epochs = epochs;
         this.cache = cache;
         this.timers = timers;
@@ -179,7 +186,8 @@ public final class KeyedExecutor {
         scheduleIfNext(record);
     }
 
-    private void enqueueTimer(KeyQueue queue, byte[] timerKey, StorageKeys.DecodedKey decoded, Epoch epoch, long watermark) {
+    private void enqueueTimer(
+            KeyQueue queue, byte[] timerKey, StorageKeys.DecodedKey decoded, Epoch epoch, long watermark) {
         Timer input = new Timer(decoded.timeMillis(), new String(decoded.suffix(), StandardCharsets.UTF_8));
         Invocation timer = new Invocation(queue.key, epoch, input, -1, -1, Invocation.NO_SENDER, timerKey.length);
         timer.timerKey = timerKey;
@@ -192,7 +200,10 @@ public final class KeyedExecutor {
 
     private void scheduleIfNext(Invocation invocation) {
         KeyQueue queue = invocation.queue;
-        if (invocation.outstandingReadCount == 0 && queue != null && !queue.isScheduled && queue.peekInvocation() == invocation) {
+        if (invocation.outstandingReadCount == 0
+                && queue != null
+                && !queue.isScheduled
+                && queue.peekInvocation() == invocation) {
             queue.isScheduled = true;
             readyQueues.addLast(queue);
             listener.handleReadyKey();
@@ -277,7 +288,8 @@ public final class KeyedExecutor {
             dueTimer.isCancelled = !isSet;
         } else if (isSet) {
             Epoch epoch = isLate ? cause.epoch : cause.epoch.findFiringEpoch(timerKey);
-            enqueueTimer(queue, timerKey, StorageKeys.decodeKey(timerKey), epoch, isLate ? cause.watermark : timeMillis - 1);
+            enqueueTimer(
+                    queue, timerKey, StorageKeys.decodeKey(timerKey), epoch, isLate ? cause.watermark : timeMillis - 1);
         }
     }
 }

@@ -16,7 +16,8 @@ public final class KeyedOperator {
     private final State<?>[] states;
     private final int[] stateIds;
 
-    public KeyedOperator(Operation.Process<Object, Object, Object> operation, StateCatalog catalog, Output<Object> output) {
+    public KeyedOperator(
+            Operation.Process<Object, Object, Object> operation, StateCatalog catalog, Output<Object> output) {
         this.operation = operation;
         this.output = output;
         id = catalog.getStateId(operation.name(), "");

@@ -22,13 +22,15 @@ public final class OperatorException extends RuntimeException {
     /** Describes any exception that ends a task. */
     public static Failure describeFailure(Throwable exception) {
         if (exception instanceof OperatorException located) {
-            return createFailure(Objects.requireNonNull(exception.getCause()), located.operator, located.partition, located.offset);
+            return createFailure(
+                    Objects.requireNonNull(exception.getCause()), located.operator, located.partition, located.offset);
         }
         return createFailure(exception, "", -1, -1);
     }
 
     private static Failure createFailure(Throwable cause, String operator, int partition, long offset) {
         boolean isFatal = cause instanceof ConnectorException;
-        return new Failure(isFatal, isFatal ? String.valueOf(cause.getMessage()) : cause.toString(), operator, partition, offset);
+        return new Failure(
+                isFatal, isFatal ? String.valueOf(cause.getMessage()) : cause.toString(), operator, partition, offset);
     }
 }

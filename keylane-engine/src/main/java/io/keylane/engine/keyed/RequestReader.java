@@ -40,7 +40,8 @@ class RequestReader implements StateReader {
 
     final Invocation getInvocation() {
         if (invocation == null) {
-            throw new IllegalStateException("A StateReader or KeyContext is valid only during the call that received it");
+            throw new IllegalStateException(
+                    "A StateReader or KeyContext is valid only during the call that received it");
         }
         return invocation;
     }

@@ -16,8 +16,8 @@ public final class SizeLimits {
 
     private static void checkSize(String description, int byteCount, int maxBytes) {
         if (byteCount > maxBytes) {
-            throw new IllegalArgumentException(
-                    "The serialized %s has %d bytes, above the limit of %d".formatted(description, byteCount, maxBytes));
+            throw new IllegalArgumentException("The serialized %s has %d bytes, above the limit of %d"
+                    .formatted(description, byteCount, maxBytes));
         }
     }
 }

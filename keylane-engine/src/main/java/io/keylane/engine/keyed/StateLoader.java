@@ -40,7 +40,8 @@ final class StateLoader {
         this.onReadsComplete = onReadsComplete;
     }
 
-    <V> StateFuture<V> requestEntry(Invocation invocation, @Nullable WriteSet writeSet, byte[] key, Serializer<V> serializer) {
+    <V> StateFuture<V> requestEntry(
+            Invocation invocation, @Nullable WriteSet writeSet, byte[] key, Serializer<V> serializer) {
         StateRead<V> read = new StateRead<>(this, invocation, key, serializer);
         read.ownCell = writeSet == null ? null : writeSet.findCell(key);
         if (read.ownCell == null && !cache.pinEntry(read.hash, key)) {
@@ -88,7 +89,13 @@ final class StateLoader {
             if (--fetch.referenceCount == 0) {
                 fetches.remove(fetch);
                 fetchedBytes -= fetch.cellLength;
-                cache.addCleanEntry(fetch.hash, fetch.getShard(), fetch.key, Objects.requireNonNull(fetch.cellArray), fetch.cellOffset, fetch.cellLength);
+                cache.addCleanEntry(
+                        fetch.hash,
+                        fetch.getShard(),
+                        fetch.key,
+                        Objects.requireNonNull(fetch.cellArray),
+                        fetch.cellOffset,
+                        fetch.cellLength);
             }
         }
     }

@@ -25,7 +25,12 @@ final class Pipeline {
     private final RecordRouter router;
     private final OutboxTarget outboxTarget;
 
-    private Pipeline(JobGraph graph, StateCatalog catalog, SourceDriver sources, RecordRouter router, OutboxTarget outboxTarget) {
+    private Pipeline(
+            JobGraph graph,
+            StateCatalog catalog,
+            SourceDriver sources,
+            RecordRouter router,
+            OutboxTarget outboxTarget) {
         this.graph = graph;
         this.catalog = catalog;
         this.sources = sources;
@@ -35,11 +40,16 @@ final class Pipeline {
 
     /** Registers the graph's sources with {@code sources} and its keyed operators with {@code router}. */
     @SuppressWarnings("unchecked")
-    static void connectGraph(JobGraph graph, StateCatalog catalog, SourceDriver sources, RecordRouter router, OutboxTarget outboxTarget) {
+    static void connectGraph(
+            JobGraph graph,
+            StateCatalog catalog,
+            SourceDriver sources,
+            RecordRouter router,
+            OutboxTarget outboxTarget) {
         Pipeline pipeline = new Pipeline(graph, catalog, sources, router, outboxTarget);
         for (GraphNode node : graph.getNodes()) {
             if (node.operation() instanceof Operation.Read<?> read) {
-                                sources.addSource((Operation.Read<Object>) read, graph.hasEventTime(node), pipeline.createOutput(node));
+                sources.addSource((Operation.Read<Object>) read, graph.hasEventTime(node), pipeline.createOutput(node));
             }
         }
     }
@@ -68,20 +78,23 @@ final class Pipeline {
         if (operation instanceof Operation.EventTime) {
             Operation.EventTime<Object> eventTime = (Operation.EventTime<Object>) operation;
             return record -> {
-                sources.observeEventTime(eventTime.eventTimeMillis().applyAsLong(record), eventTime.maxOutOfOrdernessMillis());
+                sources.observeEventTime(
+                        eventTime.eventTimeMillis().applyAsLong(record), eventTime.maxOutOfOrdernessMillis());
                 output.emit(record);
             };
         }
         if (operation instanceof Operation.Process) {
             RecordRouter.Route route = router.addOperator(
                     new KeyedOperator((Operation.Process<Object, Object, Object>) operation, catalog, output));
-            return record -> router.routeRecord(route, record, sources.getEpoch(), sources.getCurrentPartition(), sources.getCurrentOffset());
+            return record -> router.routeRecord(
+                    route, record, sources.getEpoch(), sources.getCurrentPartition(), sources.getCurrentOffset());
         }
         Sink<Object> sink = ((Operation.Write<Object>) operation).sink();
         return record -> outboxTarget.writeRecord(sink, record);
     }
 
-    private record FanOut(List<Consumer<Object>> mainConsumers, Map<SideOutput<?>, List<Consumer<Object>>> sideConsumers)
+    private record FanOut(
+            List<Consumer<Object>> mainConsumers, Map<SideOutput<?>, List<Consumer<Object>>> sideConsumers)
             implements Output<Object> {
         @Override
         public void emit(Object record) {

@@ -87,13 +87,24 @@ final class RecordRouter {
             route.recordsUntilSample = SIZE_SAMPLE_INTERVAL;
             route.estimatedRecordBytes = Math.max(recordLength, route.estimatedRecordBytes / 8 * 7);
             if (needsCopy) {
-                input = operation.recordSerializer().read(valueReader.reset(scratchWriter.getArray(), keyLength, recordLength));
+                input = operation
+                        .recordSerializer()
+                        .read(valueReader.reset(scratchWriter.getArray(), keyLength, recordLength));
             }
         }
         OperatorKey operatorKey = new OperatorKey(route.operator, keyBytes, keyHash, keyGroupOwners.length);
         executor.admitRecord(
-                new Invocation(operatorKey, epoch, input, partition, offset, Invocation.NO_SENDER, keyLength + route.estimatedRecordBytes),
-                operation.keySerializer().isImmutable() ? key : operation.keySerializer().fromBytes(keyBytes));
+                new Invocation(
+                        operatorKey,
+                        epoch,
+                        input,
+                        partition,
+                        offset,
+                        Invocation.NO_SENDER,
+                        keyLength + route.estimatedRecordBytes),
+                operation.keySerializer().isImmutable()
+                        ? key
+                        : operation.keySerializer().fromBytes(keyBytes));
     }
 
     /** Admits the next record of a chunk from the exchange. */
@@ -116,7 +127,9 @@ final class RecordRouter {
         }
         int keyHash = KeyGroups.hashKey(keyBytes, 0, keyBytes.length);
         OperatorKey operatorKey = new OperatorKey(operator, keyBytes, keyHash, keyGroupOwners.length);
-        executor.admitRecord(new Invocation(operatorKey, epoch, input, partition, offset, senderIndex, chunk.getPosition() - start), key);
+        executor.admitRecord(
+                new Invocation(operatorKey, epoch, input, partition, offset, senderIndex, chunk.getPosition() - start),
+                key);
     }
 
     long getBufferedBytes() {

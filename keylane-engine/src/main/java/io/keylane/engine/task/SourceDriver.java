@@ -149,7 +149,12 @@ final class SourceDriver {
     void switchEpoch(Epoch nextEpoch) {
         epoch.setPositions(inputs.stream()
                 .flatMap(input -> input.partitions.values().stream())
-                .map(state -> new SourcePosition(state.start.source(), state.start.partition(), state.start.identity(), state.offset, state.watermark))
+                .map(state -> new SourcePosition(
+                        state.start.source(),
+                        state.start.partition(),
+                        state.start.identity(),
+                        state.offset,
+                        state.watermark))
                 .toList());
         epoch = nextEpoch;
     }

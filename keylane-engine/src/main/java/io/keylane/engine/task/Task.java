@@ -1,6 +1,5 @@
 package io.keylane.engine.task;
 
-import java.util.stream.IntStream;
 import io.keylane.api.JobGraph;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.engine.cache.StateCache;
@@ -19,6 +18,7 @@ import io.keylane.protocol.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +62,6 @@ public final class Task implements TaskInput {
     private final InputCredits inputCredits;
     private final TimerAdmission timerAdmission = new TimerAdmission();
     private final ArrayDeque<Input> inputs = new ArrayDeque<>();
-    private final Runnable roundAction = () -> runGuarded(this::runRound);
     private final Runnable connectGraph;
     private boolean isRunning;
     private boolean isClosed;
@@ -77,7 +76,15 @@ public final class Task implements TaskInput {
     private long floorEpoch;
     private long checkpointRequestEpoch;
 
-    public Task(int taskIndex, ControlMessage.Assignment assignment, JobGraph graph, TaskLimits limits, EventLoop loop, StateClient client, TaskListener listener, MeterRegistry registry) {
+    public Task(
+            int taskIndex,
+            ControlMessage.Assignment assignment,
+            JobGraph graph,
+            TaskLimits limits,
+            EventLoop loop,
+            StateClient client,
+            TaskListener listener,
+            MeterRegistry registry) {
         this.limits = limits;
         this.loop = loop;
         this.client = client;
@@ -87,7 +94,9 @@ public final class Task implements TaskInput {
         completedEpoch = assignment.parent().epoch();
         floorEpoch = completedEpoch;
         int[] owners = assignment.keyGroupOwners();
-        int[] shards = IntStream.range(0, owners.length).filter(shard -> owners[shard] == taskIndex).toArray();
+        int[] shards = IntStream.range(0, owners.length)
+                .filter(shard -> owners[shard] == taskIndex)
+                .toArray();
         List<SourcePosition> positions = assignment.partitions().stream()
                 .filter(partition -> partition.task() == taskIndex)
                 .map(ControlMessage.AssignedPartition::position)
@@ -96,9 +105,16 @@ public final class Task implements TaskInput {
         meters = new TaskMeters(registry, taskIndex);
         inputCredits = new InputCredits(assignment.workers().size(), limits.outputCreditBytes() / 16, listener);
         cache = new StateCache(limits.stateCacheBytes(), completedEpoch);
-        timers = new TimerService(client, shards, assignment.keyGroupWatermarks(), assignment.parent(), limits.stateCacheBytes() / 4, this::scheduleRound);
+        timers = new TimerService(
+                client,
+                shards,
+                assignment.keyGroupWatermarks(),
+                assignment.parent(),
+                limits.stateCacheBytes() / 4,
+                this::scheduleRound);
         epochs = new EpochQueue(completedEpoch, shards, cache, timers, client, this::acknowledgeEpoch);
-        executor = new KeyedExecutor(epochs, cache, timers, client, outboxTarget, assignment.keyGroupWatermarks(), new ExecutorListener());
+        executor = new KeyedExecutor(
+                epochs, cache, timers, client, outboxTarget, assignment.keyGroupWatermarks(), new ExecutorListener());
         router = new RecordRouter(taskIndex, owners, executor);
         sources = new SourceDriver(positions, epochs.getOpenEpoch(), outboxTarget);
         connectGraph = () -> Pipeline.connectGraph(graph, assignment.catalog(), sources, router, outboxTarget);
@@ -201,7 +217,7 @@ public final class Task implements TaskInput {
     private void scheduleRound() {
         if (isRunning && !isRoundScheduled) {
             isRoundScheduled = true;
-            loop.execute(roundAction);
+            loop.execute(() -> runGuarded(this::runRound));
         }
     }
 
@@ -242,7 +258,8 @@ public final class Task implements TaskInput {
         }
 
         // Finished work frees budget, which input that was refused in this round can use.
-        boolean hasProgress = admissionCount + timerAdmission.roundCount > 0 || executor.getPendingCount() != oldPendingCount;
+        boolean hasProgress =
+                admissionCount + timerAdmission.roundCount > 0 || executor.getPendingCount() != oldPendingCount;
         boolean hasWaitingWork = !inputs.isEmpty() || mayHaveSourceRecords || timerAdmission.hasRefusedTimer;
         isRoundScheduled = false;
         if (hasReadyKeys || (hasProgress && hasWaitingWork)) {
@@ -286,7 +303,8 @@ public final class Task implements TaskInput {
                 && outputCreditBytes > router.getBufferedBytes()
                 && canAdmitNewWork()) {
             long freeBytes = limits.pendingRecordBytes() - executor.getPendingBytes();
-            int maxRecordCount = (int) Math.max(1, Math.min(MAX_RECORDS_PER_POLL, freeBytes / KeyedExecutor.INVOCATION_OVERHEAD_BYTES));
+            int maxRecordCount = (int)
+                    Math.max(1, Math.min(MAX_RECORDS_PER_POLL, freeBytes / KeyedExecutor.INVOCATION_OVERHEAD_BYTES));
             if (!sources.pollRecords(maxRecordCount)) {
                 mayHaveSourceRecords = false;
                 nextPollNanos = loop.getNanos() + limits.batchDelayNanos();
@@ -328,7 +346,8 @@ public final class Task implements TaskInput {
     }
 
     private void acknowledgeEpoch(Epoch epoch, byte[] outbox, int placementVersion) {
-        listener.acknowledgeEpoch(new TaskCheckpoint(epoch.getNumber(), placementVersion, epoch.getPositions(), epoch.getEndWatermark(), outbox));
+        listener.acknowledgeEpoch(new TaskCheckpoint(
+                epoch.getNumber(), placementVersion, epoch.getPositions(), epoch.getEndWatermark(), outbox));
     }
 
     private void registerMeters() {

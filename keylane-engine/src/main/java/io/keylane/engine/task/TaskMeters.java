@@ -25,12 +25,16 @@ final class TaskMeters {
 
     void addCounter(String name, LongSupplier supplier) {
         suppliers.add(supplier);
-        meters.add(FunctionCounter.builder(name, supplier, value -> (double) value.getAsLong()).tags(tags).register(registry));
+        meters.add(FunctionCounter.builder(name, supplier, value -> (double) value.getAsLong())
+                .tags(tags)
+                .register(registry));
     }
 
     void addGauge(String name, LongSupplier supplier) {
         suppliers.add(supplier);
-        meters.add(Gauge.builder(name, supplier, value -> (double) value.getAsLong()).tags(tags).register(registry));
+        meters.add(Gauge.builder(name, supplier, value -> (double) value.getAsLong())
+                .tags(tags)
+                .register(registry));
     }
 
     void removeMeters() {

@@ -1,6 +1,5 @@
 package io.keylane.engine.timer;
 
-import java.util.function.IntFunction;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.state.State;
 import io.keylane.protocol.format.Entries;
@@ -8,22 +7,26 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /** The timers that one epoch set (true) or deleted (false), by shard. */
 public final class TimerChanges {
     final long epoch;
     final Map<Integer, TreeMap<byte[], Boolean>> changesByShard = new HashMap<>();
     private long byteCount;
-private int changeCount;
+    private int changeCount;
 
     TimerChanges(long epoch) {
         this.epoch = epoch;
     }
 
     public void recordChange(int shard, byte[] timerKey, boolean isSet) {
-        if (changesByShard.computeIfAbsent(shard, unused -> new TreeMap<>(Arrays::compareUnsigned)).put(timerKey, isSet) == null) {
+        if (changesByShard
+                        .computeIfAbsent(shard, unused -> new TreeMap<>(Arrays::compareUnsigned))
+                        .put(timerKey, isSet)
+                == null) {
             changeCount++;
-byteCount += ShardTimers.getByteCount(timerKey);
+            byteCount += ShardTimers.getByteCount(timerKey);
         }
     }
 
@@ -44,6 +47,6 @@ byteCount += ShardTimers.getByteCount(timerKey);
                 }
             });
         });
-return changeCount;
+        return changeCount;
     }
 }

@@ -12,7 +12,8 @@ public record TimerCursor(byte[] bound, long watermark) {
     static final byte[] END_BOUND = StorageKeys.getTimerUpperBound(Long.MAX_VALUE);
 
     static TimerCursor createAt(byte[] bound) {
-        return new TimerCursor(bound, Arrays.equals(bound, END_BOUND) ? Long.MAX_VALUE : StorageKeys.getTimerTime(bound) - 1);
+        return new TimerCursor(
+                bound, Arrays.equals(bound, END_BOUND) ? Long.MAX_VALUE : StorageKeys.getTimerTime(bound) - 1);
     }
 
     public boolean isDue(byte[] timerKey) {

@@ -53,7 +53,12 @@ public final class TimerService {
 
     /** All timers of a shard at or below its watermark in {@code keyGroupWatermarks} have fired. */
     public TimerService(
-            StateClient client, int[] shards, long[] keyGroupWatermarks, CheckpointId parent, long budgetBytes, Runnable onPageLoaded) {
+            StateClient client,
+            int[] shards,
+            long[] keyGroupWatermarks,
+            CheckpointId parent,
+            long budgetBytes,
+            Runnable onPageLoaded) {
         this.client = client;
         this.onPageLoaded = onPageLoaded;
         completed = parent;

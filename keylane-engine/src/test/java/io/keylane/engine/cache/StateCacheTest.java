@@ -1,0 +1,119 @@
+package io.keylane.engine.cache;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.state.State;
+import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.format.EntryCursor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StateCacheTest {
+    @Test
+    void stagesOnlyTheLastVersionOfEachEpoch() {
+        var cache = new StateCache(1 << 20, 0);
+        var first = new DirtyEntries(1);
+        var second = new DirtyEntries(2);
+        cache.openEpoch(2);
+        writeValue(cache, first, "a", "short");
+        writeValue(cache, first, "a", "a value that no longer fits");
+        writeValue(cache, first, "a", "last");
+        writeValue(cache, second, "a", "next");
+
+        assertThat(copyEntries(cache, first)).containsExactly("a=last");
+        assertThat(copyEntries(cache, second)).containsExactly("a=next");
+        assertThat(findValue(cache, "a")).isEqualTo("next");
+    }
+
+    @Test
+    void keepsWriteUntilTheNewestEpochHasCompleted() {
+        var cache = new StateCache(1, 0);
+        cache.openEpoch(2);
+        writeValue(cache, new DirtyEntries(1), "a", "value");
+
+        cache.completeCheckpoint(1);
+        assertThat(cache.evictPages(0)).isFalse();
+        assertThat(findValue(cache, "a")).isEqualTo("value");
+
+        cache.completeCheckpoint(2);
+        assertThat(cache.evictPages(0)).isTrue();
+        assertThat(findValue(cache, "a")).isNull();
+        assertThat(cache.getEvictedEpoch()).isEqualTo(2);
+    }
+
+    @ParameterizedTest(name = "budgetBytes={0}")
+    @ValueSource(ints = {2_000, 50_000, 4_000_000})
+    void returnsLastWriteOrCoversItByTheEvictedEpoch(int budgetBytes) {
+        var random = new Random(budgetBytes);
+        var cache = new StateCache(budgetBytes, 0);
+        Map<String, String> values = new HashMap<>();
+        Map<String, Long> writeEpochs = new HashMap<>();
+        for (long epoch = 1; epoch <= 300; epoch++) {
+            cache.openEpoch(epoch);
+            var dirty = new DirtyEntries(epoch);
+            for (int step = 0; step < 300; step++) {
+                String key = "key-" + random.nextInt(1 + random.nextInt(20_000));
+                if (random.nextBoolean()) {
+                    values.put(key, epoch + "x".repeat(random.nextInt(200) == 0 ? 70_000 : random.nextInt(80)));
+                    writeEpochs.put(key, epoch);
+                    writeValue(cache, dirty, key, values.get(key));
+                } else if (cache.pinEntry(hashKey(key), key.getBytes(UTF_8))) {
+                    cache.evictPages(0);
+                    assertThat(findValue(cache, key)).isEqualTo(values.get(key));
+                } else {
+                    assertThat(writeEpochs.getOrDefault(key, 0L)).isLessThanOrEqualTo(cache.getEvictedEpoch());
+                }
+            }
+            cache.completeCheckpoint(epoch - 1);
+        }
+        cache.completeCheckpoint(300);
+        assertThat(cache.evictPages(0)).isTrue();
+        assertThat(cache.getByteCount()).isLessThanOrEqualTo(budgetBytes);
+    }
+
+    private static int hashKey(String key) {
+        return StateCache.hashKey(key.getBytes(UTF_8), 0, key.length());
+    }
+
+    private static void writeValue(StateCache cache, DirtyEntries dirty, String key, String value) {
+        var writer = new ByteWriter();
+        Entries.writeKey(writer, key.getBytes(UTF_8), 0, key.length());
+        Entries.writeCell(writer, value.getBytes(UTF_8), 0, value.length(), State.NO_EXPIRY);
+        var entry = new EntryCursor();
+        entry.readEntry(new ByteReader(writer.getArray()));
+        cache.writeEntry(dirty, 0, writer.getArray(), 0, entry);
+    }
+
+    private static String findValue(StateCache cache, String key) {
+        var reader = new ByteReader(new byte[0]);
+        if (!cache.findCell(hashKey(key), key.getBytes(UTF_8), reader)) {
+            return null;
+        }
+        var cell = new EntryCursor();
+        cell.readCell(reader);
+        return new String(reader.getArray(), cell.getValueOffset(), cell.getValueLength(), UTF_8);
+    }
+
+    private static List<String> copyEntries(StateCache cache, DirtyEntries dirty) {
+        var writer = new ByteWriter();
+        cache.copyDirtyEntries(dirty, shard -> writer);
+        byte[] bytes = writer.toByteArray();
+        List<String> entries = new ArrayList<>();
+        var entry = new EntryCursor();
+        for (var reader = new ByteReader(bytes); reader.getRemainingBytes() > 0; ) {
+            entry.readEntry(reader);
+            entries.add(new String(bytes, entry.getKeyOffset(), entry.getKeyLength(), UTF_8) + "="
+                    + new String(bytes, entry.getValueOffset(), entry.getValueLength(), UTF_8));
+        }
+        return entries;
+    }
+}
