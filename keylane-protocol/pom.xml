@@ -16,5 +16,10 @@
       <groupId>io.keylane</groupId>
       <artifactId>keylane-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,249 @@
+package io.keylane.node;
+
+import static io.keylane.node.Await.takeNext;
+import static io.keylane.node.Await.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.keylane.node.admin.AdminClient;
+import io.keylane.node.admin.AdminException;
+import io.keylane.node.admin.AdminServer;
+import io.keylane.node.config.Configuration;
+import io.keylane.node.config.ConfigurationFile;
+import io.keylane.node.security.ClusterAuthority;
+import io.keylane.node.security.ClusterCredentials;
+import io.keylane.node.security.UntrustedClients;
+import io.keylane.node.transport.NetworkFaults;
+import io.keylane.protocol.message.RaftMessage;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ServerSocket;
+import java.net.URL;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class NodeProcessTest {
+    @TempDir
+    Path directory;
+
+    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private Path securityDirectory;
+
+    @BeforeEach
+    void createClusters() {
+        securityDirectory = directory.resolve("security");
+        ClusterAuthority.createCluster(securityDirectory);
+        ClusterAuthority.createCluster(directory.resolve("foreign"));
+    }
+
+    @AfterEach
+    void checkFailures() {
+        assertThat(failures).isEmpty();
+    }
+
+    private List<String> createOverrides(String... overrides) {
+        List<String> all = new ArrayList<>(List.of(
+                "node.name=echo-0",
+                "node.port=0",
+                "node.admin-port=0",
+                "node.data-directory=" + directory.resolve("data"),
+                "cluster.coordinators=echo-0@127.0.0.1:1",
+                "cluster.security-directory=" + securityDirectory));
+        all.addAll(List.of(overrides));
+        return all;
+    }
+
+    private NodeProcess startNode(String... overrides) {
+        Configuration configuration = ConfigurationFile.fromOverrides(createOverrides(overrides), List.of());
+        return NodeProcess.startEmbedded(new EchoRole(), configuration, failures::add);
+    }
+
+    private static InetSocketAddress getAddress(int port) {
+        return new InetSocketAddress("127.0.0.1", port);
+    }
+
+    @ParameterizedTest(name = "tls={0}")
+    @ValueSource(booleans = {false, true})
+    void servesAdminRequestsAndTools(boolean isTlsEnabled) throws Exception {
+        try (NodeProcess node = startNode("cluster.tls=" + isTlsEnabled);
+                ClientEnvironment tool = ClientEnvironment.open(securityDirectory, isTlsEnabled, failures::add)) {
+            AdminClient client = AdminClient.create(securityDirectory, isTlsEnabled);
+            InetSocketAddress address = getAddress(node.getAdminPort());
+            assertThat(client.isHealthy(address)).isTrue();
+            Map<String, String> parameters = Map.of("text", "a&b=c; ü+\r\n");
+            assertThat(client.getJson(address, "/echo", parameters, EchoRole.Echo.class))
+                    .isEqualTo(new EchoRole.Echo(parameters.get("text"), false));
+            assertThat(client.sendRequest("GET", address, "/echo", Map.of()))
+                    .contains("\"input_text\"", "\"is_empty\":true");
+            assertThat(client.sendRequest("GET", address, "/metrics", Map.of()))
+                    .contains(
+                            "process_cpu_time",
+                            "jvm_memory_used_bytes",
+                            "jvm_gc_collections_total",
+                            "keylane_transport_sent");
+            assertError(client, address, "/unavailable", 503, "Not the \"leader\"");
+            assertError(client, address, "/echo", 404, "no route POST /echo");
+            assertError(client, address, "/faults/network", 400, "cluster.fault-injection=true");
+
+            BlockingQueue<String> senders = new LinkedBlockingQueue<>();
+            tool.getTransport().setHandler((senderName, message) -> senders.add(senderName));
+            tool.getTransport().registerEndpoint(node.getEnvironment().getEndpoint());
+            tool.getTransport().sendMessage("echo-0", new RaftMessage(0, 0, new byte[0]));
+            assertThat(takeNext(senders)).isEqualTo("echo-0");
+        }
+    }
+
+    private static void assertError(
+            AdminClient client, InetSocketAddress address, String path, int status, String message) {
+        assertThatThrownBy(() -> client.sendRequest("POST", address, path, Map.of()))
+                .hasMessageContaining(message)
+                .isInstanceOfSatisfying(AdminException.class, error -> assertThat(error.getStatusCode())
+                        .isEqualTo(status));
+    }
+
+    private static int getStatusCode(NodeProcess node, String path, String token, SSLSocketFactory factory)
+            throws IOException {
+        URL url = new URL(factory == null ? "http" : "https", "127.0.0.1", node.getAdminPort(), path);
+        HttpURLConnection connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+        if (factory != null) {
+            ((HttpsURLConnection) connection).setSSLSocketFactory(factory);
+        }
+        if (token != null) {
+            connection.setRequestProperty("Authorization", "Bearer " + token);
+        }
+        return connection.getResponseCode();
+    }
+
+    @Test
+    void requiresTokenOnLoopback() throws Exception {
+        try (NodeProcess node = startNode("cluster.fault-injection=true")) {
+            for (String path : List.of("/health", "/metrics", "/missing")) {
+                assertThat(getStatusCode(node, path, null, null)).isEqualTo(401);
+            }
+            InetSocketAddress address = getAddress(node.getAdminPort());
+            assertError(
+                    AdminClient.create(directory.resolve("foreign"), false), address, "/faults/network", 401, "token");
+            assertThat(AdminClient.create(securityDirectory, false)
+                            .postJson(address, "/faults/network", Map.of("drop-to", "a,b"), NetworkFaults.class))
+                    .isEqualTo(new NetworkFaults(Set.of("a", "b"), Set.of()));
+        }
+    }
+
+    @Test
+    void requiresCertificateAndTokenWithTls() throws Exception {
+        ClusterCredentials credentials = ClusterCredentials.load(securityDirectory);
+        String token = credentials.getAdminToken();
+        try (NodeProcess node = startNode("cluster.tls=true")) {
+            SSLSocketFactory member = credentials.loadTlsContexts().createSocketFactory();
+            assertThat(getStatusCode(node, "/health", token, member)).isEqualTo(200);
+            assertThat(getStatusCode(node, "/health", null, member)).isEqualTo(401);
+            for (SSLSocketFactory outsider : Arrays.asList(
+                    null,
+                    UntrustedClients.createSocketFactory(securityDirectory, null),
+                    UntrustedClients.createSocketFactory(securityDirectory, directory.resolve("foreign")))) {
+                assertThatThrownBy(() -> getStatusCode(node, "/health", token, outsider))
+                        .isInstanceOf(IOException.class);
+            }
+        }
+    }
+
+    @Test
+    void answersUnavailableUntilStarted() {
+        String token = ClusterCredentials.load(securityDirectory).getAdminToken();
+        try (AdminServer server = new AdminServer(getAddress(0), token, null, failures::add)) {
+            AdminClient client = AdminClient.create(securityDirectory, false);
+            assertThat(client.isHealthy(getAddress(server.getPort()))).isFalse();
+            server.markStarted();
+            assertThat(client.isHealthy(getAddress(server.getPort()))).isTrue();
+        }
+    }
+
+    @Test
+    void refusesLockedForeignOrCorruptDataDirectory() throws IOException {
+        try (NodeProcess node = startNode()) {
+            assertStartupError("Data directory " + node.getDataDirectory() + " is in use");
+        }
+        assertStartupError("node-name=echo-0, expected other", "node.name=other");
+        assertStartupError("cluster-id=", "cluster.security-directory=" + directory.resolve("foreign"));
+        startNode().close();
+        Path identityFile = directory.resolve("data").resolve(DataDirectory.IDENTITY_FILE);
+        Files.writeString(identityFile, Files.readString(identityFile).replace("echo-0", "echo-1"));
+        assertStartupError("is corrupt");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"node.port", "node.admin-port"})
+    void namesBusyPort(String settingName) throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+            String override = settingName + "=" + listener.getLocalPort();
+            assertStartupError("Cannot listen on 127.0.0.1 with " + override, override);
+        }
+        startNode().close();
+    }
+
+    private void assertStartupError(String expectedMessage, String... overrides) {
+        assertThatThrownBy(() -> startNode(overrides))
+                .isInstanceOf(StartupException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"sigterm, 143, Stopped", "main, 1, OutOfMemoryError: injected", "task, 1, OutOfMemoryError: injected"})
+    void closesRoleOnSigtermAndHaltsOnError(String cause, int exitCode, String expectedOutput) throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                EchoRole.class.getName()));
+        command.addAll(createOverrides());
+        Process process = new ProcessBuilder(command).start();
+        try {
+            Matcher portMatcher = Pattern.compile(".*admin port (\\d+)").matcher("");
+            String line;
+            do {
+                line = process.errorReader(StandardCharsets.UTF_8).readLine();
+            } while (!portMatcher.reset(line).matches());
+            InetSocketAddress address = getAddress(Integer.parseInt(portMatcher.group(1)));
+            AdminClient client = AdminClient.create(securityDirectory, false);
+            waitUntil(() -> client.isHealthy(address));
+            if (cause.equals("sigterm")) {
+                process.toHandle().destroy();
+            } else {
+                // The process halts before or after it responds.
+                catchThrowable(() -> client.sendRequest("POST", address, "/fail", Map.of(cause, "")));
+            }
+            assertThat(process.errorReader(StandardCharsets.UTF_8).lines())
+                    .anyMatch(output -> output.contains(expectedOutput));
+            assertThat(process.waitFor()).isEqualTo(exitCode);
+            assertThat(Files.exists(directory.resolve("data/closed"))).isEqualTo(cause.equals("sigterm"));
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+}
