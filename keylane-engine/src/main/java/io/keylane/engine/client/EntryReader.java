@@ -1,0 +1,139 @@
+package io.keylane.engine.client;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.message.StorageMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads single entries, in one request per node and flush. Thread ownership: the client's loop. */
+final class EntryReader {
+    private static final int MAX_REQUEST_BYTES = 256 << 10;
+
+    /** The latency of one in this many reads is recorded. */
+    private static final int LATENCY_SAMPLE_INTERVAL = 61;
+
+    private final ClientContext context;
+    private final ReplicaSelector selector;
+    private final ClientMeters meters;
+    private final RequestTable<StateClient.Read> table;
+    private final ArrayDeque<StateClient.Read> waitingReads = new ArrayDeque<>();
+    private final EntryCursor cursor = new EntryCursor();
+    private CheckpointId floor;
+    private long startedReadCount;
+    private long completedReadCount;
+    private boolean isWaitingForSlots;
+    private boolean isClosed;
+
+    EntryReader(ClientContext context, ReplicaSelector selector, ClientMeters meters, CheckpointId floor) {
+        this.context = context;
+        this.selector = selector;
+        this.meters = meters;
+        this.floor = floor;
+        this.table = new RequestTable<>(context, selector, context.settings().maxReadsInFlight(), new BatchSender());
+    }
+
+    void raiseFloor(CheckpointId newFloor) {
+        if (newFloor.isAfter(floor)) {
+            floor = newFloor;
+        }
+    }
+
+    void queueRead(StateClient.Read read) {
+        waitingReads.addLast(read);
+    }
+
+    void flushReads() {
+        if (!waitingReads.isEmpty() && !isClosed) {
+            long nowNanos = context.loop().getNanos();
+            startWaitingReads(nowNanos);
+            table.flushRequests(nowNanos);
+        }
+    }
+
+    void handleResponse(StorageMessage.ReadResponse response) {
+        long nowNanos = context.loop().getNanos();
+        ByteReader results = new ByteReader(response.results());
+        while (results.getRemainingBytes() > 0 && !isClosed) {
+            long readId = results.readVarLong();
+            if (response.status() == StorageMessage.Status.OK) {
+                cursor.readCell(results);
+                completeRead(readId, response.results(), nowNanos);
+            } else {
+                table.handleRefusal(readId, nowNanos);
+            }
+        }
+        if (!isClosed) {
+            // Callbacks may have run for long, and a read's timeout starts when it is sent.
+            nowNanos = context.loop().getNanos();
+            if (isWaitingForSlots) {
+                startWaitingReads(nowNanos);
+            }
+            table.flushRequests(nowNanos);
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        table.cancelTimer();
+    }
+
+    private void startWaitingReads(long nowNanos) {
+        while (!waitingReads.isEmpty() && !table.isFull()) {
+            StateClient.Read read = waitingReads.removeFirst();
+            table.startRequest(read.getShard(), read, nowNanos);
+            startedReadCount++;
+        }
+        isWaitingForSlots = !waitingReads.isEmpty();
+    }
+
+    private void completeRead(long readId, byte[] results, long nowNanos) {
+        StateClient.Read read = table.completeRequest(readId, nowNanos);
+        if (read != null) {
+            if (completedReadCount++ % LATENCY_SAMPLE_INTERVAL == 0) {
+                meters.recordReadLatency(table.getLastLatencyNanos());
+            }
+            read.handleCell(results, cursor.getCellOffset(), cursor.getCellLength());
+        }
+    }
+
+    private final class BatchSender implements RequestTable.Sender<StateClient.Read> {
+        private final List<ByteWriter> batchesByNodeId = new ArrayList<>();
+
+        @Override
+        public void sendRequest(int nodeId, long requestId, StateClient.Read read) {
+            while (batchesByNodeId.size() <= nodeId) {
+                batchesByNodeId.add(new ByteWriter());
+            }
+            ByteWriter batch = batchesByNodeId.get(nodeId);
+            byte[] key = read.getKey();
+            batch.writeVarLong(requestId);
+            batch.writeVarLong(read.getShard());
+            batch.writeSizedBytes(key, 0, key.length);
+            if (batch.getSize() >= MAX_REQUEST_BYTES) {
+                sendBatch(nodeId);
+            }
+        }
+
+        @Override
+        public void flushRequests() {
+            for (int nodeId = 0; nodeId < batchesByNodeId.size(); nodeId++) {
+                sendBatch(nodeId);
+            }
+            meters.updateReadCounts(
+                    table.getRequestCount(), startedReadCount, table.getHedgeCount(), table.getRetryCount());
+        }
+
+        private void sendBatch(int nodeId) {
+            ByteWriter batch = batchesByNodeId.get(nodeId);
+            if (batch.getSize() > 0) {
+                var request = new StorageMessage.ReadRequest(context.client(), floor, batch.toByteArray());
+                context.transport().sendMessage(selector.getNode(nodeId).getName(), request);
+                batch.truncate(0);
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package io.keylane.engine.client;
+
+/**
+ * The delays and the budget of repeated transmissions. The hedge delay is a multiple of the 90th percentile of the
+ * latency. Each request earns a tenth of a hedge, and a hedge that wins is refunded, so only useless hedges are limited.
+ */
+final class HedgePolicy {
+    private static final double QUANTILE = 0.9;
+    private static final double STEP = 1.0 / 64;
+    private static final double DELAY_FACTOR = 1.2;
+    private static final double MAX_LATENCY_NANOS = 10e9;
+    private static final int RETRY_TIMEOUT_FACTOR = 4;
+    private static final int TOKENS_PER_HEDGE = 10;
+    private static final int INITIAL_TOKENS = 32 * TOKENS_PER_HEDGE;
+    private static final int MAX_TOKENS = 2048 * TOKENS_PER_HEDGE;
+
+    private final ClientSettings settings;
+    private final double minLatencyNanos;
+    private double latencyQuantileNanos;
+    private int tokenCount = INITIAL_TOKENS;
+
+    HedgePolicy(ClientSettings settings) {
+        this.settings = settings;
+        this.minLatencyNanos = Math.max(1, settings.minHedgeDelayNanos() / DELAY_FACTOR);
+        this.latencyQuantileNanos = 1.5 * minLatencyNanos;
+    }
+
+    long getHedgeDelayNanos() {
+        return (long) Math.ceil(latencyQuantileNanos * DELAY_FACTOR);
+    }
+
+    /** Returns how long a request waits after {@code timeoutCount} timeouts. The first two waits are equal. */
+    long getTimeoutNanos(int timeoutCount) {
+        long hedgeDelayNanos = getHedgeDelayNanos();
+        long backOffNanos = hedgeDelayNanos << Math.max(0, timeoutCount - 1);
+        return Math.max(hedgeDelayNanos, Math.min(backOffNanos, settings.maxRetryDelayNanos()));
+    }
+
+    /** Returns the age from which a request is repeated regardless of the budget. */
+    long getRetryTimeoutNanos() {
+        return Math.max(settings.retryTimeoutNanos(), RETRY_TIMEOUT_FACTOR * getHedgeDelayNanos());
+    }
+
+    /** Moves the estimate by a stochastic approximation step, which is at rest where a tenth of the samples is above. */
+    void recordLatency(long latencyNanos) {
+        if (latencyNanos > latencyQuantileNanos) {
+            latencyQuantileNanos = Math.min(MAX_LATENCY_NANOS, latencyQuantileNanos * (1 + STEP * QUANTILE));
+        } else {
+            latencyQuantileNanos = Math.max(minLatencyNanos, latencyQuantileNanos * (1 - STEP * (1 - QUANTILE)));
+        }
+    }
+
+    void recordRequest() {
+        tokenCount = Math.min(MAX_TOKENS, tokenCount + 1);
+    }
+
+    void refundHedge() {
+        tokenCount = Math.min(MAX_TOKENS, tokenCount + TOKENS_PER_HEDGE);
+    }
+
+    /** Returns whether a hedge may be sent. One that leaves an avoided node for a healthy one is free. */
+    boolean admitHedge(NodeHealth previousNode, NodeHealth nextNode) {
+        if (!settings.isHedgingEnabled()) {
+            return false;
+        }
+        if (previousNode.isAvoided() && !nextNode.isAvoided()) {
+            return true;
+        }
+        if (tokenCount < TOKENS_PER_HEDGE) {
+            return false;
+        }
+        tokenCount -= TOKENS_PER_HEDGE;
+        return true;
+    }
+}

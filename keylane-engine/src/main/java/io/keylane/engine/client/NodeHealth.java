@@ -1,0 +1,85 @@
+package io.keylane.engine.client;
+
+/**
+ * Decides whether requests avoid one storage node. A dead, paused, slow or lagging node all look the same: most of its
+ * recent requests miss the hedge delay. An avoided node gets one request per probe interval, and is used again when it
+ * answers in time.
+ */
+final class NodeHealth {
+    /** Fewer misses than this are explained by the latency tail of a healthy node. */
+    private static final int MIN_MISS_COUNT = 3;
+
+    private final String name;
+    private final long probeIntervalNanos;
+    private int hitCount;
+    private int missCount;
+    private long decayNanos;
+    private boolean isAvoided;
+    private boolean isProbed;
+    private long nextProbeNanos;
+
+    NodeHealth(String name, long probeIntervalNanos, long nowNanos) {
+        this.name = name;
+        this.probeIntervalNanos = probeIntervalNanos;
+        this.decayNanos = nowNanos;
+    }
+
+    String getName() {
+        return name;
+    }
+
+    boolean isAvoided() {
+        return isAvoided;
+    }
+
+    /** Returns whether a new request may go to this node, which makes it the probe if the node is avoided. */
+    boolean admitRequest(long nowNanos) {
+        if (!isAvoided) {
+            return true;
+        }
+        if (nowNanos - nextProbeNanos < 0) {
+            return false;
+        }
+        nextProbeNanos = nowNanos + probeIntervalNanos;
+        isProbed = true;
+        return true;
+    }
+
+    /** Counts an answer within the hedge delay. */
+    void recordHit(long nowNanos, long hedgeDelayNanos) {
+        decayCounts(nowNanos, hedgeDelayNanos);
+        hitCount++;
+        if (isProbed) {
+            isAvoided = false;
+            isProbed = false;
+            missCount = 0;
+        }
+    }
+
+    /** Counts a request that was refused, or not answered within the hedge delay. */
+    void recordMiss(long nowNanos, long hedgeDelayNanos) {
+        decayCounts(nowNanos, hedgeDelayNanos);
+        missCount++;
+        if (missCount >= MIN_MISS_COUNT && missCount > hitCount) {
+            avoidNode(nowNanos);
+        }
+    }
+
+    void avoidNode(long nowNanos) {
+        if (!isAvoided) {
+            isAvoided = true;
+            nextProbeNanos = nowNanos + probeIntervalNanos;
+        }
+    }
+
+    /** Halves both counts once per elapsed {@code halfLifeNanos}. */
+    private void decayCounts(long nowNanos, long halfLifeNanos) {
+        long elapsedNanos = nowNanos - decayNanos;
+        if (elapsedNanos >= halfLifeNanos) {
+            int shift = (int) Math.min(Integer.SIZE - 1, elapsedNanos / halfLifeNanos);
+            hitCount >>= shift;
+            missCount >>= shift;
+            decayNanos = nowNanos;
+        }
+    }
+}

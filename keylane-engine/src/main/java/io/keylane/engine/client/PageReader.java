@@ -1,0 +1,120 @@
+package io.keylane.engine.client;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.StorageMessage;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/**
+ * Reads scan pages and outboxes for tasks, the publisher and tools. It retries on all replicas until a request succeeds.
+ *
+ * <p>Thread ownership: the context's loop. Each callback runs once, within {@link #handleResponse}.
+ */
+public final class PageReader {
+    private record PageRequest(
+            int shard, LongFunction<StorageMessage> messageFactory, Consumer<StorageMessage> callback) {}
+
+    private final ClientContext context;
+    private final ReplicaSelector selector;
+    private final RequestTable<PageRequest> table;
+    private final ArrayDeque<PageRequest> waitingRequests = new ArrayDeque<>();
+    private boolean isClosed;
+
+    /** The endpoints of {@code placement} must be registered with the transport. */
+    public PageReader(ClientContext context, Placement placement) {
+        this(context, new ReplicaSelector(context, placement));
+    }
+
+    PageReader(ClientContext context, ReplicaSelector selector) {
+        this.context = context;
+        this.selector = selector;
+        this.table = new RequestTable<>(
+                context,
+                selector,
+                context.settings().maxReadsInFlight(),
+                (nodeId, requestId, request) -> context.transport()
+                        .sendMessage(
+                                selector.getNode(nodeId).getName(),
+                                request.messageFactory().apply(requestId)));
+    }
+
+    /** Reads one page, with the parameters of {@link StorageMessage.ScanRequest}. */
+    public void scanEntries(
+            int shard,
+            CheckpointId floor,
+            boolean isPinned,
+            byte[] fromKey,
+            byte[] toKey,
+            int maxEntryCount,
+            StateClient.PageCallback callback) {
+        submitRequest(new PageRequest(
+                shard,
+                requestId -> new StorageMessage.ScanRequest(
+                        context.client(), requestId, shard, floor, isPinned, fromKey, toKey, maxEntryCount),
+                response -> {
+                    var page = (StorageMessage.ScanResponse) response;
+                    callback.handlePage(page.entries(), page.isLast());
+                }));
+    }
+
+    /** Reads one page, with the parameters of {@link StorageMessage.OutboxRequest}. */
+    public void readOutboxes(
+            int shard, long afterEpoch, CheckpointId through, Consumer<StorageMessage.OutboxResponse> callback) {
+        submitRequest(new PageRequest(
+                shard,
+                requestId -> new StorageMessage.OutboxRequest(context.client(), requestId, shard, afterEpoch, through),
+                response -> callback.accept((StorageMessage.OutboxResponse) response)));
+    }
+
+    /** Receives a scan or outbox response for the context's client, and ignores other messages. */
+    public void handleResponse(StorageMessage response) {
+        if (response instanceof StorageMessage.ScanResponse page) {
+            handlePage(page.requestId(), page.status(), response);
+        } else if (response instanceof StorageMessage.OutboxResponse page) {
+            handlePage(page.requestId(), page.status(), response);
+        }
+    }
+
+    public void updatePlacement(Placement placement) {
+        selector.updatePlacement(placement);
+    }
+
+    public void close() {
+        isClosed = true;
+        table.cancelTimer();
+    }
+
+    private void submitRequest(PageRequest request) {
+        if (!isClosed) {
+            waitingRequests.addLast(request);
+            startWaitingRequests(context.loop().getNanos());
+        }
+    }
+
+    private void handlePage(long requestId, StorageMessage.Status status, StorageMessage response) {
+        if (isClosed) {
+            return;
+        }
+        long nowNanos = context.loop().getNanos();
+        PageRequest completedRequest = null;
+        if (status == StorageMessage.Status.OK) {
+            completedRequest = table.completeRequest(requestId, nowNanos);
+        } else {
+            table.handleRefusal(requestId, nowNanos);
+        }
+        startWaitingRequests(nowNanos);
+        if (completedRequest != null) {
+            completedRequest.callback().accept(response);
+        }
+    }
+
+    private void startWaitingRequests(long nowNanos) {
+        while (!waitingRequests.isEmpty() && !table.isFull()) {
+            PageRequest request = waitingRequests.removeFirst();
+            table.startRequest(request.shard(), request, nowNanos);
+        }
+        table.flushRequests(nowNanos);
+    }
+}

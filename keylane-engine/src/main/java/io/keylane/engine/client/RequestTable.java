@@ -1,0 +1,273 @@
+package io.keylane.engine.client;
+
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks read-only requests, which any replica may answer, and hedges and retries each until it has an answer.
+ *
+ * <p>Requests live in reusable slots. A request id holds the slot's generation, the slot, and the number of the
+ * transmission, so a late or duplicate response cannot complete a later request. Slots wait in one FIFO queue per
+ * timeout count. All slots of a queue have the same timeout, so one timer serves the table.
+ *
+ * <p>Thread ownership: the client's loop.
+ */
+final class RequestTable<T> {
+    /** Sends the requests of a table. */
+    interface Sender<T> {
+        /** Sends {@code request}, or buffers it until {@link #flushRequests}. */
+        void sendRequest(int nodeId, long requestId, T request);
+
+        default void flushRequests() {}
+    }
+
+    private static final int QUEUE_COUNT = 9;
+    private static final int TRANSMISSION_BITS = 2;
+    private static final int TRANSMISSION_MASK = (1 << TRANSMISSION_BITS) - 1;
+
+    /** The timer runs at most this often per hedge delay. */
+    private static final int TIMER_RESOLUTION_DIVISOR = 6;
+
+    private static final class Slot<T> {
+        final int index;
+
+        /** The id of the first transmission of the current request, or of the next one if the slot is free. */
+        long firstRequestId;
+
+        @Nullable
+        T request;
+
+        int shard;
+        int firstNodeId;
+        int lastNodeId;
+        int transmission;
+        int timeoutCount;
+        int refusalCount;
+        boolean isHedged;
+        long startNanos;
+        long queuedNanos;
+
+        Slot(int index) {
+            this.index = index;
+            this.firstRequestId = (long) index << TRANSMISSION_BITS;
+        }
+
+        /** Transmission 0 is the first; later ones cycle through the other values. */
+        long getLastRequestId() {
+            return firstRequestId | transmission;
+        }
+    }
+
+    private final EventLoop loop;
+    private final ReplicaSelector selector;
+    private final HedgePolicy policy;
+    private final Sender<T> sender;
+    private final int maxRequestCount;
+    private final long generationIncrement;
+    private final SlotQueues queues = new SlotQueues(QUEUE_COUNT);
+    private final ArrayDeque<Slot<T>> freeSlots = new ArrayDeque<>();
+    private Slot<T>[] slots = createSlotArray();
+    private int requestCount;
+    private long hedgeCount;
+    private long retryCount;
+    private long lastLatencyNanos;
+    private EventLoop.@Nullable ScheduledAction timer;
+    private long timerDeadlineNanos;
+
+    RequestTable(ClientContext context, ReplicaSelector selector, int maxRequestCount, Sender<T> sender) {
+        this.loop = context.loop();
+        this.selector = selector;
+        this.policy = new HedgePolicy(context.settings());
+        this.sender = sender;
+        this.maxRequestCount = maxRequestCount;
+        this.generationIncrement = Long.highestOneBit(2L * maxRequestCount - 1) << TRANSMISSION_BITS;
+    }
+
+    boolean isFull() {
+        return requestCount == maxRequestCount;
+    }
+
+    int getRequestCount() {
+        return requestCount;
+    }
+
+    long getHedgeCount() {
+        return hedgeCount;
+    }
+
+    long getRetryCount() {
+        return retryCount;
+    }
+
+    /** Returns the latency of the request that completed last, including its hedges and retries. */
+    long getLastLatencyNanos() {
+        return lastLatencyNanos;
+    }
+
+    /** Starts a request. The table must not be full, and {@link #flushRequests} must follow. */
+    void startRequest(int shard, T request, long nowNanos) {
+        if (freeSlots.isEmpty()) {
+            addSlots();
+        }
+        Slot<T> slot = freeSlots.pop();
+        slot.request = request;
+        slot.shard = shard;
+        slot.firstNodeId = selector.selectFirstNode(shard, nowNanos);
+        slot.lastNodeId = slot.firstNodeId;
+        slot.transmission = 0;
+        slot.timeoutCount = 0;
+        slot.refusalCount = 0;
+        slot.isHedged = false;
+        slot.startNanos = nowNanos;
+        slot.queuedNanos = nowNanos;
+        queues.addSlot(0, slot.index);
+        requestCount++;
+        policy.recordRequest();
+        sender.sendRequest(slot.firstNodeId, slot.firstRequestId, request);
+    }
+
+    /** Ends the request with an answer and returns it, or returns null if it has already ended. */
+    @Nullable
+    T completeRequest(long requestId, long nowNanos) {
+        Slot<T> slot = findSlot(requestId);
+        if (slot == null) {
+            return null;
+        }
+        lastLatencyNanos = nowNanos - slot.startNanos;
+        if (requestId == slot.firstRequestId) {
+            policy.recordLatency(lastLatencyNanos);
+            if (slot.timeoutCount == 0) {
+                selector.getNode(slot.firstNodeId).recordHit(nowNanos, policy.getHedgeDelayNanos());
+            }
+        } else if (slot.isHedged) {
+            policy.refundHedge();
+        }
+        T request = slot.request;
+        slot.request = null;
+        slot.firstRequestId += generationIncrement;
+        queues.removeSlot(slot.index);
+        freeSlots.push(slot);
+        requestCount--;
+        return request;
+    }
+
+    /** Passes a refused request on at once, until each replica has had it. {@link #flushRequests} must follow. */
+    void handleRefusal(long requestId, long nowNanos) {
+        Slot<T> slot = findSlot(requestId);
+        if (slot == null || requestId != slot.getLastRequestId()) {
+            return;
+        }
+        selector.getNode(slot.lastNodeId).recordMiss(nowNanos, policy.getHedgeDelayNanos());
+        if (slot.refusalCount < Placement.REPLICA_COUNT - 1) {
+            slot.refusalCount++;
+            retryCount++;
+            resendRequest(slot, selector.selectNextNode(slot.shard, slot.lastNodeId, slot.refusalCount == 1));
+            requeueSlot(slot, nowNanos);
+        }
+    }
+
+    /** Sends what was buffered, and schedules the timer for the earliest timeout. */
+    void flushRequests(long nowNanos) {
+        sender.flushRequests();
+        long delayNanos = Long.MAX_VALUE;
+        for (int queue = 0; queue < QUEUE_COUNT; queue++) {
+            delayNanos = Math.min(delayNanos, getRemainingNanos(queue, nowNanos));
+        }
+        if (delayNanos == Long.MAX_VALUE) {
+            return;
+        }
+        long resolutionNanos = policy.getHedgeDelayNanos() / TIMER_RESOLUTION_DIVISOR;
+        delayNanos = Math.max(delayNanos, resolutionNanos);
+        if (timer == null || timerDeadlineNanos - nowNanos > delayNanos + resolutionNanos) {
+            cancelTimer();
+            timerDeadlineNanos = nowNanos + delayNanos;
+            timer = loop.schedule(delayNanos, this::handleTimeouts);
+        }
+    }
+
+    void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
+    }
+
+    private void handleTimeouts() {
+        timer = null;
+        long nowNanos = loop.getNanos();
+        for (int queue = 0; queue < QUEUE_COUNT; queue++) {
+            while (getRemainingNanos(queue, nowNanos) <= 0) {
+                handleTimeout(slots[queues.getFirstSlot(queue)], nowNanos);
+            }
+        }
+        flushRequests(nowNanos);
+    }
+
+    private void handleTimeout(Slot<T> slot, long nowNanos) {
+        NodeHealth previousNode = selector.getNode(slot.lastNodeId);
+        if (slot.timeoutCount == 0) {
+            previousNode.recordMiss(nowNanos, policy.getHedgeDelayNanos());
+        }
+        // A retry also visits avoided nodes, because one of them may be the only replica that can answer.
+        boolean isRetry = nowNanos - slot.startNanos >= policy.getRetryTimeoutNanos();
+        int nodeId = selector.selectNextNode(slot.shard, slot.lastNodeId, !isRetry || slot.transmission == 0);
+        if (isRetry) {
+            retryCount++;
+            resendRequest(slot, nodeId);
+        } else if (policy.admitHedge(previousNode, selector.getNode(nodeId))) {
+            hedgeCount++;
+            slot.isHedged = true;
+            resendRequest(slot, nodeId);
+        }
+        slot.timeoutCount = Math.min(slot.timeoutCount + 1, QUEUE_COUNT - 1);
+        requeueSlot(slot, nowNanos);
+    }
+
+    private void resendRequest(Slot<T> slot, int nodeId) {
+        slot.lastNodeId = nodeId;
+        slot.transmission = slot.transmission % TRANSMISSION_MASK + 1;
+        sender.sendRequest(nodeId, slot.getLastRequestId(), Objects.requireNonNull(slot.request));
+    }
+
+    private void requeueSlot(Slot<T> slot, long nowNanos) {
+        slot.queuedNanos = nowNanos;
+        queues.removeSlot(slot.index);
+        queues.addSlot(slot.timeoutCount, slot.index);
+    }
+
+    /** Returns the time until the first slot of {@code queue} times out, or {@link Long#MAX_VALUE} if it is empty. */
+    private long getRemainingNanos(int queue, long nowNanos) {
+        int slotIndex = queues.getFirstSlot(queue);
+        return slotIndex == SlotQueues.NO_SLOT
+                ? Long.MAX_VALUE
+                : policy.getTimeoutNanos(queue) - (nowNanos - slots[slotIndex].queuedNanos);
+    }
+
+    private @Nullable Slot<T> findSlot(long requestId) {
+        int slotIndex = (int) ((requestId & (generationIncrement - 1)) >>> TRANSMISSION_BITS);
+        if (slotIndex >= slots.length) {
+            return null;
+        }
+        Slot<T> slot = slots[slotIndex];
+        return slot.request != null && slot.firstRequestId == (requestId & ~TRANSMISSION_MASK) ? slot : null;
+    }
+
+    private void addSlots() {
+        int oldSlotCount = slots.length;
+        slots = Arrays.copyOf(slots, Math.min(maxRequestCount, Math.max(16, 2 * oldSlotCount)));
+        queues.setSlotCount(slots.length);
+        for (int index = oldSlotCount; index < slots.length; index++) {
+            slots[index] = new Slot<>(index);
+            freeSlots.addLast(slots[index]);
+        }
+    }
+
+    @SuppressWarnings("unchecked") // The array only ever holds slots of this table.
+    private static <T> Slot<T>[] createSlotArray() {
+        return (Slot<T>[]) new Slot<?>[0];
+    }
+}

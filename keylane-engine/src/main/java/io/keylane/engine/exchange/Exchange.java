@@ -1,0 +1,213 @@
+package io.keylane.engine.exchange;
+
+import io.keylane.engine.task.TaskListener;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.ExchangeMessage;
+import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
+import io.keylane.protocol.message.ExchangeMessage.StreamElement;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's end of the exchange in one attempt.
+ *
+ * <pre>
+ * local tasks -> sendAligner -> PeerBuffer per worker -> ReliableStream -> receiveAligner -> local tasks
+ * </pre>
+ *
+ * The local worker's buffer feeds {@code receiveAligner} directly. Received chunks bypass that aligner, so that tasks can
+ * prefetch for them. Chunks and barriers never wait for credit, so a closed epoch always arrives.
+ *
+ * <p>Thread ownership: the main loop. A local index is a task's position among the tasks of its worker.
+ */
+public final class Exchange {
+    private final EventLoop loop;
+    private final ExchangeSettings settings;
+    private final List<ControlMessage.AssignedWorker> workers;
+    private final int workerIndex;
+    private final List<? extends ExchangeReceiver> localTasks;
+    private final int[] workerIndexesByTask;
+    private final int[] localIndexesByTask;
+    private final List<PeerBuffer> buffers = new ArrayList<>();
+    private final Map<Integer, ReliableStream> streamsByWorkerIndex = new LinkedHashMap<>();
+    private final OutputCredits credits;
+    private final EpochAligner sendAligner;
+    private final EpochAligner receiveAligner;
+    private long latestWatermark = Long.MIN_VALUE;
+
+    /** Follows {@code latestWatermark} at a bounded rate, and at each barrier. */
+    private long releasedWatermark = Long.MIN_VALUE;
+
+    private boolean isFlushScheduled;
+    private boolean isWatermarkScheduled;
+    private boolean isClosed;
+
+    /** {@code outputCreditBytes} is the credit with which each of {@code localTasks} starts. */
+    public Exchange(
+            Environment environment,
+            ControlMessage.Assignment assignment,
+            int workerIndex,
+            List<? extends ExchangeReceiver> localTasks,
+            ExchangeSettings baseSettings,
+            long outputCreditBytes) {
+        this.loop = environment.getMainLoop();
+        this.workers = assignment.workers();
+        this.settings = baseSettings.scaleToWorkerCount(workers.size());
+        this.workerIndex = workerIndex;
+        this.localTasks = localTasks;
+        int taskCount =
+                workers.stream().mapToInt(worker -> worker.tasks().length).sum();
+        workerIndexesByTask = new int[taskCount];
+        localIndexesByTask = new int[taskCount];
+        credits = new OutputCredits(localTasks, taskCount, settings.windowBytes(), outputCreditBytes);
+        long firstEpoch = assignment.parent().epoch() + 1;
+        sendAligner = new EpochAligner(localTasks.size(), firstEpoch, new SendListener());
+        receiveAligner = new EpochAligner(workers.size(), firstEpoch, new ReceiveListener());
+        var sender = new ExchangeMessage.Sender(assignment.jobId(), assignment.attempt(), workerIndex);
+        for (int peerIndex = 0; peerIndex < workers.size(); peerIndex++) {
+            addPeer(environment, sender, peerIndex);
+        }
+    }
+
+    /** Accepts the output of a local task, as in {@link TaskListener#emitOutput}. */
+    public void emitOutput(int localIndex, long epoch, List<RecordChunk> chunks, long watermark, boolean closesEpoch) {
+        sendAligner.addInput(localIndex, epoch, chunks, watermark, closesEpoch);
+    }
+
+    /** Accepts the credit of a local task, as in {@link TaskListener#returnInputCredit}. */
+    public void returnInputCredit(int localIndex, int senderIndex, long byteCount) {
+        long urgentBytes = Math.max(1, settings.windowBytes() / OutputCredits.BATCH_DIVISOR);
+        if (buffers.get(senderIndex).addFinishedBytes(localIndex, byteCount, urgentBytes)) {
+            scheduleFlush();
+        }
+    }
+
+    /** Receives a message of this attempt. */
+    public void handleMessage(ExchangeMessage message) {
+        ReliableStream stream = streamsByWorkerIndex.get(message.sender().workerIndex());
+        if (stream != null) {
+            stream.handleMessage(message);
+        }
+    }
+
+    /** Returns whether the local sources are denied credit. */
+    public boolean isBackpressured() {
+        return credits.isExhausted();
+    }
+
+    /** Names whose barrier of {@code epoch} is missing, or returns null if the tasks have received that barrier. */
+    public @Nullable String describeMissingBarrier(long epoch) {
+        if (sendAligner.getOpenEpoch() <= epoch) {
+            return "the barrier of task " + workers.get(workerIndex).tasks()[sendAligner.findUnclosedInput()];
+        }
+        if (receiveAligner.getOpenEpoch() <= epoch) {
+            return "the barrier of "
+                    + workers.get(receiveAligner.findUnclosedInput()).endpoint().name();
+        }
+        return null;
+    }
+
+    /** Stops all timers. No other method may be called afterwards. */
+    public void close() {
+        isClosed = true;
+        streamsByWorkerIndex.values().forEach(ReliableStream::close);
+    }
+
+    private void addPeer(Environment environment, ExchangeMessage.Sender sender, int peerIndex) {
+        ControlMessage.AssignedWorker peer = workers.get(peerIndex);
+        for (int localIndex = 0; localIndex < peer.tasks().length; localIndex++) {
+            workerIndexesByTask[peer.tasks()[localIndex]] = peerIndex;
+            localIndexesByTask[peer.tasks()[localIndex]] = localIndex;
+        }
+        Consumer<StreamElement> destination = element -> receiveElement(peerIndex, element);
+        if (peerIndex != workerIndex) {
+            var stream = new ReliableStream(
+                    environment, settings, sender, peer.endpoint().name(), destination);
+            streamsByWorkerIndex.put(peerIndex, stream);
+            destination = stream::sendElement;
+        }
+        buffers.add(new PeerBuffer(localTasks.size(), destination));
+    }
+
+    private void receiveElement(int senderIndex, StreamElement element) {
+        for (RecordChunk chunk : element.chunks()) {
+            localTasks.get(localIndexesByTask[chunk.task()]).receiveChunk(senderIndex, chunk);
+        }
+        int[] senderTasks = workers.get(senderIndex).tasks();
+        for (int localIndex = 0; localIndex < senderTasks.length; localIndex++) {
+            credits.recordFinishedBytes(senderTasks[localIndex], element.finishedBytes()[localIndex]);
+        }
+        credits.grantCredits();
+        receiveAligner.addInput(senderIndex, element.epoch(), List.of(), element.watermark(), element.closesEpoch());
+    }
+
+    private void scheduleFlush() {
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            loop.schedule(settings.flushDelayNanos(), () -> {
+                isFlushScheduled = false;
+                flushBuffers(false);
+            });
+        }
+    }
+
+    private void flushBuffers(boolean closesEpoch) {
+        if (!isClosed) {
+            buffers.forEach(buffer -> buffer.flushElement(sendAligner.getOpenEpoch(), releasedWatermark, closesEpoch));
+        }
+    }
+
+    private final class SendListener implements EpochAligner.Listener {
+        @Override
+        public void handleChunks(int localIndex, List<RecordChunk> chunks) {
+            for (RecordChunk chunk : chunks) {
+                credits.recordSentBytes(localIndex, chunk.task(), chunk.records().length);
+                PeerBuffer buffer = buffers.get(workerIndexesByTask[chunk.task()]);
+                if (buffer.addChunk(chunk) >= settings.maxFrameBytes()) {
+                    buffer.flushElement(sendAligner.getOpenEpoch(), releasedWatermark, false);
+                }
+            }
+            credits.grantCredits();
+            scheduleFlush();
+        }
+
+        @Override
+        public void handleWatermark(long watermark) {
+            latestWatermark = watermark;
+            if (!isWatermarkScheduled) {
+                isWatermarkScheduled = true;
+                loop.schedule(settings.watermarkIntervalNanos(), () -> {
+                    isWatermarkScheduled = false;
+                    releasedWatermark = latestWatermark;
+                    scheduleFlush();
+                });
+            }
+        }
+
+        @Override
+        public void handleBarrier(long epoch) {
+            releasedWatermark = latestWatermark;
+            flushBuffers(true);
+        }
+    }
+
+    private final class ReceiveListener implements EpochAligner.Listener {
+        @Override
+        public void handleWatermark(long watermark) {
+            if (watermark != TaskListener.NO_WATERMARK_INPUT) {
+                localTasks.forEach(task -> task.receiveWatermark(watermark));
+            }
+        }
+
+        @Override
+        public void handleBarrier(long epoch) {
+            localTasks.forEach(task -> task.receiveBarrier(epoch));
+        }
+    }
+}

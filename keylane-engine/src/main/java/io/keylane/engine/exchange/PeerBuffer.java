@@ -1,0 +1,52 @@
+package io.keylane.engine.exchange;
+
+import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
+import io.keylane.protocol.message.ExchangeMessage.StreamElement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Collects the chunks and input credits for one worker, which may be the local one, into the next stream element. */
+final class PeerBuffer {
+    private final Consumer<StreamElement> stream;
+    private final long[] finishedBytes;
+    private long[] reportedFinishedBytes;
+    private List<RecordChunk> chunks = new ArrayList<>();
+    private long chunkBytes;
+    private long sentWatermark = Long.MIN_VALUE;
+    private boolean hasUrgentCredit;
+
+    PeerBuffer(int localTaskCount, Consumer<StreamElement> stream) {
+        this.stream = stream;
+        finishedBytes = new long[localTaskCount];
+        reportedFinishedBytes = new long[localTaskCount];
+    }
+
+    /** Returns the size of the buffered chunks. */
+    long addChunk(RecordChunk chunk) {
+        chunks.add(chunk);
+        chunkBytes += chunk.records().length;
+        return chunkBytes;
+    }
+
+    /** Returns whether the peer must be told soon, because a task has {@code urgentBytes} of unreported credit. */
+    boolean addFinishedBytes(int localIndex, long byteCount, long urgentBytes) {
+        finishedBytes[localIndex] += byteCount;
+        hasUrgentCredit |= finishedBytes[localIndex] - reportedFinishedBytes[localIndex] >= urgentBytes;
+        return hasUrgentCredit;
+    }
+
+    /** Sends an element unless it would tell the peer nothing that it needs. */
+    void flushElement(long epoch, long watermark, boolean closesEpoch) {
+        if (chunks.isEmpty() && watermark == sentWatermark && !closesEpoch && !hasUrgentCredit) {
+            return;
+        }
+        reportedFinishedBytes = finishedBytes.clone();
+        var element = new StreamElement(epoch, chunks, watermark, closesEpoch, reportedFinishedBytes);
+        chunks = new ArrayList<>();
+        chunkBytes = 0;
+        sentWatermark = watermark;
+        hasUrgentCredit = false;
+        stream.accept(element);
+    }
+}

@@ -1,0 +1,206 @@
+package io.keylane.engine.output;
+
+import io.keylane.api.connector.Destination;
+import io.keylane.engine.client.PageReader;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes one worker's output in one attempt. Its steps are:
+ *
+ * <ol>
+ *   <li>Open, and so fence, all streams of its share. Progress is read only afterwards, because that read may wait for
+ *       the open transactions of other streams.
+ *   <li>Finish each of these streams for the parent attempt.
+ *   <li>Commit a start marker to its own stream. A replaced worker that opens the stream later finds the marker and
+ *       publishes nothing. The takeover is now complete.
+ *   <li>Publish completed epochs from memory, one transaction at a time.
+ * </ol>
+ *
+ * <p>Any error ends the publisher. A stream is never reopened within an attempt, because that could fence a successor.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+public final class Publisher {
+    /** Receives the publisher's events on the main loop. */
+    public interface Listener {
+        /** The takeover has completed, or the published epoch or the unpublished bytes may have changed. */
+        void handlePublisherProgress();
+
+        void handleFailure(Failure failure);
+    }
+
+    private final Environment environment;
+    private final ControlMessage.Assignment assignment;
+    private final int workerIndex;
+    private final @Nullable Destination destination;
+    private final PageReader pageReader;
+    private final PublisherSettings settings;
+    private final Listener listener;
+    private final StreamProgress startMarker;
+    private final OutputQueue queue;
+
+    /** The streams of this worker's share; the first is its own. Empty for a job without sinks. */
+    private final List<StreamHandle> streams = new ArrayList<>();
+
+    private int unopenedStreamCount;
+    private int unfinishedStreamCount;
+    private boolean isTakeoverComplete;
+    private boolean isPublishing;
+    private boolean isClosed;
+    private long completedEpoch;
+    private long publishedEpoch;
+    private long unpublishedBytes;
+
+    /** {@code destination} is null for a job without sinks. The publisher closes {@code pageReader}. */
+    public Publisher(
+            Environment environment,
+            ControlMessage.Assignment assignment,
+            int workerIndex,
+            @Nullable Destination destination,
+            PageReader pageReader,
+            PublisherSettings settings,
+            Listener listener) {
+        this.environment = environment;
+        this.assignment = assignment;
+        this.workerIndex = workerIndex;
+        this.destination = destination;
+        this.pageReader = pageReader;
+        this.settings = settings;
+        this.listener = listener;
+        completedEpoch = assignment.parent().epoch();
+        publishedEpoch = completedEpoch;
+        startMarker = new StreamProgress(assignment.attempt(), completedEpoch + 1, 0);
+        queue = new OutputQueue(startMarker, settings.maxTransactionBytes());
+    }
+
+    public void start() {
+        int workerCount = assignment.workers().size();
+        int streamCount = Math.max(workerCount, assignment.takeover().streamCount());
+        int[] streamIndexes = IntStream.iterate(workerIndex, index -> index < streamCount, index -> index + workerCount)
+                .toArray();
+        unopenedStreamCount = streamIndexes.length;
+        unfinishedStreamCount = streamIndexes.length;
+        for (int streamIndex : streamIndexes) {
+            if (destination == null) {
+                requireNoUnpublishedOutput(streamIndex);
+            } else {
+                StreamHandle stream = new StreamHandle(environment, streamIndex, this::reportFailure);
+                streams.add(stream);
+                stream.openStream(destination, assignment.jobInstanceId(), this::handleStreamOpened);
+            }
+        }
+    }
+
+    /** Adds the outboxes of the next epoch in task order, before the worker acknowledges that epoch. */
+    public void addEpoch(long epoch, List<byte[]> outboxes) {
+        queue.addEpoch(epoch, outboxes);
+        unpublishedBytes += outboxes.stream().mapToLong(outbox -> outbox.length).sum();
+    }
+
+    public void completeCheckpoint(long epoch) {
+        completedEpoch = Math.max(completedEpoch, epoch);
+        publishCompletedEpochs();
+    }
+
+    public boolean isTakeoverComplete() {
+        return isTakeoverComplete;
+    }
+
+    /** Returns the epoch through which this attempt's output is visible; initially the parent's epoch. */
+    public long getPublishedEpoch() {
+        return publishedEpoch;
+    }
+
+    public long getUnpublishedBytes() {
+        return unpublishedBytes;
+    }
+
+    public boolean isOverBudget() {
+        return unpublishedBytes > settings.maxUnpublishedBytes();
+    }
+
+    public void close() {
+        isClosed = true;
+        streams.forEach(StreamHandle::close);
+        pageReader.close();
+    }
+
+    /** A job whose sinks were removed must not drop what its earlier version has committed. */
+    private void requireNoUnpublishedOutput(int streamIndex) {
+        String message = ("The job has no sink, but output stream %d may have unpublished output up to checkpoint %s."
+                        + " Run the job with its sinks and stop it before removing them.")
+                .formatted(streamIndex, assignment.parent());
+        new StreamTakeover(
+                        assignment,
+                        streamIndex,
+                        pageReader,
+                        settings,
+                        (transaction, onCommitted) -> reportConflict(message),
+                        this::handleStreamFinished)
+                .resumeFromPublishedEpoch();
+    }
+
+    private void handleStreamOpened() {
+        if (--unopenedStreamCount > 0) {
+            return;
+        }
+        for (StreamHandle stream : streams) {
+            var takeover = new StreamTakeover(
+                    assignment,
+                    stream.getStreamIndex(),
+                    pageReader,
+                    settings,
+                    stream::publishTransaction,
+                    () -> handleParentOutputPublished(stream));
+            stream.readProgress(progress -> takeover.resumeFromProgress(progress, this::reportConflict));
+        }
+    }
+
+    private void handleParentOutputPublished(StreamHandle stream) {
+        if (stream.getStreamIndex() == workerIndex) {
+            stream.publishTransaction(new Transaction(List.of(), startMarker), this::handleStreamFinished);
+        } else {
+            stream.close();
+            handleStreamFinished();
+        }
+    }
+
+    private void handleStreamFinished() {
+        if (--unfinishedStreamCount == 0) {
+            isTakeoverComplete = true;
+            publishCompletedEpochs();
+        }
+    }
+
+    private void publishCompletedEpochs() {
+        if (!isTakeoverComplete || isPublishing || isClosed) {
+            return;
+        }
+        publishedEpoch = Math.min(completedEpoch, queue.getFirstEpoch() - 1);
+        Transaction transaction = queue.removeTransaction(completedEpoch);
+        if (transaction != null) {
+            isPublishing = true;
+            streams.get(0).publishTransaction(transaction, () -> {
+                isPublishing = false;
+                unpublishedBytes -= transaction.getByteCount();
+                publishCompletedEpochs();
+            });
+        }
+        listener.handlePublisherProgress();
+    }
+
+    private void reportConflict(String message) {
+        reportFailure(new Failure(true, message, "", -1, -1));
+    }
+
+    private void reportFailure(Failure failure) {
+        close();
+        listener.handleFailure(failure);
+    }
+}

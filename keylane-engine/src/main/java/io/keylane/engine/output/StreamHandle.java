@@ -1,0 +1,136 @@
+package io.keylane.engine.output;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.StreamWriter;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the blocking calls of one {@link StreamWriter} on a loop of its own. Methods are called and callbacks run on the
+ * main loop, one call at a time. After a failure or {@link #close}, no callback runs.
+ */
+final class StreamHandle {
+    private static final Logger LOG = LoggerFactory.getLogger(StreamHandle.class);
+
+    private final int streamIndex;
+    private final EventLoop mainLoop;
+    private final EventLoop blockingLoop;
+    private final Consumer<Failure> onFailure;
+
+    /** Whichever thread removes the writer closes it. */
+    private final AtomicReference<@Nullable StreamWriter> writer = new AtomicReference<>();
+
+    private volatile boolean isClosed;
+
+    StreamHandle(Environment environment, int streamIndex, Consumer<Failure> onFailure) {
+        this.streamIndex = streamIndex;
+        this.mainLoop = environment.getMainLoop();
+        this.blockingLoop = environment.createLoop("output-" + streamIndex);
+        this.onFailure = onFailure;
+    }
+
+    int getStreamIndex() {
+        return streamIndex;
+    }
+
+    void openStream(Destination destination, String jobInstanceId, Runnable onOpened) {
+        runAction(
+                "open",
+                () -> {
+                    writer.set(destination.openStream(jobInstanceId, streamIndex));
+                    if (isClosed) {
+                        closeWriter();
+                    }
+                },
+                onOpened);
+    }
+
+    void readProgress(Consumer<Optional<StreamProgress>> onRead) {
+        runCall(
+                "read the progress of",
+                () -> Optional.ofNullable(getWriter().readProgress()).map(StreamProgress::decodeProgress),
+                onRead);
+    }
+
+    void publishTransaction(Transaction transaction, Runnable onCommitted) {
+        runAction(
+                "publish to",
+                () -> getWriter()
+                        .publishRecords(transaction, transaction.progress().encodeProgress()),
+                onCommitted);
+    }
+
+    void close() {
+        if (!isClosed) {
+            isClosed = true;
+            closeWriter();
+            blockingLoop.shutDown();
+        }
+    }
+
+    private StreamWriter getWriter() {
+        return Objects.requireNonNull(writer.get(), "The stream is closed");
+    }
+
+    private void closeWriter() {
+        StreamWriter openWriter = writer.getAndSet(null);
+        if (openWriter != null) {
+            try {
+                openWriter.close();
+            } catch (RuntimeException exception) {
+                LOG.warn("Cannot close output stream {}", streamIndex, exception);
+            }
+        }
+    }
+
+    private void runAction(String verb, Runnable action, Runnable onSuccess) {
+        runCall(
+                verb,
+                () -> {
+                    action.run();
+                    return true;
+                },
+                unused -> onSuccess.run());
+    }
+
+    private <T> void runCall(String verb, Supplier<T> call, Consumer<T> onSuccess) {
+        blockingLoop.execute(() -> {
+            // Opening the stream of an ended attempt would fence its successor.
+            if (isClosed) {
+                return;
+            }
+            try {
+                T result = call.get();
+                executeUnlessClosed(() -> onSuccess.accept(result));
+            } catch (RuntimeException exception) {
+                executeUnlessClosed(() -> reportException(verb, exception));
+            }
+        });
+    }
+
+    private void executeUnlessClosed(Runnable action) {
+        mainLoop.execute(() -> {
+            if (!isClosed) {
+                action.run();
+            }
+        });
+    }
+
+    private void reportException(String verb, RuntimeException exception) {
+        boolean isFatal = exception instanceof ConnectorException;
+        String message = "Cannot %s output stream %d: %s"
+                .formatted(verb, streamIndex, isFatal ? exception.getMessage() : exception);
+        LOG.debug(message, exception);
+        onFailure.accept(new Failure(isFatal, message, "", -1, -1));
+    }
+}

@@ -1,0 +1,135 @@
+package io.keylane.engine.output;
+
+import io.keylane.engine.client.PageReader;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.StorageMessage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes the rest of one stream of the parent attempt from the outboxes in storage, one page of epochs at a time. The
+ * stream must have been fenced before its progress was read. Thread ownership: the main loop.
+ */
+final class StreamTakeover {
+    private final ControlMessage.Assignment assignment;
+    private final CheckpointId parent;
+    private final int streamIndex;
+    private final PageReader pageReader;
+    private final PublisherSettings settings;
+    private final BiConsumer<Transaction, Runnable> publisher;
+    private final Runnable onFinished;
+
+    /** The shards that hold the stream's outboxes; empty if the parent attempt had no such stream. */
+    private final int[] shards;
+
+    /** {@code publisher} commits a transaction and then runs the callback. */
+    StreamTakeover(
+            ControlMessage.Assignment assignment,
+            int streamIndex,
+            PageReader pageReader,
+            PublisherSettings settings,
+            BiConsumer<Transaction, Runnable> publisher,
+            Runnable onFinished) {
+        this.assignment = assignment;
+        this.parent = assignment.parent();
+        this.streamIndex = streamIndex;
+        this.pageReader = pageReader;
+        this.settings = settings;
+        this.publisher = publisher;
+        this.onFinished = onFinished;
+        List<int[]> outboxShards = assignment.takeover().outboxShards();
+        boolean hasParentStream = streamIndex < outboxShards.size() && !parent.equals(CheckpointId.INITIAL);
+        this.shards = hasParentStream ? outboxShards.get(streamIndex) : new int[0];
+    }
+
+    /** Continues after the stream's stored progress, or calls {@code onConflict} with why publishing is unsafe. */
+    void resumeFromProgress(Optional<StreamProgress> storedProgress, Consumer<String> onConflict) {
+        StreamProgress progress = storedProgress.orElse(null);
+        String conflict = findConflict(progress);
+        if (conflict != null) {
+            onConflict.accept(conflict);
+        } else if (progress == null || progress.attempt() != parent.attempt()) {
+            // Either the parent attempt had no such stream, or a later attempt finished it before writing its marker.
+            onFinished.run();
+        } else if (progress.epoch() > assignment.takeover().publishedEpoch()) {
+            publishFrom(progress);
+        } else {
+            resumeFromPublishedEpoch();
+        }
+    }
+
+    /** Continues after the epoch through which the coordinators know that all output is visible. */
+    void resumeFromPublishedEpoch() {
+        publishFrom(new StreamProgress(parent.attempt(), assignment.takeover().publishedEpoch() + 1, 0));
+    }
+
+    private @Nullable String findConflict(@Nullable StreamProgress progress) {
+        if (progress != null && (progress.attempt() >= assignment.attempt() || isBeyondParent(progress))) {
+            return ("Output stream %d is at attempt=%d epoch=%d, ahead of attempt=%d with parent checkpoint %s. Either"
+                            + " this worker was replaced, or the coordinators have lost part of their log.")
+                    .formatted(streamIndex, progress.attempt(), progress.epoch(), assignment.attempt(), parent);
+        }
+        if (shards.length > 0 && (progress == null || progress.attempt() < parent.attempt())) {
+            return ("Output stream %d has no progress record of attempt=%d, which completed checkpoint %s. The record"
+                            + " was deleted or the job has another destination, so output could be lost or repeated.")
+                    .formatted(streamIndex, parent.attempt(), parent);
+        }
+        return null;
+    }
+
+    private boolean isBeyondParent(StreamProgress progress) {
+        long lastTouchedEpoch = progress.recordIndex() > 0 ? progress.epoch() : progress.epoch() - 1;
+        return progress.attempt() == parent.attempt() && lastTouchedEpoch > parent.epoch();
+    }
+
+    private void publishFrom(StreamProgress start) {
+        publishLoadedEpochs(new OutputQueue(start, settings.maxTransactionBytes()), start.epoch() - 1);
+    }
+
+    private void publishLoadedEpochs(OutputQueue queue, long loadedEpoch) {
+        Transaction transaction = queue.removeTransaction(loadedEpoch);
+        if (transaction != null) {
+            publisher.accept(transaction, () -> publishLoadedEpochs(queue, loadedEpoch));
+        } else if (loadedEpoch >= parent.epoch() || shards.length == 0) {
+            onFinished.run();
+        } else {
+            loadEpochs(queue, loadedEpoch);
+        }
+    }
+
+    private void loadEpochs(OutputQueue queue, long afterEpoch) {
+        var pages = new StorageMessage.OutboxResponse[shards.length];
+        for (int index = 0; index < shards.length; index++) {
+            int taskPosition = index;
+            pageReader.readOutboxes(shards[index], afterEpoch, parent, page -> {
+                pages[taskPosition] = page;
+                if (!Arrays.asList(pages).contains(null)) {
+                    publishLoadedEpochs(queue, mergePages(queue, Arrays.asList(pages)));
+                }
+            });
+        }
+    }
+
+    /** Adds the epochs that all of {@code pages} cover to {@code queue}, and returns the last of them. */
+    private static long mergePages(OutputQueue queue, List<StorageMessage.OutboxResponse> pages) {
+        long throughEpoch = Long.MAX_VALUE;
+        TreeMap<Long, List<byte[]>> outboxesByEpoch = new TreeMap<>();
+        for (StorageMessage.OutboxResponse page : pages) {
+            throughEpoch = Math.min(throughEpoch, page.throughEpoch());
+            for (StorageMessage.Outbox outbox : page.outboxes()) {
+                outboxesByEpoch
+                        .computeIfAbsent(outbox.epoch(), epoch -> new ArrayList<>())
+                        .add(outbox.bytes());
+            }
+        }
+        outboxesByEpoch.headMap(throughEpoch, true).forEach(queue::addEpoch);
+        return throughEpoch;
+    }
+}

@@ -1,0 +1,294 @@
+package io.keylane.engine.worker;
+
+import io.keylane.engine.client.ClientContext;
+import io.keylane.engine.client.PageReader;
+import io.keylane.engine.exchange.Exchange;
+import io.keylane.engine.output.Publisher;
+import io.keylane.engine.task.TaskCheckpoint;
+import io.keylane.engine.task.TaskListener;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.ExchangeMessage;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.runtime.Environment;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One worker's share of one attempt: its tasks, exchange and publisher. After a failure, the tasks pause and the publisher
+ * continues, so that the output of completed checkpoints appears even if the job is not restarted.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+final class Attempt {
+    private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
+    private static final int PUBLISHER_CLIENT_INDEX = -1;
+
+    private final Environment environment;
+    private final ControlMessage.Assignment assignment;
+    private final Runnable onReportChanged;
+    private final List<TaskHandle> tasks = new ArrayList<>();
+    private final Map<Integer, TaskHandle> tasksByIndex = new LinkedHashMap<>();
+    private final Exchange exchange;
+    private final PageReader outboxReader;
+    private final Publisher publisher;
+    private final EpochCollector collector;
+    private int placementVersion;
+    private long triggeredEpoch;
+    private long completedEpoch;
+
+    /** The epoch whose trigger memory pressure has asked for. */
+    private long requestedEpoch;
+
+    private boolean isStopping;
+    private boolean isPaused;
+    private boolean isClosed;
+    private @Nullable Failure failure;
+
+    Attempt(WorkerContext context, ControlMessage.Assignment assignment, int workerIndex, Runnable onReportChanged) {
+        this.environment = context.environment();
+        this.assignment = assignment;
+        this.onReportChanged = onReportChanged;
+        WorkerSettings settings = context.settings();
+        for (int taskIndex : assignment.workers().get(workerIndex).tasks()) {
+            var task = new TaskHandle(context, assignment, tasks.size(), taskIndex, new TaskEvents(tasks.size()));
+            tasks.add(task);
+            tasksByIndex.put(taskIndex, task);
+        }
+        long outputCreditBytes = settings.taskLimits().outputCreditBytes();
+        exchange = new Exchange(environment, assignment, workerIndex, tasks, settings.exchange(), outputCreditBytes);
+        var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), PUBLISHER_CLIENT_INDEX);
+        outboxReader = new PageReader(
+                new ClientContext(environment.getMainLoop(), environment.getTransport(), client, settings.client()),
+                assignment.placement());
+        publisher = new Publisher(
+                environment,
+                assignment,
+                workerIndex,
+                context.job().graphs().get(0).getDestination(),
+                outboxReader,
+                settings.publisher(),
+                new PublisherEvents());
+        completedEpoch = assignment.parent().epoch();
+        triggeredEpoch = completedEpoch;
+        collector = new EpochCollector(tasks.size(), completedEpoch + 1);
+        placementVersion = assignment.placement().version();
+    }
+
+    /** Starts the takeover and the exchange. Input for the tasks is queued until {@link #startTasks}. */
+    void start() {
+        assignment.workers().forEach(worker -> environment.getTransport().registerEndpoint(worker.endpoint()));
+        assignment.placement().nodes().forEach(environment.getTransport()::registerEndpoint);
+        publisher.start();
+    }
+
+    void startTasks() {
+        tasks.forEach(TaskHandle::start);
+    }
+
+    /** {@code isNowStopping} comes from the newest directive, which {@code directive} need not be. */
+    void applyDirective(ControlMessage.WorkerDirective directive, boolean isNowStopping) {
+        // Sources pause before the trigger, so that the last checkpoint covers all that they have read.
+        isStopping = isNowStopping;
+        updatePause();
+        if (directive.completed().attempt() == assignment.attempt()
+                && directive.completed().epoch() > completedEpoch) {
+            completedEpoch = directive.completed().epoch();
+            collector.completeCheckpoint(completedEpoch);
+            tasks.forEach(task -> task.completeCheckpoint(completedEpoch));
+            publisher.completeCheckpoint(completedEpoch);
+        }
+        if (directive.triggeredEpoch() > triggeredEpoch) {
+            triggeredEpoch = directive.triggeredEpoch();
+            tasks.forEach(task -> task.triggerCheckpoint(triggeredEpoch));
+        }
+    }
+
+    void updatePlacement(int jobId, Placement placement) {
+        if (jobId == assignment.jobId() && placement.version() > placementVersion) {
+            placementVersion = placement.version();
+            placement.nodes().forEach(environment.getTransport()::registerEndpoint);
+            outboxReader.updatePlacement(placement);
+            tasks.forEach(task -> task.updatePlacement(placement));
+        }
+    }
+
+    void handleExchangeMessage(ExchangeMessage message) {
+        if (isSameAttempt(message.sender().jobId(), message.sender().attempt())) {
+            exchange.handleMessage(message);
+        }
+    }
+
+    void handleStorageResponse(String nodeName, StorageMessage response) {
+        StorageMessage.Client client = response.client();
+        if (isSameAttempt(client.jobId(), client.attempt())) {
+            TaskHandle task = tasksByIndex.get(client.index());
+            if (task != null) {
+                task.handleStorageResponse(nodeName, response);
+            } else if (client.index() == PUBLISHER_CLIENT_INDEX) {
+                outboxReader.handleResponse(response);
+            }
+        }
+    }
+
+    void handleDisconnect(String nodeName) {
+        tasks.forEach(task -> task.handleDisconnect(nodeName));
+    }
+
+    ControlMessage.WorkerReport createReport(String jobName, long incarnation) {
+        return new ControlMessage.WorkerReport(
+                jobName,
+                incarnation,
+                assignment.attempt(),
+                placementVersion,
+                triggeredEpoch,
+                collector.getAcknowledgments(),
+                publisher.isTakeoverComplete(),
+                publisher.getPublishedEpoch(),
+                requestedEpoch > triggeredEpoch,
+                describeWait(),
+                failure);
+    }
+
+    long getUnpublishedBytes() {
+        return publisher.getUnpublishedBytes();
+    }
+
+    boolean isBackpressured() {
+        return exchange.isBackpressured();
+    }
+
+    /** Ends the attempt. {@code onTaskClosed} runs later, once per task; their number is returned. */
+    int close(Runnable onTaskClosed) {
+        isClosed = true;
+        tasks.forEach(task -> task.close(onTaskClosed));
+        exchange.close();
+        publisher.close();
+        return tasks.size();
+    }
+
+    private boolean isSameAttempt(int jobId, int attempt) {
+        return jobId == assignment.jobId() && attempt == assignment.attempt();
+    }
+
+    private String describeWait() {
+        if (!publisher.isTakeoverComplete()) {
+            return "the takeover of the output streams";
+        }
+        long epoch = collector.getNextEpoch();
+        if (epoch > triggeredEpoch) {
+            return "";
+        }
+        String missingBarrier = exchange.describeMissingBarrier(epoch);
+        return missingBarrier != null
+                ? missingBarrier
+                : tasks.get(collector.findMissingTask()).describeWait(epoch);
+    }
+
+    private void addTaskCheckpoint(int localIndex, TaskCheckpoint checkpoint) {
+        List<TaskCheckpoint> checkpoints = collector.addCheckpoint(localIndex, checkpoint);
+        if (!checkpoints.isEmpty()) {
+            publisher.addEpoch(
+                    checkpoint.epoch(),
+                    checkpoints.stream().map(TaskCheckpoint::outbox).toList());
+            updatePause();
+            onReportChanged.run();
+        }
+    }
+
+    private void updatePause() {
+        boolean shouldPause = isStopping || failure != null || publisher.isOverBudget();
+        if (shouldPause != isPaused) {
+            isPaused = shouldPause;
+            tasks.forEach(task -> task.setPaused(shouldPause));
+            if (publisher.isOverBudget()) {
+                requestTrigger();
+            }
+        }
+    }
+
+    private void requestTrigger() {
+        if (requestedEpoch <= triggeredEpoch) {
+            requestedEpoch = triggeredEpoch + 1;
+            onReportChanged.run();
+        }
+    }
+
+    private void recordFailure(Failure newFailure) {
+        if (failure == null || (newFailure.isFatal() && !failure.isFatal())) {
+            LOG.warn("Attempt {} has failed: {}", assignment.attempt(), newFailure.message());
+            failure = newFailure;
+            updatePause();
+            onReportChanged.run();
+        }
+    }
+
+    private final class PublisherEvents implements Publisher.Listener {
+        private boolean isTakeoverReported;
+
+        @Override
+        public void handlePublisherProgress() {
+            updatePause();
+            // The published epoch otherwise travels with the next report.
+            if (!isTakeoverReported || isStopping) {
+                isTakeoverReported = true;
+                onReportChanged.run();
+            }
+        }
+
+        @Override
+        public void handleFailure(Failure newFailure) {
+            recordFailure(newFailure);
+        }
+    }
+
+    /** Moves one task's events from its loop to the main loop. */
+    private final class TaskEvents implements TaskListener {
+        private final int localIndex;
+
+        TaskEvents(int localIndex) {
+            this.localIndex = localIndex;
+        }
+
+        @Override
+        public void emitOutput(
+                long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, boolean closesEpoch) {
+            List<ExchangeMessage.RecordChunk> ownedChunks = List.copyOf(chunks);
+            executeUnlessClosed(() -> exchange.emitOutput(localIndex, epoch, ownedChunks, watermark, closesEpoch));
+        }
+
+        @Override
+        public void returnInputCredit(int senderIndex, long byteCount) {
+            executeUnlessClosed(() -> exchange.returnInputCredit(localIndex, senderIndex, byteCount));
+        }
+
+        @Override
+        public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
+            executeUnlessClosed(() -> addTaskCheckpoint(localIndex, checkpoint));
+        }
+
+        @Override
+        public void requestCheckpoint() {
+            executeUnlessClosed(Attempt.this::requestTrigger);
+        }
+
+        @Override
+        public void reportFailure(Failure newFailure) {
+            executeUnlessClosed(() -> recordFailure(newFailure));
+        }
+
+        private void executeUnlessClosed(Runnable action) {
+            environment.getMainLoop().execute(() -> {
+                if (!isClosed) {
+                    action.run();
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.keylane.engine.worker;
+
+import io.keylane.api.Job;
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.graph.GraphNode;
+import io.keylane.api.graph.Operation;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateSchema;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * A job that is ready to run on one worker.
+ *
+ * @param graphs one per task slot, with open sinks; a slot's loop uses its graph in all attempts
+ * @param startPositions each source partition, at the offset where a new job starts
+ */
+public record PreparedJob(String name, List<JobGraph> graphs, List<SourcePosition> startPositions) {
+    /** Builds the graphs, discovers the partitions and opens the sinks. It blocks, so no event loop may call it. */
+    public static PreparedJob prepareJob(Job job, List<String> arguments, int taskCount) {
+        if (taskCount < 1) {
+            throw new IllegalArgumentException("taskCount=%d must be at least 1".formatted(taskCount));
+        }
+        List<JobGraph> graphs = new ArrayList<>();
+        for (int slotIndex = 0; slotIndex < taskCount; slotIndex++) {
+            graphs.add(JobGraph.buildGraph(job, arguments));
+        }
+        List<SourcePosition> startPositions = new ArrayList<>();
+        for (Operation.Read<?> read : graphs.get(0).getOperations(Operation.Read.class)) {
+            for (PartitionOffset start : read.source().discoverPartitions()) {
+                startPositions.add(new SourcePosition(
+                        read.name(), start.partition(), start.identity(), start.offset(), Long.MIN_VALUE));
+            }
+        }
+        for (JobGraph graph : graphs) {
+            for (Operation.Write<?> write : graph.getOperations(Operation.Write.class)) {
+                write.sink().open();
+            }
+        }
+        return new PreparedJob(job.getName(), List.copyOf(graphs), List.copyOf(startPositions));
+    }
+
+    List<StateSchema> describeSchemas() {
+        return StateSchema.describeGraph(graphs.get(0));
+    }
+
+    /**
+     * Returns a hash of the graph's shape, names and formats. It leaves out the job's arguments, because addresses and
+     * credentials may differ between hosts.
+     */
+    String computeFingerprint() {
+        StringBuilder description = new StringBuilder();
+        for (GraphNode node : graphs.get(0).getNodes()) {
+            description
+                    .append(node.input() == null ? -1 : node.input().index())
+                    .append(' ')
+                    .append(
+                            node.inputSideOutput() == null
+                                    ? ""
+                                    : node.inputSideOutput().name())
+                    .append(' ')
+                    .append(describeOperation(node.operation()))
+                    .append('\n');
+        }
+        for (StateSchema schema : describeSchemas()) {
+            description.append(String.join(
+                    "\n", schema.operator(), schema.state(), schema.mapKeyFormat(), schema.valueFormat(), ""));
+        }
+        return UUID.nameUUIDFromBytes(description.toString().getBytes(StandardCharsets.UTF_8))
+                .toString();
+    }
+
+    private static String describeOperation(Operation operation) {
+        if (operation instanceof Operation.Read<?> read) {
+            return "read " + read.name();
+        }
+        if (operation instanceof Operation.EventTime<?> eventTime) {
+            return "event-time " + eventTime.maxOutOfOrdernessMillis();
+        }
+        if (operation instanceof Operation.Process<?, ?, ?> process) {
+            return String.join(
+                    " ",
+                    "process",
+                    process.name(),
+                    process.keySerializer().getFormat(),
+                    process.recordSerializer().getFormat());
+        }
+        return operation.getClass().getSimpleName();
+    }
+}

@@ -1,0 +1,268 @@
+package io.keylane.engine.worker;
+
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.ExchangeMessage;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.protocol.runtime.MessageHandler;
+import io.keylane.protocol.runtime.Transport;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state machine of a worker. It registers with the coordinators, reports to them, and runs the attempt that they
+ * assign.
+ *
+ * <p>Invariants: attempts only move forward, and each is started at most once. The tasks of an attempt start after all
+ * earlier tasks have closed, so the two never hold caches or meters at the same time.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+public final class Worker implements MessageHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+    /** Frames that are kept for an attempt whose assignment has not arrived. Their senders resend any others. */
+    private static final int MAX_EARLY_FRAME_COUNT = 1024;
+
+    private final WorkerContext context;
+    private final EventLoop loop;
+    private final Transport transport;
+    private final List<NodeEndpoint> coordinators;
+    private final Consumer<String> onRefusal;
+    private final ControlMessage.WorkerRegistration registration;
+    private final ArrayDeque<ExchangeMessage> earlyFrames = new ArrayDeque<>();
+    private final AtomicLong unpublishedBytesGauge = new AtomicLong();
+    private final AtomicLong backpressureGauge = new AtomicLong();
+    private @Nullable Attempt attempt;
+    private int lastAssignedAttempt;
+    private int highestKnownAttempt;
+    private int closingTaskCount;
+    private ControlMessage.@Nullable WorkerDirective newestDirective;
+    private @Nullable String leaderName;
+    private boolean isReportScheduled;
+    private boolean isClosed;
+
+    /** {@code onRefusal} receives the reason if the coordinators refuse the worker, which has then closed itself. */
+    public Worker(
+            Environment environment,
+            List<NodeEndpoint> coordinators,
+            PreparedJob job,
+            WorkerSettings settings,
+            MeterRegistry registry,
+            Consumer<String> onRefusal) {
+        List<EventLoop> taskLoops = IntStream.range(0, job.graphs().size())
+                .mapToObj(slotIndex -> environment.createLoop("task-" + slotIndex))
+                .toList();
+        this.context = new WorkerContext(environment, job, taskLoops, settings, registry);
+        this.loop = environment.getMainLoop();
+        this.transport = environment.getTransport();
+        this.coordinators = List.copyOf(coordinators);
+        this.onRefusal = onRefusal;
+        registration = new ControlMessage.WorkerRegistration(
+                environment.getEndpoint(),
+                environment.createRandom().nextLong(),
+                taskLoops.size(),
+                job.name(),
+                job.computeFingerprint(),
+                job.describeSchemas(),
+                job.startPositions());
+        registry.gauge("keylane.worker.unpublished.bytes", unpublishedBytesGauge);
+        registry.gauge("keylane.worker.exchange.backpressured", backpressureGauge);
+    }
+
+    /** Becomes the transport's handler and starts to register. */
+    public void start() {
+        coordinators.forEach(transport::registerEndpoint);
+        transport.setHandler(this);
+        sendHeartbeat();
+    }
+
+    /** Ends the tasks and their loops without a checkpoint. */
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            endAttempt();
+            context.taskLoops().forEach(EventLoop::shutDown);
+        }
+    }
+
+    @Override
+    public void handleMessage(String senderName, Message message) {
+        if (isClosed) {
+            return;
+        }
+        if (message instanceof StorageMessage response && attempt != null) {
+            attempt.handleStorageResponse(senderName, response);
+        } else if (message instanceof ExchangeMessage exchangeMessage) {
+            handleExchangeMessage(exchangeMessage);
+        } else if (message instanceof ControlMessage.WorkerDirective directive) {
+            handleDirective(senderName, directive);
+        } else if (message instanceof ControlMessage.Assignment assignment) {
+            handleAssignment(assignment);
+        } else if (message instanceof ControlMessage.PlacementUpdate update && attempt != null) {
+            attempt.updatePlacement(update.jobId(), update.placement());
+        } else if (message instanceof ControlMessage.RegistrationRequest) {
+            transport.sendMessage(senderName, registration);
+        } else if (message instanceof ControlMessage.RegistrationRefusal refusal
+                && refusal.incarnation() == registration.incarnation()) {
+            close();
+            onRefusal.accept(refusal.reason());
+        }
+    }
+
+    @Override
+    public void handleDisconnect(String nodeName) {
+        if (nodeName.equals(leaderName)) {
+            leaderName = null;
+        } else if (attempt != null) {
+            attempt.handleDisconnect(nodeName);
+        }
+    }
+
+    private void handleExchangeMessage(ExchangeMessage message) {
+        if (message.sender().attempt() > lastAssignedAttempt) {
+            if (earlyFrames.size() < MAX_EARLY_FRAME_COUNT) {
+                earlyFrames.addLast(message);
+            }
+        } else if (attempt != null) {
+            attempt.handleExchangeMessage(message);
+        }
+    }
+
+    private void handleDirective(String senderName, ControlMessage.WorkerDirective directive) {
+        ControlMessage.WorkerDirective newest = newestDirective;
+        if (newest == null
+                || directive.term() > newest.term()
+                || (directive.term() == newest.term() && directive.sequenceNumber() >= newest.sequenceNumber())) {
+            newest = directive;
+            newestDirective = directive;
+            if (!senderName.equals(leaderName)) {
+                leaderName = senderName;
+                scheduleReport();
+            }
+        }
+        if (directive.attempt() > highestKnownAttempt) {
+            highestKnownAttempt = directive.attempt();
+            earlyFrames.removeIf(frame -> frame.sender().attempt() < highestKnownAttempt);
+            endAttempt();
+            scheduleReport();
+        } else if (attempt != null && directive.attempt() == lastAssignedAttempt) {
+            attempt.applyDirective(directive, newest.isStopping());
+        }
+    }
+
+    private void handleAssignment(ControlMessage.Assignment assignment) {
+        if (assignment.attempt() <= lastAssignedAttempt || assignment.attempt() < highestKnownAttempt) {
+            return;
+        }
+        lastAssignedAttempt = assignment.attempt();
+        highestKnownAttempt = assignment.attempt();
+        endAttempt();
+        int workerIndex = findWorkerIndex(assignment);
+        if (workerIndex < 0) {
+            LOG.info("Standing by during attempt {}", assignment.attempt());
+        } else {
+            startAttempt(assignment, workerIndex);
+        }
+        List<ExchangeMessage> frames = List.copyOf(earlyFrames);
+        earlyFrames.clear();
+        frames.forEach(this::handleExchangeMessage);
+        scheduleReport();
+    }
+
+    private int findWorkerIndex(ControlMessage.Assignment assignment) {
+        for (int workerIndex = 0; workerIndex < assignment.workers().size(); workerIndex++) {
+            ControlMessage.AssignedWorker worker = assignment.workers().get(workerIndex);
+            if (worker.incarnation() == registration.incarnation()
+                    && worker.endpoint().name().equals(registration.endpoint().name())) {
+                return workerIndex;
+            }
+        }
+        return -1;
+    }
+
+    private void startAttempt(ControlMessage.Assignment assignment, int workerIndex) {
+        LOG.info(
+                "Starting attempt {} from checkpoint {} with tasks {}",
+                assignment.attempt(),
+                assignment.parent(),
+                assignment.workers().get(workerIndex).tasks());
+        Attempt newAttempt = new Attempt(context, assignment, workerIndex, this::scheduleReport);
+        attempt = newAttempt;
+        newAttempt.start();
+        if (newestDirective != null && newestDirective.attempt() == assignment.attempt()) {
+            newAttempt.applyDirective(newestDirective, newestDirective.isStopping());
+        }
+        if (closingTaskCount == 0) {
+            newAttempt.startTasks();
+        }
+    }
+
+    private void endAttempt() {
+        if (attempt != null) {
+            closingTaskCount += attempt.close(this::handleTaskClosed);
+            attempt = null;
+        }
+    }
+
+    private void handleTaskClosed() {
+        if (--closingTaskCount == 0 && attempt != null) {
+            attempt.startTasks();
+        }
+    }
+
+    private void sendHeartbeat() {
+        if (isClosed) {
+            return;
+        }
+        if (newestDirective == null) {
+            sendToAllCoordinators(registration);
+        }
+        sendToAllCoordinators(createReport());
+        unpublishedBytesGauge.set(attempt == null ? 0 : attempt.getUnpublishedBytes());
+        backpressureGauge.set(attempt != null && attempt.isBackpressured() ? 1 : 0);
+        loop.schedule(context.settings().reportIntervalNanos(), this::sendHeartbeat);
+    }
+
+    /** Sends one report for all changes in the actions that are already queued on the loop. */
+    private void scheduleReport() {
+        if (!isReportScheduled) {
+            isReportScheduled = true;
+            loop.execute(this::sendChangedReport);
+        }
+    }
+
+    private void sendChangedReport() {
+        isReportScheduled = false;
+        if (isClosed) {
+            return;
+        }
+        if (leaderName == null) {
+            sendToAllCoordinators(createReport());
+        } else {
+            transport.sendMessage(leaderName, createReport());
+        }
+    }
+
+    private void sendToAllCoordinators(Message message) {
+        coordinators.forEach(coordinator -> transport.sendMessage(coordinator.name(), message));
+    }
+
+    private ControlMessage.WorkerReport createReport() {
+        String jobName = registration.jobName();
+        return attempt != null
+                ? attempt.createReport(jobName, registration.incarnation())
+                : new ControlMessage.WorkerReport(
+                        jobName, registration.incarnation(), 0, 0, 0, List.of(), false, 0, false, "", null);
+    }
+}

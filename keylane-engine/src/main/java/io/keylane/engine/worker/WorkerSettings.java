@@ -1,0 +1,36 @@
+package io.keylane.engine.worker;
+
+import io.keylane.engine.client.ClientSettings;
+import io.keylane.engine.exchange.ExchangeSettings;
+import io.keylane.engine.output.PublisherSettings;
+import io.keylane.engine.task.TaskLimits;
+import java.time.Duration;
+
+/**
+ * All budgets and timeouts of a worker.
+ *
+ * @param taskLimits the budgets of each task
+ * @param reportIntervalNanos the time between two heartbeats
+ * @param deliveryIntervalNanos the shortest time between two wake-ups of a task for chunks and read responses
+ */
+public record WorkerSettings(
+        TaskLimits taskLimits,
+        ClientSettings client,
+        ExchangeSettings exchange,
+        PublisherSettings publisher,
+        long reportIntervalNanos,
+        long deliveryIntervalNanos) {
+    public static final long DEFAULT_REPORT_INTERVAL_NANOS =
+            Duration.ofMillis(100).toNanos();
+
+    /** Uses the default intervals. A task is woken at most twice per batch delay. */
+    public WorkerSettings(
+            TaskLimits taskLimits, ClientSettings client, ExchangeSettings exchange, PublisherSettings publisher) {
+        this(taskLimits, client, exchange, publisher, DEFAULT_REPORT_INTERVAL_NANOS, taskLimits.batchDelayNanos() / 2);
+    }
+
+    public static WorkerSettings createDefault(TaskLimits taskLimits) {
+        return new WorkerSettings(
+                taskLimits, ClientSettings.DEFAULT, ExchangeSettings.DEFAULT, PublisherSettings.DEFAULT);
+    }
+}

@@ -1,0 +1,108 @@
+package io.keylane.engine.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.protocol.testing.SimulatedNode;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One client of six shards and four fake storage nodes, of which the last holds no shard. */
+final class ClientFixture {
+    static final int SHARD_COUNT = 6;
+    static final CheckpointId PARENT = new CheckpointId(1, 10);
+
+    final SimulatedCluster cluster;
+    final List<FakeStorageNode> nodes;
+    final MeterRegistry registry = new SimpleMeterRegistry();
+    final RemoteStateClient client;
+    final List<Long> latencyMillis = new ArrayList<>();
+    int issuedReadCount;
+    int completedReadCount;
+
+    ClientFixture(long seed, ClientSettings settings) {
+        cluster = new SimulatedCluster(seed);
+        nodes = FakeStorageNode.startNodes(cluster, 4);
+        SimulatedNode worker = cluster.startNode("worker");
+        client = new RemoteStateClient(
+                new ClientContext(
+                        worker.getMainLoop(), worker.getTransport(), new StorageMessage.Client(1, 2, 0), settings),
+                IntStream.range(0, SHARD_COUNT).toArray(),
+                PARENT,
+                FakeStorageNode.createPlacement(1, SHARD_COUNT),
+                registry);
+        worker.getTransport()
+                .setHandler((senderName, message) -> client.handleResponse(senderName, (StorageMessage) message));
+    }
+
+    void issueReads(int readCount) {
+        for (int index = 0; index < readCount; index++) {
+            client.readEntry(new CheckedRead(issuedReadCount++, cluster.getNanos()));
+        }
+        client.flushReads();
+    }
+
+    /** Issues 10,000 reads per second for {@code durationMillis}, and returns their sorted latencies. */
+    List<Long> runLoad(int durationMillis) {
+        latencyMillis.clear();
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 2) {
+            issueReads(20);
+            cluster.runFor(Duration.ofMillis(2));
+        }
+        waitForReads();
+        return latencyMillis.stream().sorted().toList();
+    }
+
+    void waitForReads() {
+        cluster.runUntil(() -> completedReadCount == issuedReadCount, Duration.ofSeconds(60));
+    }
+
+    double getCount(String meterName) {
+        return registry.get(meterName).meter().measure().iterator().next().getValue();
+    }
+
+    /** Asserts that it is answered once, with its own value. */
+    private final class CheckedRead implements StateClient.Read {
+        private final int number;
+        private final long startNanos;
+        private boolean isAnswered;
+
+        CheckedRead(int number, long startNanos) {
+            this.number = number;
+            this.startNanos = startNanos;
+        }
+
+        @Override
+        public int getShard() {
+            return number % SHARD_COUNT;
+        }
+
+        @Override
+        public byte[] getKey() {
+            ByteWriter key = new ByteWriter();
+            key.writeInt(number);
+            return key.toByteArray();
+        }
+
+        @Override
+        public void handleCell(byte[] array, int offset, int length) {
+            EntryCursor cursor = new EntryCursor();
+            cursor.readCell(new ByteReader(array, offset, length));
+            assertThat(new ByteReader(array, cursor.getValueOffset(), cursor.getValueLength()).readInt())
+                    .isEqualTo(number);
+            assertThat(isAnswered).isFalse();
+            isAnswered = true;
+            completedReadCount++;
+            latencyMillis.add((cluster.getNanos() - startNanos) / FakeStorageNode.MILLISECOND);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.keylane.engine.client;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.state.State;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.StorageMessage.Status;
+import io.keylane.protocol.runtime.MessageHandler;
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.protocol.testing.SimulatedNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Speaks the storage protocol without a store. The value of each key is the key itself, and scans are empty. A segment is
+ * acknowledged only after its parent, and an outbox page covers one to three epochs.
+ */
+public final class FakeStorageNode implements MessageHandler {
+    public static final long MILLISECOND = 1_000_000;
+    public static final ToLongFunction<RandomGenerator> REMOTE_LATENCY = random -> random.nextDouble() < 0.012
+            ? random.nextLong(50 * MILLISECOND, 60 * MILLISECOND)
+            : random.nextLong(2 * MILLISECOND, 10 * MILLISECOND);
+
+    final SimulatedNode node;
+    final List<StorageMessage> requests = new ArrayList<>();
+    ToLongFunction<RandomGenerator> latency = REMOTE_LATENCY;
+    Status status = Status.OK;
+    long readCount;
+
+    private final RandomGenerator random;
+    private final Map<Integer, NavigableMap<Long, byte[]>> outboxesByShard = new HashMap<>();
+
+    private FakeStorageNode(SimulatedNode node) {
+        this.node = node;
+        this.random = node.createRandom();
+        node.getTransport().setHandler(this);
+    }
+
+    public static List<FakeStorageNode> startNodes(SimulatedCluster cluster, int nodeCount) {
+        return IntStream.range(0, nodeCount)
+                .mapToObj(index -> new FakeStorageNode(cluster.startNode("storage-" + index)))
+                .toList();
+    }
+
+    /** Places shard s on the nodes s, s + 1 and s + 2, modulo 3, of four nodes. */
+    public static Placement createPlacement(int version, int shardCount, Placement.ShardMove... moves) {
+        return new Placement(
+                version,
+                IntStream.range(0, 4)
+                        .mapToObj(index -> SimulatedNode.createEndpoint("storage-" + index))
+                        .toList(),
+                IntStream.range(0, 3 * shardCount)
+                        .map(index -> (index / 3 + index % 3) % 3)
+                        .toArray(),
+                List.of(moves));
+    }
+
+    public NavigableMap<Long, byte[]> getOutboxes(int shard) {
+        return outboxesByShard.computeIfAbsent(shard, unused -> new TreeMap<>());
+    }
+
+    @Override
+    public void handleMessage(String senderName, Message message) {
+        requests.add((StorageMessage) message);
+        if (message instanceof StorageMessage.ReadRequest request) {
+            answerReads(senderName, request);
+        } else if (message instanceof StorageMessage.StageRequest request) {
+            sendLater(senderName, stageSegments(request));
+        } else if (message instanceof StorageMessage.ScanRequest request) {
+            sendLater(
+                    senderName,
+                    new StorageMessage.ScanResponse(request.client(), request.requestId(), status, new byte[0], true));
+        } else if (message instanceof StorageMessage.OutboxRequest request) {
+            long throughEpoch = Math.min(request.through().epoch(), request.afterEpoch() + random.nextInt(1, 4));
+            List<StorageMessage.Outbox> outboxes =
+                    getOutboxes(request.shard())
+                            .subMap(request.afterEpoch(), false, throughEpoch, true)
+                            .entrySet()
+                            .stream()
+                            .filter(entry -> entry.getValue().length > 0)
+                            .map(entry -> new StorageMessage.Outbox(entry.getKey(), entry.getValue()))
+                            .toList();
+            sendLater(
+                    senderName,
+                    new StorageMessage.OutboxResponse(
+                            request.client(), request.requestId(), status, throughEpoch, outboxes));
+        }
+    }
+
+    private StorageMessage stageSegments(StorageMessage.StageRequest request) {
+        List<Integer> durableShards = new ArrayList<>();
+        for (StorageMessage.Segment segment : request.segments()) {
+            NavigableMap<Long, byte[]> outboxes = getOutboxes(segment.shard());
+            boolean hasParent =
+                    request.parent().attempt() < request.checkpoint().attempt()
+                            || outboxes.containsKey(request.parent().epoch());
+            if (status == Status.OK && hasParent) {
+                outboxes.put(request.checkpoint().epoch(), segment.outbox());
+                durableShards.add(segment.shard());
+            }
+        }
+        int[] shards = durableShards.stream().mapToInt(Integer::intValue).toArray();
+        return new StorageMessage.StageResponse(
+                request.client(), request.requestId(), request.checkpoint(), status, shards);
+    }
+
+    private void answerReads(String senderName, StorageMessage.ReadRequest request) {
+        ByteReader reads = new ByteReader(request.reads());
+        while (reads.getRemainingBytes() > 0) {
+            readCount++;
+            ByteWriter result = new ByteWriter();
+            result.writeVarLong(reads.readVarLong());
+            reads.readVarInt();
+            byte[] key = reads.readSizedBytes();
+            if (status == Status.OK) {
+                Entries.writeCell(result, key, 0, key.length, State.NO_EXPIRY);
+            }
+            sendLater(senderName, new StorageMessage.ReadResponse(request.client(), status, result.toByteArray()));
+        }
+    }
+
+    private void sendLater(String receiverName, Message response) {
+        long delayNanos = status == Status.OK ? latency.applyAsLong(random) : 0;
+        node.getMainLoop().schedule(delayNanos, () -> node.getTransport().sendMessage(receiverName, response));
+    }
+}

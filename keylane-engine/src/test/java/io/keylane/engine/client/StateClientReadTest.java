@@ -1,0 +1,190 @@
+package io.keylane.engine.client;
+
+import static io.keylane.engine.client.FakeStorageNode.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.StorageMessage.Status;
+import io.keylane.protocol.testing.NetworkConditions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All latencies are in simulated time. */
+class StateClientReadTest {
+    private static final String HEDGES = "keylane.task.read.hedges";
+    private static final String RETRIES = "keylane.task.read.retries";
+    private static final String IN_FLIGHT = "keylane.task.reads.in.flight";
+
+    enum NodeFault {
+        PAUSED,
+        TEN_TIMES_SLOWER,
+        UNAVAILABLE;
+
+        void setFault(FakeStorageNode storage, boolean isActive) {
+            switch (this) {
+                case PAUSED -> storage.node.setPaused(isActive);
+                case TEN_TIMES_SLOWER ->
+                    storage.latency =
+                            random -> (isActive ? 10 : 1) * FakeStorageNode.REMOTE_LATENCY.applyAsLong(random);
+                case UNAVAILABLE -> storage.status = isActive ? Status.UNAVAILABLE : Status.OK;
+            }
+        }
+    }
+
+    private final ClientFixture fixture = new ClientFixture(1, ClientSettings.DEFAULT);
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void answersEachReadOnceWithFourSlotsOnUnreliableNetwork(long seed) {
+        var smallFixture = new ClientFixture(seed, ClientSettings.DEFAULT.withReads(4, true));
+        smallFixture.cluster.getNetwork().setConditions(NetworkConditions.UNRELIABLE);
+        smallFixture.issueReads(3000);
+        smallFixture.waitForReads();
+        smallFixture.cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(smallFixture.completedReadCount).isEqualTo(3000);
+        assertThat(smallFixture.getCount(IN_FLIGHT + ".max")).isEqualTo(4);
+        assertThat(smallFixture.getCount(IN_FLIGHT)).isZero();
+    }
+
+    @Test
+    void sendsOneRequestPerPreferredReplicaWithTheHighestFloor() {
+        var floor = new CheckpointId(2, 12);
+        fixture.client.setReadFloor(floor);
+        fixture.client.setReadFloor(ClientFixture.PARENT);
+        fixture.issueReads(600);
+        fixture.cluster.runFor(Duration.ofMillis(1));
+
+        for (FakeStorageNode storage : fixture.nodes.subList(0, 3)) {
+            assertThat(storage.readCount).isEqualTo(200);
+            assertThat(storage.requests)
+                    .map(request -> ((StorageMessage.ReadRequest) request).floor())
+                    .containsExactly(floor);
+        }
+    }
+
+    @Test
+    void hedgingRemovesTheLatencyTail() {
+        List<Long> latencies = fixture.runLoad(3000);
+
+        assertThat(getQuantile(latencies, 0.999)).isLessThan(30);
+        assertThat(fixture.getCount(HEDGES) / fixture.issuedReadCount).isBetween(0.005, 0.03);
+    }
+
+    @Test
+    void sendsNoHedgeIfDisabled() {
+        var plainFixture = new ClientFixture(1, ClientSettings.DEFAULT.withReads(32_768, false));
+
+        assertThat(getQuantile(plainFixture.runLoad(3000), 0.999)).isGreaterThanOrEqualTo(50);
+        assertThat(plainFixture.getCount(HEDGES) + plainFixture.getCount(RETRIES))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {50, 1000})
+    void boundsUselessTransmissionsWhenAllNodesAreSlow(long latencyMillis) {
+        fixture.runLoad(200);
+        fixture.nodes.forEach(storage -> storage.latency = random -> latencyMillis * MILLISECOND);
+        fixture.runLoad((int) (2 * latencyMillis));
+        double initialRepeatCount = fixture.getCount(HEDGES) + fixture.getCount(RETRIES);
+        int readCount = fixture.runLoad(2000).size();
+
+        assertThat(fixture.getCount(HEDGES) + fixture.getCount(RETRIES) - initialRepeatCount)
+                .isLessThan(0.01 * readCount);
+    }
+
+    @Test
+    void keepsHedgesWithinTheBudgetForBacklogUnderFixedLatency() {
+        fixture.nodes.forEach(storage -> storage.latency = random -> 50 * MILLISECOND);
+        fixture.issueReads(20_000);
+        fixture.waitForReads();
+
+        assertThat(fixture.getCount(IN_FLIGHT + ".max")).isEqualTo(20_000);
+        assertThat(fixture.getCount(HEDGES)).isLessThan(0.11 * 20_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(NodeFault.class)
+    void avoidsFaultyNodeAndReturnsToIt(NodeFault fault) {
+        FakeStorageNode storage = fixture.nodes.get(0);
+        fixture.runLoad(500);
+        fault.setFault(storage, true);
+        List<Long> latencies = fixture.runLoad(2000);
+
+        assertThat(getQuantile(latencies, 0.999)).isLessThan(40);
+        assertThat(fixture.getCount(HEDGES) + fixture.getCount(RETRIES)).isLessThan(0.05 * fixture.issuedReadCount);
+
+        fault.setFault(storage, false);
+        fixture.runLoad(300);
+        long initialReadCount = storage.readCount;
+        int readCount = fixture.runLoad(300).size();
+        assertThat(storage.readCount - initialReadCount).isGreaterThan(readCount / 4);
+    }
+
+    @Test
+    void avoidsNodeAtOnceAfterDisconnect() {
+        fixture.client.handleDisconnect("storage-0");
+        fixture.issueReads(600);
+        fixture.cluster.runFor(Duration.ofMillis(1));
+
+        assertThat(fixture.nodes.get(0).readCount).isZero();
+        fixture.waitForReads();
+    }
+
+    @Test
+    void backsOffDuringOutageAndResumesOnTheOnlyReplicaThatReturns() {
+        fixture.nodes.forEach(storage -> storage.status = Status.UNAVAILABLE);
+        fixture.issueReads(60);
+        fixture.cluster.runFor(Duration.ofMinutes(3));
+
+        assertThat(fixture.completedReadCount).isZero();
+        assertThat(fixture.getCount(RETRIES) / 60).isBetween(300.0, 400.0);
+
+        fixture.nodes.get(2).status = Status.OK;
+        fixture.cluster.runUntil(() -> fixture.completedReadCount == 60, Duration.ofSeconds(2));
+    }
+
+    @Test
+    void completesEachOfManyScansOnceWithOneUsableReplica() {
+        fixture.cluster.getNetwork().setConditions(NetworkConditions.UNRELIABLE);
+        fixture.nodes.get(0).node.crashSilently();
+        fixture.nodes.get(1).status = Status.UNAVAILABLE;
+        List<Integer> completedScans = new ArrayList<>();
+        IntStream.range(0, 300)
+                .forEach(number -> scanShard(number % 6, (entries, isLast) -> completedScans.add(number)));
+        fixture.cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(completedScans)
+                .containsExactlyInAnyOrderElementsOf(
+                        IntStream.range(0, 300).boxed().toList());
+    }
+
+    @Test
+    void runsNoCallbackAndRemovesMetersAfterClose() {
+        List<Boolean> pages = new ArrayList<>();
+        fixture.issueReads(10);
+        scanShard(0, (entries, isLast) -> pages.add(isLast));
+        fixture.client.close();
+        fixture.cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(fixture.completedReadCount).isZero();
+        assertThat(pages).isEmpty();
+        assertThat(fixture.registry.getMeters()).isEmpty();
+    }
+
+    private void scanShard(int shard, BiConsumer<byte[], Boolean> callback) {
+        fixture.client.scanEntries(shard, ClientFixture.PARENT, new byte[0], new byte[0], 10, callback::accept);
+    }
+
+    private static long getQuantile(List<Long> sortedValues, double quantile) {
+        return sortedValues.get((int) (quantile * sortedValues.size()));
+    }
+}

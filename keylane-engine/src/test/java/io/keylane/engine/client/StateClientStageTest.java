@@ -1,0 +1,164 @@
+package io.keylane.engine.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.StorageMessage.Status;
+import io.keylane.protocol.testing.NetworkConditions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StateClientStageTest {
+    private static final Duration SETTLE_TIME = Duration.ofSeconds(5);
+
+    private ClientFixture fixture = new ClientFixture(1, ClientSettings.DEFAULT);
+    private final List<Long> durableEpochs = new ArrayList<>();
+    private final List<Integer> placementVersions = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void reportsEpochsInOrderAndOnlyWithQuorumOnUnreliableNetwork(long seed) {
+        fixture = new ClientFixture(seed, ClientSettings.DEFAULT);
+        fixture.cluster.getNetwork().setConditions(NetworkConditions.UNRELIABLE);
+        for (long epoch = 11; epoch <= 60; epoch++) {
+            stageEpoch(epoch, 1 << 20);
+            fixture.cluster.runFor(Duration.ofMillis(20));
+        }
+        fixture.cluster.runUntil(() -> durableEpochs.size() == 50, Duration.ofSeconds(60));
+
+        assertThat(durableEpochs)
+                .isEqualTo(LongStream.rangeClosed(11, 60).boxed().toList());
+    }
+
+    @Test
+    void sendsOneRequestPerNodeAndEpochAndSplitsLargeOnes() {
+        stageEpoch(11, 100);
+        stageEpoch(12, 2 << 20);
+        fixture.cluster.runFor(SETTLE_TIME);
+
+        assertThat(getStageRequests(0))
+                .map(request -> request.segments().size())
+                .containsExactly(6, 2, 2, 2);
+        assertThat(getStageRequests(0))
+                .map(StorageMessage.StageRequest::parent)
+                .startsWith(ClientFixture.PARENT, new CheckpointId(2, 11));
+        assertThat(getStageRequests(3)).isEmpty();
+    }
+
+    @Test
+    void waitsForSecondReplicaAndResendsOnlyToNodesWithoutAcknowledgment() {
+        setStatus(Status.UNAVAILABLE, 1, 2);
+        stageEpoch(11, 100);
+        fixture.cluster.runFor(SETTLE_TIME);
+
+        assertThat(durableEpochs).isEmpty();
+        assertThat(getStageRequests(0)).hasSize(1);
+        assertThat(getStageRequests(1)).hasSizeBetween(5, 15);
+
+        setStatus(Status.OK, 1);
+        fixture.cluster.runFor(SETTLE_TIME);
+        assertThat(durableEpochs).containsExactly(11L);
+    }
+
+    @Test
+    void resendsBoundedBytesToLaggingReplicaUntilTheCheckpointCompletes() {
+        setStatus(Status.UNAVAILABLE, 2);
+        LongStream.rangeClosed(11, 20).forEach(epoch -> stageEpoch(epoch, 1 << 20));
+        fixture.cluster.runFor(SETTLE_TIME);
+
+        assertThat(durableEpochs).hasSize(10);
+        List<StorageMessage.StageRequest> requests = getStageRequests(2);
+        assertThat(requests.subList(20, requests.size()))
+                .hasSizeBetween(5, 15)
+                .allMatch(request -> request.checkpoint().epoch() == 11);
+
+        fixture.client.completeCheckpoint(20);
+        fixture.cluster.runFor(SETTLE_TIME);
+        assertThat(getStageRequests(2)).hasSameSizeAs(requests);
+    }
+
+    @Test
+    void sendsToLearnerWithoutCountingIt() {
+        setStatus(Status.UNAVAILABLE, 1, 2);
+        stageEpoch(11, 100);
+        moveShardZero(2, false);
+        fixture.cluster.runFor(SETTLE_TIME);
+
+        assertThat(fixture.nodes.get(3).getOutboxes(0)).containsKey(11L);
+        assertThat(fixture.nodes.get(3).getOutboxes(1)).isEmpty();
+        assertThat(durableEpochs).isEmpty();
+    }
+
+    @Test
+    void requiresQuorumInBothReplicaSetsOfJointMove() {
+        // Nodes 0 and 1 are a quorum of the old set {0, 1, 2}, but not of the new set {1, 2, 3}.
+        setStatus(Status.UNAVAILABLE, 2, 3);
+        moveShardZero(2, true);
+        stageEpoch(11, 100);
+        fixture.cluster.runFor(SETTLE_TIME);
+        assertThat(durableEpochs).isEmpty();
+
+        setStatus(Status.OK, 3);
+        fixture.cluster.runFor(SETTLE_TIME);
+        assertThat(placementVersions).containsExactly(2);
+    }
+
+    @Test
+    void reportsEpochWhenJointMoveIsCancelled() {
+        setStatus(Status.UNAVAILABLE, 2, 3);
+        moveShardZero(2, true);
+        stageEpoch(11, 100);
+        fixture.cluster.runFor(SETTLE_TIME);
+        fixture.client.updatePlacement(FakeStorageNode.createPlacement(3, ClientFixture.SHARD_COUNT));
+
+        assertThat(placementVersions).containsExactly(3);
+    }
+
+    @Test
+    void refusesEpochWithoutOneSegmentPerShard() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> fixture.client.stageEpoch(11, 0, List.of(), version -> {}))
+                .withMessageContaining("segmentCount=0");
+    }
+
+    private void stageEpoch(long epoch, int segmentBytes) {
+        byte[] entries = new byte[segmentBytes];
+        List<StorageMessage.Segment> segments = IntStream.range(0, ClientFixture.SHARD_COUNT)
+                .mapToObj(shard -> new StorageMessage.Segment(shard, entries, new byte[0]))
+                .toList();
+        fixture.client.stageEpoch(epoch, 0, segments, placementVersion -> {
+            for (StorageMessage.Segment segment : segments) {
+                assertThat(fixture.nodes)
+                        .filteredOn(
+                                storage -> storage.getOutboxes(segment.shard()).containsKey(epoch))
+                        .hasSizeGreaterThanOrEqualTo(Placement.WRITE_QUORUM);
+            }
+            durableEpochs.add(epoch);
+            placementVersions.add(placementVersion);
+        });
+    }
+
+    private void moveShardZero(int version, boolean isJoint) {
+        fixture.client.updatePlacement(FakeStorageNode.createPlacement(
+                version, ClientFixture.SHARD_COUNT, new Placement.ShardMove(0, 0, 3, isJoint)));
+    }
+
+    private void setStatus(Status status, int... nodeIndexes) {
+        IntStream.of(nodeIndexes).forEach(index -> fixture.nodes.get(index).status = status);
+    }
+
+    private List<StorageMessage.StageRequest> getStageRequests(int nodeIndex) {
+        return fixture.nodes.get(nodeIndex).requests.stream()
+                .map(StorageMessage.StageRequest.class::cast)
+                .toList();
+    }
+}

@@ -1,0 +1,288 @@
+package io.keylane.engine.exchange;
+
+import static io.keylane.engine.task.TaskListener.NO_WATERMARK_INPUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.worker.TestAssignments;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.ExchangeMessage;
+import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
+import io.keylane.protocol.testing.NetworkConditions;
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.protocol.testing.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ExchangeTest {
+    private static final int CHUNK_BYTES = 16;
+    private static final Duration SETTLE_TIME = Duration.ofSeconds(2);
+
+    private final List<FakeTask> tasks = new ArrayList<>();
+    private SimulatedCluster cluster = new SimulatedCluster(1);
+    private int messageCount;
+
+    @ParameterizedTest(name = "seed={0} workerCount={1} tasksPerWorker={2} budgetBytes={3}")
+    @CsvSource({"1,1,1,1", "2,1,3,1", "3,2,2,1", "4,3,2,100", "5,4,1,1", "6,3,3,100000", "7,10,2,64", "8,2,2,16"})
+    void deliversInOrderWithoutDeadlockOnUnreliableNetwork(
+            long seed, int workerCount, int tasksPerWorker, long budgetBytes) {
+        cluster = new SimulatedCluster(seed);
+        cluster.getNetwork().setConditions(NetworkConditions.UNRELIABLE);
+        startWorkers(workerCount, tasksPerWorker, budgetBytes);
+        RandomGenerator random = cluster.createRandom();
+        for (int step = 0; tasks.stream().anyMatch(task -> task.eventTime < 200); step++) {
+            assertThat(step).as("steps until each task has emitted 200 chunks").isLessThan(100_000);
+            long triggeredEpoch = step / 40;
+            tasks.forEach(task -> task.runStep(random, triggeredEpoch));
+            cluster.runFor(Duration.ofMillis(2));
+        }
+        long lastEpoch = tasks.stream().mapToLong(task -> task.epoch).max().orElseThrow();
+        tasks.forEach(task -> task.closeEpochs(lastEpoch));
+        cluster.runUntil(() -> tasks.stream().allMatch(task -> task.alignedEpoch == lastEpoch), Duration.ofMinutes(1));
+
+        for (FakeTask task : tasks) {
+            for (FakeTask sender : tasks) {
+                assertThat(task.expectedChunks.get(sender.taskIndex)).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void holdsWatermarkBehindEarlyBarrierButNotChunks() {
+        startWorkers(2, 1, 1000);
+        tasks.get(0).emitWatermark(10, true);
+        tasks.get(0).emitChunk(tasks.get(1), 50);
+        tasks.get(1).emitWatermark(30, false);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(tasks.get(1).watermark).isEqualTo(10);
+        assertThat(tasks.get(1).unfinishedChunks).hasSize(1);
+
+        tasks.get(1).emitWatermark(40, true);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(tasks.get(1).alignedEpoch).isEqualTo(1);
+        assertThat(tasks.get(1).watermark).isEqualTo(40);
+    }
+
+    @Test
+    void ignoresTasksWithoutEventTime() {
+        startWorkers(2, 2, 1000);
+        tasks.forEach(task -> task.emitWatermark(task.taskIndex == 3 ? 7 : NO_WATERMARK_INPUT, false));
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(tasks).allMatch(task -> task.watermark == 7);
+    }
+
+    @Test
+    void deliversNoWatermarkIfNoTaskHasEventTime() {
+        startWorkers(2, 2, 1000);
+        tasks.forEach(task -> task.emitWatermark(NO_WATERMARK_INPUT, true));
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(tasks).allMatch(task -> task.watermark == Long.MIN_VALUE && task.alignedEpoch == 1);
+    }
+
+    @Test
+    void withholdsCreditWhileReceiverIsOverItsWindowButPassesBarriers() {
+        startWorkers(2, 1, 10 * CHUNK_BYTES);
+        FakeTask sender = tasks.get(0);
+        while (sender.creditBytes > 0) {
+            assertThat(sender.eventTime).as("emitted chunks").isLessThan(20);
+            sender.emitChunk(tasks.get(1), sender.eventTime + 1);
+            cluster.runFor(Duration.ofMillis(10));
+        }
+        tasks.forEach(task -> task.closeEpochs(1));
+        cluster.runFor(SETTLE_TIME);
+        assertThat(tasks.get(1).alignedEpoch).isEqualTo(1);
+        assertThat(sender.creditBytes).isNotPositive();
+
+        tasks.get(1).finishChunks();
+        cluster.runFor(SETTLE_TIME);
+        assertThat(sender.creditBytes).isEqualTo(10 * CHUNK_BYTES);
+    }
+
+    @Test
+    void resumesAfterPartitionWithBoundedRetransmissions() {
+        startWorkers(2, 1, 1 << 20);
+        cluster.getNetwork().isolateNode("worker-1");
+        for (int index = 1; index <= 100; index++) {
+            tasks.get(0).emitChunk(tasks.get(1), index);
+            cluster.runFor(Duration.ofMillis(5));
+        }
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(messageCount).isLessThan(500);
+
+        cluster.getNetwork().healPartitions();
+        cluster.runUntil(() -> tasks.get(1).unfinishedChunks.size() == 100, Duration.ofSeconds(5));
+    }
+
+    @Test
+    void sendsFewMessagesPerWorkerPairForThousandTasks() {
+        startWorkers(100, 10, 1 << 20);
+        for (long watermark = 1; watermark <= 50; watermark++) {
+            for (FakeTask task : tasks) {
+                task.emitWatermark(watermark, watermark == 50);
+            }
+            cluster.runFor(Duration.ofMillis(2));
+        }
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(tasks).allMatch(task -> task.alignedEpoch == 1 && task.watermark == 50);
+        assertThat(messageCount)
+                .as("one barrier and one acknowledgment per pair")
+                .isEqualTo(2 * 100 * 99);
+    }
+
+    private void startWorkers(int workerCount, int tasksPerWorker, long budgetBytes) {
+        ExchangeSettings defaults = ExchangeSettings.DEFAULT;
+        var settings = new ExchangeSettings(
+                budgetBytes,
+                4096,
+                defaults.flushDelayNanos(),
+                defaults.watermarkIntervalNanos(),
+                defaults.retransmitTimeoutNanos(),
+                defaults.maxRetransmitDelayNanos());
+        ControlMessage.Assignment assignment = TestAssignments.createAssignment(
+                1, CheckpointId.INITIAL, workerCount, tasksPerWorker, new ControlMessage.Takeover(0, List.of(), 0));
+        for (int workerIndex = 0; workerIndex < workerCount; workerIndex++) {
+            List<FakeTask> localTasks = new ArrayList<>();
+            for (int taskIndex : assignment.workers().get(workerIndex).tasks()) {
+                localTasks.add(new FakeTask(taskIndex, localTasks.size(), workerCount * tasksPerWorker, budgetBytes));
+            }
+            SimulatedNode node = cluster.startNode("worker-" + workerIndex);
+            var exchange = new Exchange(node, assignment, workerIndex, localTasks, settings, budgetBytes);
+            node.getTransport().setHandler((senderName, message) -> exchange.handleMessage((ExchangeMessage) message));
+            localTasks.forEach(task -> task.exchange = exchange);
+            tasks.addAll(localTasks);
+        }
+        cluster.getNetwork().addInterceptor((senderName, receiverName, message) -> {
+            messageCount++;
+            return message;
+        });
+    }
+
+    private record SentChunk(long epoch, long eventTime) {}
+
+    private record ReceivedChunk(int senderIndex, long epoch) {}
+
+    /** Emits chunks whose event time is its watermark, and asserts the contract of {@code TaskInput} on its input. */
+    private final class FakeTask implements ExchangeReceiver {
+        final int taskIndex;
+        final int localIndex;
+        final List<ArrayDeque<SentChunk>> expectedChunks = new ArrayList<>();
+        final List<ReceivedChunk> unfinishedChunks = new ArrayList<>();
+
+        /** Element e is the watermark at the barrier of epoch e + 1. */
+        final List<Long> barrierWatermarks = new ArrayList<>();
+
+        Exchange exchange;
+        long creditBytes;
+        long epoch = 1;
+        long eventTime;
+        long alignedEpoch;
+        long watermark = Long.MIN_VALUE;
+
+        FakeTask(int taskIndex, int localIndex, int taskCount, long creditBytes) {
+            this.taskIndex = taskIndex;
+            this.localIndex = localIndex;
+            this.creditBytes = creditBytes;
+            for (int index = 0; index < taskCount; index++) {
+                expectedChunks.add(new ArrayDeque<>(1));
+            }
+        }
+
+        void runStep(RandomGenerator random, long triggeredEpoch) {
+            if (creditBytes > 0 && random.nextBoolean()) {
+                emitChunk(tasks.get(random.nextInt(tasks.size())), eventTime + 1);
+            }
+            if (random.nextInt(20) == 0) {
+                closeEpochs(triggeredEpoch);
+            }
+            if (random.nextInt(4) == 0) {
+                finishChunks();
+            }
+        }
+
+        void emitChunk(FakeTask receiver, long newEventTime) {
+            eventTime = newEventTime;
+            ByteWriter records = new ByteWriter();
+            records.writeLong(taskIndex);
+            records.writeLong(eventTime);
+            receiver.expectedChunks.get(taskIndex).addLast(new SentChunk(epoch, eventTime));
+            creditBytes -= CHUNK_BYTES;
+            var chunk = new RecordChunk(receiver.taskIndex, epoch, records.toByteArray());
+            exchange.emitOutput(localIndex, epoch, List.of(chunk), eventTime, false);
+        }
+
+        void emitWatermark(long newEventTime, boolean closesEpoch) {
+            eventTime = newEventTime;
+            if (closesEpoch) {
+                barrierWatermarks.add(eventTime);
+            }
+            exchange.emitOutput(localIndex, closesEpoch ? epoch++ : epoch, List.of(), eventTime, closesEpoch);
+        }
+
+        void closeEpochs(long lastEpoch) {
+            while (epoch <= lastEpoch) {
+                emitWatermark(eventTime, true);
+            }
+        }
+
+        /** Like a real task, it cannot finish the chunks behind a barrier that it has not received. */
+        void finishChunks() {
+            List<ReceivedChunk> chunks = unfinishedChunks.stream()
+                    .filter(chunk -> chunk.epoch() <= alignedEpoch + 1)
+                    .toList();
+            unfinishedChunks.removeAll(chunks);
+            chunks.forEach(chunk -> exchange.returnInputCredit(localIndex, chunk.senderIndex(), CHUNK_BYTES));
+        }
+
+        @Override
+        public void receiveChunk(int senderIndex, RecordChunk chunk) {
+            ByteReader records = new ByteReader(chunk.records());
+            SentChunk expectedChunk =
+                    expectedChunks.get((int) records.readLong()).pollFirst();
+            assertThat(new SentChunk(chunk.epoch(), records.readLong())).isEqualTo(expectedChunk);
+            assertThat(chunk.task()).isEqualTo(taskIndex);
+            assertThat(chunk.epoch()).as("epoch of a chunk").isGreaterThan(alignedEpoch);
+            assertThat(expectedChunk.eventTime()).as("event time of a chunk").isGreaterThan(watermark);
+            unfinishedChunks.add(new ReceivedChunk(senderIndex, chunk.epoch()));
+        }
+
+        @Override
+        public void receiveWatermark(long newWatermark) {
+            assertThat(newWatermark).isGreaterThan(watermark).isLessThanOrEqualTo(computeMaxWatermark());
+            watermark = newWatermark;
+        }
+
+        @Override
+        public void receiveBarrier(long barrierEpoch) {
+            long expectedWatermark = computeMaxWatermark();
+            assertThat(watermark)
+                    .isEqualTo(expectedWatermark == NO_WATERMARK_INPUT ? Long.MIN_VALUE : expectedWatermark);
+            assertThat(barrierEpoch).isEqualTo(++alignedEpoch);
+        }
+
+        @Override
+        public void grantOutputCredit(long byteCount) {
+            creditBytes += byteCount;
+        }
+
+        /** Returns the highest watermark that derives only from the open epoch and earlier ones. */
+        private long computeMaxWatermark() {
+            return tasks.stream()
+                    .mapToLong(task -> task.barrierWatermarks.size() > alignedEpoch
+                            ? task.barrierWatermarks.get((int) alignedEpoch)
+                            : task.eventTime)
+                    .min()
+                    .orElseThrow();
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.keylane.engine.output;
+
+import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.EncodedRecords;
+import io.keylane.api.connector.StreamWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A destination of UTF-8 records, in which opening a stream fences its earlier writers. */
+public final class FakeDestination implements Destination {
+    final Map<Integer, byte[]> progressByStream = new HashMap<>();
+    final List<String> calls = new ArrayList<>();
+    int transactionCount;
+    int openWriterCount;
+
+    /** The number of the transaction that commits and then throws, as if its response was lost. */
+    int unansweredTransactionNumber = -1;
+
+    private final Map<Integer, List<String>> recordsByStream = new HashMap<>();
+    private final Map<Integer, StreamWriter> currentWriters = new HashMap<>();
+
+    public List<String> getRecords(int streamIndex) {
+        return recordsByStream.computeIfAbsent(streamIndex, unused -> new ArrayList<>());
+    }
+
+    @Override
+    public StreamWriter openStream(String jobInstanceId, int streamIndex) {
+        calls.add("open");
+        openWriterCount++;
+        StreamWriter writer = new FakeWriter(streamIndex);
+        currentWriters.put(streamIndex, writer);
+        return writer;
+    }
+
+    private final class FakeWriter implements StreamWriter {
+        private final int streamIndex;
+
+        FakeWriter(int streamIndex) {
+            this.streamIndex = streamIndex;
+        }
+
+        @Override
+        public byte @Nullable [] readProgress() {
+            calls.add("read");
+            return progressByStream.get(streamIndex);
+        }
+
+        @Override
+        public void publishRecords(EncodedRecords records, byte[] progress) {
+            if (!equals(currentWriters.get(streamIndex))) {
+                throw new IllegalStateException("The writer is fenced");
+            }
+            records.forEachRecord(reader -> getRecords(streamIndex).add(reader.readUtf8(reader.getRemainingBytes())));
+            progressByStream.put(streamIndex, progress);
+            if (++transactionCount == unansweredTransactionNumber) {
+                throw new IllegalStateException("The commit timed out");
+            }
+        }
+
+        @Override
+        public void close() {
+            openWriterCount--;
+        }
+    }
+}

@@ -1,0 +1,280 @@
+package io.keylane.engine.output;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.connector.Destination;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.client.ClientContext;
+import io.keylane.engine.client.ClientSettings;
+import io.keylane.engine.client.FakeStorageNode;
+import io.keylane.engine.client.PageReader;
+import io.keylane.engine.worker.TestAssignments;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.testing.NetworkConditions;
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.protocol.testing.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Attempt 1 has three workers with two tasks each. Its stream s has its outboxes in the shards 2s and 2s + 1. */
+class PublisherTest {
+    private static final int STREAM_COUNT = 3;
+    private static final List<int[]> OUTBOX_SHARDS = List.of(new int[] {0, 1}, new int[] {2, 3}, new int[] {4, 5});
+    private static final PublisherSettings SETTINGS = new PublisherSettings(50, 200);
+    private static final Duration SETTLE_TIME = Duration.ofSeconds(30);
+
+    private final FakeDestination destination = new FakeDestination();
+    private final List<Failure> failures = new ArrayList<>();
+    private final List<List<String>> expectedRecords = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    private SimulatedCluster cluster = new SimulatedCluster(1);
+    private List<FakeStorageNode> storageNodes = FakeStorageNode.startNodes(cluster, 3);
+    private int processCount;
+
+    static IntStream generateSeeds() {
+        return IntStream.range(0, 200);
+    }
+
+    @Test
+    void publishesOnlyCompletedEpochsInOrderAndInOneTransaction() {
+        Publisher publisher = startFirstAttempt().get(0);
+        addEpoch(publisher, 0, 1, 1, 1);
+        addEpoch(publisher, 0, 2, 0, 2);
+        addEpoch(publisher, 0, 3, 1, 0);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(destination.getRecords(0)).isEmpty();
+
+        publisher.completeCheckpoint(2);
+        assertThat(publisher.getPublishedEpoch()).isZero();
+        cluster.runFor(SETTLE_TIME);
+        assertThat(destination.getRecords(0)).containsExactly("1/0/0", "1/1/0", "2/1/0", "2/1/1");
+        assertThat(destination.transactionCount).isEqualTo(STREAM_COUNT + 1);
+        assertThat(publisher.getPublishedEpoch()).isEqualTo(2);
+    }
+
+    @Test
+    void advancesPublishedEpochWithoutTransactionIfThereIsNoOutput() {
+        Publisher publisher = startFirstAttempt().get(0);
+        addEpoch(publisher, 0, 1, 0, 0);
+        publisher.completeCheckpoint(1);
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(publisher.getPublishedEpoch()).isEqualTo(1);
+        assertThat(destination.transactionCount).as("start markers").isEqualTo(STREAM_COUNT);
+    }
+
+    @Test
+    void splitsLargeEpochAndIsOverBudgetUntilItIsPublished() {
+        Publisher publisher = startFirstAttempt().get(0);
+        addEpoch(publisher, 0, 1, 30, 30);
+        assertThat(publisher.isOverBudget()).isTrue();
+
+        publisher.completeCheckpoint(1);
+        cluster.runUntil(() -> publisher.getPublishedEpoch() == 1, SETTLE_TIME);
+        assertThat(destination.getRecords(0)).isEqualTo(expectedRecords.get(0));
+        assertThat(destination.transactionCount).isEqualTo(STREAM_COUNT + 8);
+        assertThat(publisher.getUnpublishedBytes()).isZero();
+    }
+
+    /** Successive attempts fail at random transactions, and the workers of replaced attempts start late. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void publishesExactlyOnceAcrossFailedTakeoversAndStaleWorkers(int seed) {
+        cluster = new SimulatedCluster(seed);
+        storageNodes = FakeStorageNode.startNodes(cluster, 3);
+        cluster.getNetwork().setConditions(NetworkConditions.UNRELIABLE);
+        cluster.setMaxActionDelay(Duration.ofMillis(1));
+        RandomGenerator random = cluster.createRandom();
+        List<Publisher> firstPublishers = startFirstAttempt();
+        for (int streamIndex = 0; streamIndex < STREAM_COUNT; streamIndex++) {
+            for (long epoch = 1; epoch <= 12; epoch++) {
+                addEpoch(firstPublishers.get(streamIndex), streamIndex, epoch, random.nextInt(9), random.nextInt(3));
+            }
+            firstPublishers.get(streamIndex).completeCheckpoint(random.nextInt(13));
+        }
+        cluster.runFor(Duration.ofMillis(random.nextInt(20)));
+        long publishedEpoch = firstPublishers.stream()
+                .mapToLong(Publisher::getPublishedEpoch)
+                .min()
+                .orElseThrow();
+        List<Publisher> publishers = List.of();
+        for (int attempt = 2; attempt < 7 || !publishers.stream().allMatch(Publisher::isTakeoverComplete); attempt++) {
+            assertThat(attempt).as("attempts").isLessThan(10);
+            boolean hasFaults = attempt < 6;
+            destination.unansweredTransactionNumber =
+                    hasFaults ? destination.transactionCount + random.nextInt(10) : -1;
+            publishers = createPublishers(attempt, new CheckpointId(1, 12), random.nextInt(1, 4), publishedEpoch);
+            for (Publisher publisher : publishers) {
+                cluster.schedule(hasFaults ? random.nextLong(200_000_000) : 0, publisher::start);
+            }
+            cluster.runFor(hasFaults ? Duration.ofMillis(random.nextInt(100)) : SETTLE_TIME);
+        }
+
+        for (int streamIndex = 0; streamIndex < STREAM_COUNT; streamIndex++) {
+            assertThat(destination.getRecords(streamIndex)).isEqualTo(expectedRecords.get(streamIndex));
+        }
+    }
+
+    @Test
+    void fencesAllStreamsBeforeReadingProgressAndKeepsOnlyItsOwnOpen() {
+        startFirstAttempt().forEach(Publisher::close);
+        destination.calls.clear();
+        Publisher publisher = startSingleWorker(2, new CheckpointId(1, 1));
+
+        assertThat(publisher.isTakeoverComplete()).isTrue();
+        assertThat(destination.calls).containsExactly("open", "open", "open", "read", "read", "read");
+        assertThat(destination.openWriterCount).isEqualTo(1);
+    }
+
+    @Test
+    void publishesNothingIfLaterAttemptOwnsTheStream() {
+        addEpoch(startFirstAttempt().get(0), 0, 1, 2, 2);
+        Publisher successor = startSingleWorker(3, new CheckpointId(1, 1));
+        Publisher stalePublisher = startSingleWorker(2, new CheckpointId(1, 1));
+
+        assertThat(stalePublisher.isTakeoverComplete()).isFalse();
+        assertSingleFailure(true, "ahead of attempt=2");
+
+        // The stale worker has fenced the successor, which must fail instead of reopening the stream.
+        failures.clear();
+        successor.addEpoch(2, List.of(encodeOutbox(List.of("next"))));
+        successor.completeCheckpoint(2);
+        cluster.runFor(SETTLE_TIME);
+        assertSingleFailure(false, "fenced");
+        assertThat(destination.getRecords(0)).isEqualTo(expectedRecords.get(0));
+    }
+
+    @Test
+    void failsFatallyIfStreamIsAheadOfTheParentCheckpoint() {
+        Publisher publisher = startFirstAttempt().get(0);
+        addEpoch(publisher, 0, 1, 1, 0);
+        addEpoch(publisher, 0, 2, 1, 0);
+        publisher.completeCheckpoint(2);
+        cluster.runFor(SETTLE_TIME);
+        startSingleWorker(2, new CheckpointId(1, 1));
+
+        assertSingleFailure(true, "lost part of their log");
+    }
+
+    @Test
+    void failsFatallyIfProgressIsMissing() {
+        startFirstAttempt();
+        destination.progressByStream.remove(1);
+        startSingleWorker(2, new CheckpointId(1, 1));
+
+        assertSingleFailure(true, "stream 1 has no progress record");
+    }
+
+    @Test
+    void failsFatallyIfProgressIsCorrupt() {
+        startFirstAttempt();
+        destination.progressByStream.get(1)[6] ^= 1;
+        startSingleWorker(2, new CheckpointId(1, 1));
+
+        assertSingleFailure(true, "corrupt");
+    }
+
+    @Test
+    void advancesPublishedEpochOfJobWithoutSinks() {
+        Publisher publisher = createPublisher(createAssignment(2, new CheckpointId(1, 5), 1, 2), 0, null);
+        publisher.start();
+        cluster.runUntil(publisher::isTakeoverComplete, SETTLE_TIME);
+        publisher.addEpoch(6, List.of(new byte[0]));
+        publisher.completeCheckpoint(6);
+
+        assertThat(publisher.getPublishedEpoch()).isEqualTo(6);
+    }
+
+    @Test
+    void failsFatallyIfSinksWereRemovedWithUnpublishedOutput() {
+        addEpoch(startFirstAttempt().get(0), 0, 1, 1, 0);
+        createPublisher(createAssignment(2, new CheckpointId(1, 1), 1, 0), 0, null)
+                .start();
+        cluster.runFor(SETTLE_TIME);
+
+        assertSingleFailure(true, "no sink");
+    }
+
+    private void assertSingleFailure(boolean isFatal, String expectedText) {
+        assertThat(failures).hasSize(1);
+        assertThat(failures.get(0).isFatal()).isEqualTo(isFatal);
+        assertThat(failures.get(0).message()).contains(expectedText);
+    }
+
+    /** Gives the publisher and the storage nodes one epoch, with a record count for each of the stream's tasks. */
+    private void addEpoch(Publisher publisher, int streamIndex, long epoch, int... recordCounts) {
+        List<byte[]> outboxes = new ArrayList<>();
+        for (int shard : OUTBOX_SHARDS.get(streamIndex)) {
+            List<String> records = IntStream.range(0, recordCounts[outboxes.size()])
+                    .mapToObj(index -> epoch + "/" + shard + "/" + index)
+                    .toList();
+            expectedRecords.get(streamIndex).addAll(records);
+            outboxes.add(encodeOutbox(records));
+            storageNodes.forEach(storage -> storage.getOutboxes(shard).put(epoch, encodeOutbox(records)));
+        }
+        publisher.addEpoch(epoch, outboxes);
+    }
+
+    private static byte[] encodeOutbox(List<String> records) {
+        ByteWriter outbox = new ByteWriter();
+        records.forEach(outbox::writeString);
+        return outbox.toByteArray();
+    }
+
+    private List<Publisher> startFirstAttempt() {
+        List<Publisher> publishers = createPublishers(1, CheckpointId.INITIAL, STREAM_COUNT, 0);
+        publishers.forEach(Publisher::start);
+        cluster.runUntil(() -> publishers.stream().allMatch(Publisher::isTakeoverComplete), SETTLE_TIME);
+        return publishers;
+    }
+
+    private Publisher startSingleWorker(int attempt, CheckpointId parent) {
+        Publisher publisher = createPublishers(attempt, parent, 1, 0).get(0);
+        publisher.start();
+        cluster.runFor(SETTLE_TIME);
+        return publisher;
+    }
+
+    private List<Publisher> createPublishers(int attempt, CheckpointId parent, int workerCount, long publishedEpoch) {
+        ControlMessage.Assignment assignment = createAssignment(attempt, parent, workerCount, publishedEpoch);
+        return IntStream.range(0, workerCount)
+                .mapToObj(workerIndex -> createPublisher(assignment, workerIndex, destination))
+                .toList();
+    }
+
+    private static ControlMessage.Assignment createAssignment(
+            int attempt, CheckpointId parent, int workerCount, long publishedEpoch) {
+        var takeover =
+                new ControlMessage.Takeover(STREAM_COUNT, attempt == 1 ? List.of() : OUTBOX_SHARDS, publishedEpoch);
+        return TestAssignments.createAssignment(attempt, parent, workerCount, 2, takeover);
+    }
+
+    private Publisher createPublisher(
+            ControlMessage.Assignment assignment, int workerIndex, @Nullable Destination jobDestination) {
+        SimulatedNode node = cluster.startNode("process-" + processCount++);
+        var client = new StorageMessage.Client(1, assignment.attempt(), -1);
+        var pageReader = new PageReader(
+                new ClientContext(node.getMainLoop(), node.getTransport(), client, ClientSettings.DEFAULT),
+                assignment.placement());
+        node.getTransport().setHandler((senderName, message) -> pageReader.handleResponse((StorageMessage) message));
+        return new Publisher(
+                node, assignment, workerIndex, jobDestination, pageReader, SETTINGS, new Publisher.Listener() {
+                    @Override
+                    public void handlePublisherProgress() {}
+
+                    @Override
+                    public void handleFailure(Failure failure) {
+                        failures.add(failure);
+                    }
+                });
+    }
+}

@@ -1,0 +1,128 @@
+package io.keylane.worker;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.keylane.engine.client.ClientSettings;
+import io.keylane.engine.exchange.ExchangeSettings;
+import io.keylane.engine.output.PublisherSettings;
+import io.keylane.engine.task.TaskLimits;
+import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.node.StartupException;
+import io.keylane.node.config.Configuration;
+import io.keylane.node.config.Setting;
+import io.keylane.node.config.SettingParsers;
+import java.time.Duration;
+import java.util.List;
+
+/** The {@code worker.*} settings. */
+public final class WorkerConfiguration {
+    private static final long MIN_TASK_CACHE_BYTES = 64 << 10;
+    private static final TaskLimits DEFAULT_LIMITS = TaskLimits.createDefault(MIN_TASK_CACHE_BYTES);
+
+    public static final Setting<String> JOB = new Setting<>(
+            "worker.job", null, "The name of a job on the class path.", SettingParsers::parseNonEmptyText);
+    public static final Setting<List<String>> JOB_ARGUMENTS = new Setting<>(
+            "worker.job-arguments",
+            "[]",
+            "The job's arguments, as a JSON array of strings.",
+            WorkerConfiguration::parseArguments);
+    public static final Setting<Integer> TASKS =
+            new Setting<>("worker.tasks", "2", "The number of task threads.", SettingParsers.createIntParser(1, 1024));
+    public static final Setting<Long> STATE_CACHE = new Setting<>(
+            "worker.state-cache",
+            "128MiB",
+            "The state cache, which is divided equally among the tasks.",
+            SettingParsers.createByteSizeParser("64KiB", "1TiB"));
+    public static final Setting<Long> PENDING_RECORD_BUFFER = createBufferSetting(
+            "worker.pending-record-buffer",
+            DEFAULT_LIMITS.pendingRecordBytes(),
+            "The unfinished records of one task, above which its input pauses.");
+    public static final Setting<Long> EPOCH_BUFFER = createBufferSetting(
+            "worker.epoch-buffer",
+            DEFAULT_LIMITS.epochBytes(),
+            "The writes and output of one task and epoch, above which the task pauses and requests a checkpoint.");
+    public static final Setting<Long> OUTPUT_BUFFER = createBufferSetting(
+            "worker.output-buffer",
+            PublisherSettings.DEFAULT.maxUnpublishedBytes(),
+            "The unpublished output of the worker, above which its tasks pause.");
+    public static final Setting<Integer> TIMERS_PER_EPOCH = new Setting<>(
+            "worker.timers-per-epoch",
+            Integer.toString(DEFAULT_LIMITS.timersPerEpoch()),
+            "The timers that become due in one task and epoch, beyond the number that the epoch sets.",
+            SettingParsers.createIntParser(1, Integer.MAX_VALUE));
+    public static final Setting<Integer> MAX_READS_IN_FLIGHT = new Setting<>(
+            "worker.max-reads-in-flight",
+            Integer.toString(ClientSettings.DEFAULT.maxReadsInFlight()),
+            "The unanswered reads of one task.",
+            SettingParsers.createIntParser(1, ClientSettings.MAX_READS_IN_FLIGHT));
+    public static final Setting<Boolean> HEDGING = new Setting<>(
+            "worker.hedging",
+            "true",
+            "Whether a slow read is repeated on another replica. Turn it off only to measure what it gains.",
+            SettingParsers::parseBoolean);
+    public static final Setting<Duration> BATCH_DELAY = new Setting<>(
+            "worker.batch-delay",
+            DEFAULT_LIMITS.batchDelayNanos() / 1000 + "us",
+            "The shortest time between two batches of a task. A longer one saves CPU and adds latency.",
+            SettingParsers.createDurationParser("0", "100ms"));
+
+    static final List<Setting<?>> ALL = List.of(
+            JOB,
+            JOB_ARGUMENTS,
+            TASKS,
+            STATE_CACHE,
+            PENDING_RECORD_BUFFER,
+            EPOCH_BUFFER,
+            OUTPUT_BUFFER,
+            TIMERS_PER_EPOCH,
+            MAX_READS_IN_FLIGHT,
+            HEDGING,
+            BATCH_DELAY);
+
+    private WorkerConfiguration() {}
+
+    static WorkerSettings createWorkerSettings(Configuration configuration) {
+        long cacheBytes = configuration.get(STATE_CACHE);
+        int taskCount = configuration.get(TASKS);
+        if (cacheBytes / taskCount < MIN_TASK_CACHE_BYTES) {
+            throw new StartupException("%s=%dB must leave at least %d bytes for each of %s=%d"
+                    .formatted(STATE_CACHE.name(), cacheBytes, MIN_TASK_CACHE_BYTES, TASKS.name(), taskCount));
+        }
+        var taskLimits = new TaskLimits(
+                cacheBytes / taskCount,
+                configuration.get(PENDING_RECORD_BUFFER),
+                configuration.get(EPOCH_BUFFER),
+                DEFAULT_LIMITS.outputCreditBytes(),
+                configuration.get(TIMERS_PER_EPOCH),
+                configuration.get(BATCH_DELAY).toNanos());
+        return new WorkerSettings(
+                taskLimits,
+                ClientSettings.DEFAULT.withReads(configuration.get(MAX_READS_IN_FLIGHT), configuration.get(HEDGING)),
+                ExchangeSettings.DEFAULT,
+                new PublisherSettings(
+                        PublisherSettings.DEFAULT.maxTransactionBytes(), configuration.get(OUTPUT_BUFFER)));
+    }
+
+    private static Setting<Long> createBufferSetting(String name, long defaultBytes, String description) {
+        return new Setting<>(
+                name, (defaultBytes >> 20) + "MiB", description, SettingParsers.createByteSizeParser("1KiB", "1GiB"));
+    }
+
+    private static List<String> parseArguments(String text) {
+        String constraint = "expected a JSON array of strings, such as [\"--window-ms\", \"10000\"]";
+        JsonNode array;
+        try {
+            array = new ObjectMapper()
+                    .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readTree(text);
+        } catch (JsonProcessingException exception) {
+            throw new IllegalArgumentException(constraint, exception);
+        }
+        if (!array.isArray() || !array.valueStream().allMatch(JsonNode::isTextual)) {
+            throw new IllegalArgumentException(constraint);
+        }
+        return array.valueStream().map(JsonNode::textValue).toList();
+    }
+}
