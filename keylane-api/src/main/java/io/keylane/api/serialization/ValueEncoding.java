@@ -114,10 +114,12 @@ final class ValueEncoding {
         return header < 0;
     }
 
+    @SuppressWarnings("DoNotCallSuggester") // It is the null branch of a method handle.
     static void rejectNullValue(String path) {
         throw new IllegalArgumentException(path + " is null, but its type is not @Nullable");
     }
 
+    @SuppressWarnings("DoNotCallSuggester") // It is the null branch of a method handle.
     static Object rejectNullHeader(String path) {
         throw new MalformedBytesException("Decoded null for " + path + ", whose type is not @Nullable");
     }

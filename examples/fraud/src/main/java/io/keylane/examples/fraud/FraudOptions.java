@@ -1,0 +1,93 @@
+package io.keylane.examples.fraud;
+
+import io.keylane.examples.fraud.payment.Payment;
+import io.keylane.kafka.KafkaCluster;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The arguments of the job. */
+@Command(name = "fraud")
+final class FraudOptions {
+    @Option(names = "--bootstrap-servers", required = true, paramLabel = "HOST:PORT")
+    String bootstrapServers = "";
+
+    @Option(names = "--topic-prefix", paramLabel = "TEXT")
+    String topicPrefix = "";
+
+    @Option(names = "--max-out-of-orderness-ms", paramLabel = "N")
+    long maxOutOfOrdernessMillis = 2_000;
+
+    @Option(names = "--hold-timeout-ms", paramLabel = "N")
+    long holdTimeoutMillis = 604_800_000;
+
+    @Option(names = "--window-ms", paramLabel = "N")
+    long windowMillis = 60_000;
+
+    @Option(names = "--retention-ms", paramLabel = "N")
+    long retentionMillis = 10_368_000_000L;
+
+    @Option(names = "--kafka-property", paramLabel = "NAME=VALUE")
+    Map<String, String> kafkaProperties = new HashMap<>();
+
+    @Option(names = "--kafka-properties-file", paramLabel = "FILE")
+    @Nullable
+    Path kafkaPropertiesFile;
+
+    @Option(names = "--allow-unsafe-topics")
+    boolean allowsUnsafeTopics;
+
+    static FraudOptions parseArguments(List<String> arguments) {
+        FraudOptions options = new FraudOptions();
+        CommandLine commandLine = new CommandLine(options).setExpandAtFiles(false);
+        try {
+            commandLine.parseArgs(arguments.toArray(String[]::new));
+        } catch (CommandLine.ParameterException exception) {
+            String synopsis = commandLine.getHelp().synopsis(0).strip().replaceAll("\\s+", " ");
+            throw new IllegalArgumentException(exception.getMessage() + ". Usage: " + synopsis, exception);
+        }
+        checkRange("--max-out-of-orderness-ms", options.maxOutOfOrdernessMillis, 0, Long.MAX_VALUE);
+        // The upper limit keeps event_time + hold-timeout-ms from overflowing.
+        checkRange("--hold-timeout-ms", options.holdTimeoutMillis, 1, Long.MAX_VALUE - Payment.MAX_EVENT_TIME);
+        checkRange("--window-ms", options.windowMillis, 1, Long.MAX_VALUE);
+        checkRange("--retention-ms", options.retentionMillis, 1, Long.MAX_VALUE);
+        return options;
+    }
+
+    KafkaCluster createKafkaCluster() {
+        KafkaCluster.Builder builder = KafkaCluster.builder(bootstrapServers)
+                .setProgressTopic(topicPrefix + "fraud-progress")
+                .setAllowsUnsafeTopics(allowsUnsafeTopics);
+        if (kafkaPropertiesFile != null) {
+            Properties properties = readProperties(kafkaPropertiesFile);
+            properties.stringPropertyNames().forEach(name -> builder.setProperty(name, properties.getProperty(name)));
+        }
+        return builder.setProperties(kafkaProperties).build();
+    }
+
+    private static Properties readProperties(Path file) {
+        Properties properties = new Properties();
+        try {
+            properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+        } catch (IOException exception) {
+            throw new IllegalArgumentException(
+                    "Cannot read --kafka-properties-file=%s as UTF-8 text: %s".formatted(file, exception), exception);
+        }
+        return properties;
+    }
+
+    private static void checkRange(String name, long value, long minimum, long maximum) {
+        if (value < minimum || value > maximum) {
+            throw new IllegalArgumentException("%s=%d must be from %d to %d".formatted(name, value, minimum, maximum));
+        }
+    }
+}

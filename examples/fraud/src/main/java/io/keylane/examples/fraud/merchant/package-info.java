@@ -1,0 +1,5 @@
+/** Windowed totals, per merchant. */
+@NullMarked
+package io.keylane.examples.fraud.merchant;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,70 @@
+package io.keylane.kafka;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** The connection settings that the sources and sinks of one Kafka cluster share. Building one does no I/O. */
+public final class KafkaCluster {
+    private final ClientProperties properties;
+    private final KafkaDestination destination;
+
+    private KafkaCluster(Builder builder) {
+        properties = new ClientProperties(builder.bootstrapServers, Map.copyOf(builder.properties));
+        destination = new KafkaDestination(properties, builder.progressTopic, builder.allowsUnsafeTopics);
+    }
+
+    public static Builder builder(String bootstrapServers) {
+        return new Builder(bootstrapServers);
+    }
+
+    ClientProperties getProperties() {
+        return properties;
+    }
+
+    KafkaDestination getDestination() {
+        return destination;
+    }
+
+    /** Collects the settings of a {@link KafkaCluster}. */
+    public static final class Builder {
+        private final String bootstrapServers;
+        private final Map<String, String> properties = new HashMap<>();
+        private String progressTopic = "keylane-progress";
+        private boolean allowsUnsafeTopics;
+
+        private Builder(String bootstrapServers) {
+            this.bootstrapServers = bootstrapServers;
+        }
+
+        /**
+         * Sets a property of all Kafka clients or, with the prefix {@code consumer.}, {@code producer.} or {@code
+         * admin.}, of one kind of client.
+         */
+        public Builder setProperty(String name, String value) {
+            properties.put(name, value);
+            return this;
+        }
+
+        public Builder setProperties(Map<String, String> newProperties) {
+            properties.putAll(newProperties);
+            return this;
+        }
+
+        /** Names the compacted topic that records how much output is published. It is created if it is missing. */
+        public Builder setProgressTopic(String topic) {
+            progressTopic = topic;
+            return this;
+        }
+
+        /** Accepts output topics that can lose acknowledged writes when a broker fails. The default is false. */
+        public Builder setAllowsUnsafeTopics(boolean isAllowed) {
+            allowsUnsafeTopics = isAllowed;
+            return this;
+        }
+
+        /** @throws IllegalArgumentException if a property is invalid or would break exactly-once processing */
+        public KafkaCluster build() {
+            return new KafkaCluster(this);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.keylane.kafka;
+
+import io.keylane.api.serialization.ByteWriter;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the parts of one Kafka record, in any order, directly into the checkpoint's buffer. It is valid during one call
+ * of {@link KafkaEncoder#encodeRecord}.
+ *
+ * <p>The stored format is a version byte, the sized topic name, and then fields: a tag byte and sized bytes. A header
+ * has its sized name before its sized value.
+ */
+public final class KafkaRecordWriter {
+    static final byte FORMAT_VERSION = 1;
+    static final byte KEY_TAG = 1;
+    static final byte VALUE_TAG = 2;
+    static final byte HEADER_TAG = 3;
+
+    /** Covers the bytes that Kafka's signed lengths may need beyond the stored tag and lengths of a header. */
+    private static final int HEADER_OVERHEAD_BYTES = 1;
+
+    private final ByteWriter output;
+    private final int fieldsStart;
+    private int headerCount;
+    private boolean hasKey;
+
+    KafkaRecordWriter(byte[] topic, ByteWriter output) {
+        this.output = output;
+        output.writeByte(FORMAT_VERSION);
+        output.writeSizedBytes(topic, 0, topic.length);
+        fieldsStart = output.getSize();
+    }
+
+    /** Writes the key as UTF-8. */
+    public void writeKey(String key) {
+        writeKey(key, (text, writer) -> writer.writeUtf8(text));
+    }
+
+    public void writeKey(byte @Nullable [] key) {
+        if (key != null) {
+            writeKey(key, (bytes, writer) -> writer.writeBytes(bytes));
+        }
+    }
+
+    /** Writes the bytes that {@code encoder}, such as {@code serializer::write}, appends for {@code key}. */
+    public <K> void writeKey(K key, BiConsumer<? super K, ByteWriter> encoder) {
+        writeField(KEY_TAG, key, encoder);
+        hasKey = true;
+    }
+
+    /** Writes the value as UTF-8. */
+    public void writeValue(String value) {
+        writeValue(value, (text, writer) -> writer.writeUtf8(text));
+    }
+
+    public void writeValue(byte @Nullable [] value) {
+        if (value != null) {
+            writeValue(value, (bytes, writer) -> writer.writeBytes(bytes));
+        }
+    }
+
+    /** Writes the bytes that {@code encoder}, such as {@code serializer::write}, appends for {@code value}. */
+    public <V> void writeValue(V value, BiConsumer<? super V, ByteWriter> encoder) {
+        writeField(VALUE_TAG, value, encoder);
+    }
+
+    /** Adds a header whose value is UTF-8. */
+    public void addHeader(String name, String value) {
+        beginHeader(name);
+        output.writeString(value);
+    }
+
+    public void addHeader(String name, byte[] value) {
+        beginHeader(name);
+        output.writeSizedBytes(value, 0, value.length);
+    }
+
+    boolean hasKey() {
+        return hasKey;
+    }
+
+    /** Returns the size of the key, value and headers with their lengths. */
+    long getRecordBytes() {
+        return output.getSize() - fieldsStart + (long) headerCount * HEADER_OVERHEAD_BYTES;
+    }
+
+    private void beginHeader(String name) {
+        headerCount++;
+        output.writeByte(HEADER_TAG);
+        output.writeString(name);
+    }
+
+    private <V> void writeField(byte tag, V value, BiConsumer<? super V, ByteWriter> encoder) {
+        output.writeByte(tag);
+        int start = output.beginSized();
+        encoder.accept(value, output);
+        output.endSized(start);
+    }
+}

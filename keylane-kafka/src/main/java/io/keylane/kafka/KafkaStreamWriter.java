@@ -1,0 +1,91 @@
+package io.keylane.kafka;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.EncodedRecords;
+import io.keylane.api.connector.StreamWriter;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactional producer of one output stream. It never aborts or retries a transaction: after a failure, the next
+ * writer's fencing decides the open transaction, and the progress record tells it the outcome.
+ */
+final class KafkaStreamWriter implements StreamWriter {
+    private final Producer<byte[], byte[]> producer;
+    private final ProgressLog progressLog;
+    private final RecordDecoder decoder = new RecordDecoder();
+
+    private KafkaStreamWriter(Producer<byte[], byte[]> producer, ProgressLog progressLog) {
+        this.producer = producer;
+        this.progressLog = progressLog;
+    }
+
+    /** Returns once all earlier producers of {@code transactionalId} are fenced and their transactions have ended. */
+    static KafkaStreamWriter openWriter(ClientProperties properties, String transactionalId, ProgressLog progressLog) {
+        Map<String, Object> config = properties.createProducerConfig();
+        config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
+        KafkaStreamWriter writer = new KafkaStreamWriter(new KafkaProducer<>(config), progressLog);
+        try {
+            writer.producer.initTransactions();
+            return writer;
+        } catch (KafkaException exception) {
+            writer.close();
+            throw classifyFailure(exception);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] readProgress() {
+        try {
+            return progressLog.readProgress();
+        } catch (KafkaException exception) {
+            throw classifyFailure(exception);
+        }
+    }
+
+    @Override
+    public void publishRecords(EncodedRecords records, byte[] progress) {
+        try {
+            producer.beginTransaction();
+            records.forEachRecord(reader -> sendRecord(decoder.decodeRecord(reader)));
+            sendRecord(progressLog.createRecord(progress));
+            producer.commitTransaction();
+        } catch (KafkaException exception) {
+            throw classifyFailure(exception);
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // commitTransaction throws if any send of its transaction failed.
+    private void sendRecord(ProducerRecord<byte[], byte[]> record) {
+        producer.send(record);
+    }
+
+    @Override
+    public void close() {
+        progressLog.cancelReads();
+        producer.close(Duration.ZERO);
+    }
+
+    /** Returns a {@link ConnectorException} if a restart would fail in the same way. */
+    private static RuntimeException classifyFailure(KafkaException exception) {
+        for (Throwable cause = exception; cause != null; cause = cause.getCause()) {
+            if (cause instanceof AuthorizationException
+                    || cause instanceof RecordTooLargeException
+                    || cause instanceof RecordBatchTooLargeException
+                    || cause instanceof InvalidRecordException) {
+                return new ConnectorException("Kafka refused the job's output: " + cause.getMessage(), exception);
+            }
+        }
+        return exception;
+    }
+}
