@@ -16,11 +16,13 @@ final class SimulatedLoop implements EventLoop {
 
     private final SimulatedCluster cluster;
     private final SimulatedNode node;
+    private final String name;
     private final ArrayDeque<Runnable> actions = new ArrayDeque<>();
     private boolean isWakeUpScheduled;
     private boolean isShutDown;
 
-    SimulatedLoop(SimulatedCluster cluster, SimulatedNode node) {
+    SimulatedLoop(SimulatedCluster cluster, SimulatedNode node, String name) {
+        this.name = name;
         this.cluster = cluster;
         this.node = node;
     }
@@ -61,7 +63,7 @@ final class SimulatedLoop implements EventLoop {
     void scheduleWakeUp() {
         if (!isWakeUpScheduled && !actions.isEmpty()) {
             isWakeUpScheduled = true;
-            cluster.schedule(cluster.drawActionDelayNanos(), this::runNextAction);
+            cluster.schedule(cluster.drawActionDelayNanos() + node.drawLoopDelayNanos(name), this::runNextAction);
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class SimulatedNode implements Environment {
     private final Set<String> connectedNames = new TreeSet<>();
     private @Nullable MessageHandler handler;
     private @Nullable Consumer<Throwable> exitHandler;
+    private ToLongFunction<String> loopDelayNanos = loopName -> 0;
     private boolean isPaused;
     private boolean isCrashed;
     private boolean refusesConnections;
@@ -60,7 +62,7 @@ public final class SimulatedNode implements Environment {
 
     @Override
     public EventLoop createLoop(String loopName) {
-        SimulatedLoop loop = new SimulatedLoop(cluster, this);
+        SimulatedLoop loop = new SimulatedLoop(cluster, this, loopName);
         loops.add(loop);
         return loop;
     }
@@ -86,6 +88,11 @@ public final class SimulatedNode implements Environment {
      */
     public void setExitHandler(Consumer<Throwable> exitHandler) {
         this.exitHandler = exitHandler;
+    }
+
+    /** Adds a delay before each action, by the name of its loop. It stands for slow threads and blocking calls. */
+    public void setLoopDelay(ToLongFunction<String> loopDelayNanos) {
+        this.loopDelayNanos = loopDelayNanos;
     }
 
     /** Freezes or wakes all loops. The clock advances meanwhile, and messages and due actions queue up. */
@@ -120,6 +127,10 @@ public final class SimulatedNode implements Environment {
 
     long getNanos() {
         return clockOriginNanos + cluster.getNanos();
+    }
+
+    long drawLoopDelayNanos(String loopName) {
+        return loopDelayNanos.applyAsLong(loopName);
     }
 
     boolean refusesConnections() {

@@ -1,0 +1,114 @@
+package io.keylane.engine.model;
+
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceOutput;
+import io.keylane.api.connector.SourceReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** A partitioned source in memory. An offset without a record stands for a transaction marker. */
+public final class InputLog<T> implements Source<T> {
+    private static final String IDENTITY = "input";
+
+    private final List<List<Optional<T>>> partitions = new ArrayList<>();
+    private final List<Reader> waitingReaders = new ArrayList<>();
+    private boolean startsAtEnd;
+
+    public InputLog(int partitionCount) {
+        for (int partition = 0; partition < partitionCount; partition++) {
+            partitions.add(new ArrayList<>());
+        }
+    }
+
+    /** Makes a new job start at the offsets that the partitions end at when it discovers them. */
+    public void startAtEnd() {
+        startsAtEnd = true;
+    }
+
+    public void appendRecord(int partition, T record) {
+        append(partition, Optional.of(record));
+    }
+
+    public void appendMarker(int partition) {
+        append(partition, Optional.empty());
+    }
+
+    public int getPartitionCount() {
+        return partitions.size();
+    }
+
+    public long getEndOffset(int partition) {
+        return partitions.get(partition).size();
+    }
+
+    public Optional<T> findRecord(int partition, long offset) {
+        return partitions.get(partition).get((int) offset);
+    }
+
+    @Override
+    public List<PartitionOffset> discoverPartitions() {
+        return IntStream.range(0, partitions.size())
+                .mapToObj(partition ->
+                        new PartitionOffset(partition, IDENTITY, startsAtEnd ? getEndOffset(partition) : 0))
+                .toList();
+    }
+
+    @Override
+    public SourceReader<T> openReader(List<PartitionOffset> startOffsets, Runnable wakeUp) {
+        return new Reader(startOffsets, wakeUp);
+    }
+
+    private void append(int partition, Optional<T> entry) {
+        partitions.get(partition).add(entry);
+        List<Reader> readers = List.copyOf(waitingReaders);
+        waitingReaders.clear();
+        readers.forEach(reader -> reader.wakeUp.run());
+    }
+
+    private final class Reader implements SourceReader<T> {
+        private final int[] partitionIndexes;
+        private final long[] offsets;
+        private final Runnable wakeUp;
+        private int firstIndex;
+
+        Reader(List<PartitionOffset> startOffsets, Runnable wakeUp) {
+            this.partitionIndexes =
+                    startOffsets.stream().mapToInt(PartitionOffset::partition).toArray();
+            this.offsets =
+                    startOffsets.stream().mapToLong(PartitionOffset::offset).toArray();
+            this.wakeUp = wakeUp;
+        }
+
+        @Override
+        public int pollRecords(SourceOutput<T> output, int maxRecordCount) {
+            int recordCount = 0;
+            firstIndex++;
+            for (int step = 0; step < offsets.length; step++) {
+                int index = (firstIndex + step) % offsets.length;
+                int partition = partitionIndexes[index];
+                while (recordCount < maxRecordCount && offsets[index] < getEndOffset(partition)) {
+                    long offset = offsets[index]++;
+                    Optional<T> record = findRecord(partition, offset);
+                    if (record.isPresent()) {
+                        output.emitRecord(partition, offset, record.get());
+                        recordCount++;
+                    } else {
+                        output.advanceOffset(partition, offset + 1);
+                    }
+                }
+            }
+            if (recordCount == 0 && !waitingReaders.contains(this)) {
+                waitingReaders.add(this);
+            }
+            return recordCount;
+        }
+
+        @Override
+        public void close() {
+            waitingReaders.remove(this);
+        }
+    }
+}

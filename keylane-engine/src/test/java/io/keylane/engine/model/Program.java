@@ -1,0 +1,58 @@
+package io.keylane.engine.model;
+
+import static io.keylane.engine.model.Choices.chooseOne;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/**
+ * The parameters of a random job.
+ *
+ * @param maxOperationCount per callback
+ * @param timerStepMillis timer times are multiples of it, so that a larger value gives more collisions
+ */
+public record Program(
+        long seed,
+        List<String> operators,
+        int maxOutOfOrdernessMillis,
+        int maxOperationCount,
+        int mapKeyCount,
+        int maxPaddingLength,
+        int ttlMillis,
+        double timerProbability,
+        int timerStepMillis,
+        int timerHorizonMillis,
+        double continueProbability,
+        double throwProbability) {
+    private static final String FIRST_OPERATOR = "first";
+
+    public static Program createRandom(RandomGenerator random) {
+        return new Program(
+                random.nextLong(),
+                chooseOne(random, List.of(FIRST_OPERATOR), List.of(FIRST_OPERATOR, "second")),
+                chooseOne(random, 0, 10, 100),
+                chooseOne(random, 1, 3, 6),
+                chooseOne(random, 1, 3, 12),
+                chooseOne(random, 0, 10, 300),
+                chooseOne(random, 1, 40, 500),
+                chooseOne(random, 0.0, 0.1, 0.3, 0.6),
+                chooseOne(random, 1, 10, 100),
+                chooseOne(random, 20, 200, 2000),
+                chooseOne(random, 0.0, 0.2, 0.5),
+                chooseOne(random, 0.0, 0.0, 0.05));
+    }
+
+    /** Returns the key of {@code record} in {@code operator}, or nothing if the operator's filter drops it. */
+    Optional<String> selectKey(String operator, InputRecord record) {
+        if (operator.equals(FIRST_OPERATOR)) {
+            return Optional.of(formatKey(record.keyIndex()));
+        }
+        return record.offset() % 3 == 0 ? Optional.empty() : Optional.of(formatKey(record.keyIndex() / 2));
+    }
+
+    /** Keys and map keys are prefixes of each other, and one is empty. */
+    static String formatKey(int index) {
+        return index == 0 ? "" : Integer.toBinaryString(index);
+    }
+}

@@ -1,0 +1,58 @@
+package io.keylane.engine.task;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+
+/** Combines the watermarks and barriers of all senders for one task, as {@link TaskInput} requires them. */
+final class BarrierAligner {
+    private record Progress(long watermark, boolean closesEpoch) {}
+
+    private final TaskInput task;
+    private final List<Queue<Progress>> heldProgress = new ArrayList<>();
+    private final long[] senderWatermarks;
+    private final boolean[] hasClosedEpoch;
+    private int closedCount;
+    private long epoch;
+    private long watermark = Long.MIN_VALUE;
+
+    BarrierAligner(TaskInput task, int senderCount, long firstEpoch) {
+        this.task = task;
+        this.epoch = firstEpoch;
+        this.senderWatermarks = new long[senderCount];
+        this.hasClosedEpoch = new boolean[senderCount];
+        Arrays.fill(senderWatermarks, Long.MIN_VALUE);
+        for (int sender = 0; sender < senderCount; sender++) {
+            heldProgress.add(new ArrayDeque<>());
+        }
+    }
+
+    void receiveProgress(int sender, long senderWatermark, boolean closesEpoch) {
+        heldProgress.get(sender).add(new Progress(senderWatermark, closesEpoch));
+        advanceWatermark();
+        while (closedCount == hasClosedEpoch.length) {
+            task.receiveBarrier(epoch++);
+            closedCount = 0;
+            Arrays.fill(hasClosedEpoch, false);
+            advanceWatermark();
+        }
+    }
+
+    private void advanceWatermark() {
+        for (int sender = 0; sender < senderWatermarks.length; sender++) {
+            while (!hasClosedEpoch[sender] && !heldProgress.get(sender).isEmpty()) {
+                Progress progress = heldProgress.get(sender).remove();
+                senderWatermarks[sender] = progress.watermark();
+                hasClosedEpoch[sender] = progress.closesEpoch();
+                closedCount += progress.closesEpoch() ? 1 : 0;
+            }
+        }
+        long minimum = Arrays.stream(senderWatermarks).min().orElseThrow();
+        if (minimum > watermark && minimum != TaskListener.NO_WATERMARK_INPUT) {
+            watermark = minimum;
+            task.receiveWatermark(minimum);
+        }
+    }
+}

@@ -1,0 +1,201 @@
+package io.keylane.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.JobGraph;
+import io.keylane.api.graph.Operation;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import io.keylane.protocol.message.ControlMessage.AssignedWorker;
+import io.keylane.protocol.message.ControlMessage.Assignment;
+import io.keylane.protocol.message.ControlMessage.Takeover;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.protocol.testing.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the tasks of one job against fake storage, and stands in for the coordinator. */
+final class TaskCluster {
+    record Checkpoint(List<SourcePosition> positions, long[] keyGroupWatermarks, List<byte[]> outboxes) {}
+
+    final SimulatedCluster simulation;
+    final VersionedStorage storage;
+    final StateCatalog catalog;
+    final TaskLimits limits;
+    final TaskTiming timing;
+
+    private final Supplier<JobGraph> graphs;
+    private final RandomGenerator random;
+    private final int keyGroupCount;
+    private final List<TaskHost> hosts = new ArrayList<>();
+    private Consumer<Checkpoint> checkpointListener = checkpoint -> {};
+    private Consumer<Failure> failureListener = failure -> {
+        throw new AssertionError("A task failed: " + failure);
+    };
+    private @Nullable SimulatedNode node;
+    private List<SourcePosition> positions = new ArrayList<>();
+    private int[] keyGroupOwners = {};
+    private CheckpointId completed = CheckpointId.INITIAL;
+    private int attempt;
+    private long triggeredEpoch;
+
+    TaskCluster(
+            SimulatedCluster simulation,
+            Supplier<JobGraph> graphs,
+            int keyGroupCount,
+            TaskLimits limits,
+            TaskTiming timing) {
+        this.simulation = simulation;
+        this.graphs = graphs;
+        this.keyGroupCount = keyGroupCount;
+        this.limits = limits;
+        this.timing = timing;
+        this.random = simulation.createRandom();
+        this.storage = new VersionedStorage(keyGroupCount);
+        JobGraph graph = graphs.get();
+        this.catalog = new StateCatalog(StateSchema.describeGraph(graph));
+        for (Operation.Read<?> read : graph.getOperations(Operation.Read.class)) {
+            read.source()
+                    .discoverPartitions()
+                    .forEach(start -> positions.add(new SourcePosition(
+                            read.name(), start.partition(), start.identity(), start.offset(), Long.MIN_VALUE)));
+        }
+    }
+
+    void setCheckpointListener(Consumer<Checkpoint> checkpointListener) {
+        this.checkpointListener = checkpointListener;
+    }
+
+    /** By default, a task's failure fails the test. */
+    void setFailureListener(Consumer<Failure> failureListener) {
+        this.failureListener = failureListener;
+    }
+
+    /** Ends the running tasks, and starts new ones from the last completed checkpoint. */
+    void startAttempt(int taskCount) {
+        if (node != null) {
+            node.crash();
+        }
+        node = simulation.startNode("worker");
+        attempt++;
+        triggeredEpoch = completed.epoch();
+        int rotation = random.nextInt(taskCount);
+        keyGroupOwners = IntStream.range(0, keyGroupCount)
+                .map(keyGroup -> (keyGroup + rotation) % taskCount)
+                .toArray();
+        Assignment assignment = createAssignment(taskCount);
+        hosts.clear();
+        for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
+            hosts.add(new TaskHost(taskIndex, assignment, graphs.get(), node.createLoop("task"), this));
+        }
+        triggerPeriodically();
+    }
+
+    List<TaskHost> getHosts() {
+        return hosts;
+    }
+
+    List<SourcePosition> getPositions() {
+        return positions;
+    }
+
+    long getCompletedEpoch() {
+        return completed.epoch();
+    }
+
+    void triggerCheckpoint() {
+        if (triggeredEpoch - completed.epoch() < timing.maxPendingCheckpoints()) {
+            long epoch = ++triggeredEpoch;
+            hosts.forEach(host -> host.callTask(task -> task.triggerCheckpoint(epoch)));
+        }
+    }
+
+    void scheduleCommit() {
+        node.getMainLoop().schedule(TaskTiming.drawDelayNanos(random, timing.commitNanos()), this::commitCheckpoint);
+    }
+
+    void handleFailure(Failure failure) {
+        failureListener.accept(failure);
+    }
+
+    private void triggerPeriodically() {
+        node.getMainLoop().schedule(timing.checkpointIntervalNanos(), () -> {
+            triggerCheckpoint();
+            triggerPeriodically();
+        });
+    }
+
+    private void commitCheckpoint() {
+        long lastEpoch =
+                hosts.stream().mapToLong(TaskHost::getAcknowledgedEpoch).min().orElseThrow();
+        if (lastEpoch == completed.epoch()) {
+            return;
+        }
+        List<byte[]> outboxes = new ArrayList<>();
+        for (long epoch = completed.epoch() + 1; epoch <= lastEpoch; epoch++) {
+            positions = new ArrayList<>();
+            for (int taskIndex = 0; taskIndex < hosts.size(); taskIndex++) {
+                TaskCheckpoint checkpoint = hosts.get(taskIndex).checkpoints.remove(epoch);
+                applySegments(taskIndex, checkpoint);
+                positions.addAll(checkpoint.positions());
+                outboxes.add(checkpoint.outbox());
+            }
+        }
+        completed = new CheckpointId(attempt, lastEpoch);
+        hosts.forEach(host -> host.callTask(task -> task.completeCheckpoint(lastEpoch)));
+        checkpointListener.accept(new Checkpoint(positions, getKeyGroupWatermarks(), outboxes));
+    }
+
+    private void applySegments(int taskIndex, TaskCheckpoint checkpoint) {
+        FakeStateClient.StagedEpoch staged = hosts.get(taskIndex).client.removeStagedEpoch(checkpoint.epoch());
+        List<Integer> shards = IntStream.range(0, keyGroupCount)
+                .filter(shard -> keyGroupOwners[shard] == taskIndex)
+                .boxed()
+                .toList();
+        assertThat(staged.segments().stream().map(Segment::shard).sorted().toList())
+                .isEqualTo(shards);
+        assertThat(staged.watermark()).isEqualTo(checkpoint.watermark());
+        for (Segment segment : staged.segments()) {
+            assertThat(segment.outbox())
+                    .isEqualTo(segment.shard() == shards.get(0) ? checkpoint.outbox() : new byte[0]);
+            storage.applySegment(checkpoint.epoch(), staged.watermark(), segment);
+        }
+    }
+
+    private long[] getKeyGroupWatermarks() {
+        return IntStream.range(0, keyGroupCount)
+                .mapToLong(storage::getWatermark)
+                .toArray();
+    }
+
+    private Assignment createAssignment(int taskCount) {
+        return new Assignment(
+                1,
+                "instance",
+                attempt,
+                completed,
+                IntStream.range(0, taskCount)
+                        .mapToObj(task ->
+                                new AssignedWorker(SimulatedNode.createEndpoint("worker-" + task), 0, new int[] {task}))
+                        .toList(),
+                keyGroupOwners,
+                getKeyGroupWatermarks(),
+                positions.stream()
+                        .map(position -> new AssignedPartition(position, random.nextInt(taskCount)))
+                        .toList(),
+                catalog,
+                new Placement(1, List.of(), new int[keyGroupCount * Placement.REPLICA_COUNT], List.of()),
+                new Takeover(taskCount, List.of(), completed.epoch()));
+    }
+}

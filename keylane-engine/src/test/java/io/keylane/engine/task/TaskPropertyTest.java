@@ -1,0 +1,90 @@
+package io.keylane.engine.task;
+
+import static io.keylane.engine.model.Choices.chooseOne;
+
+import io.keylane.api.JobGraph;
+import io.keylane.engine.model.EncodingSink;
+import io.keylane.engine.model.InputGenerator;
+import io.keylane.engine.model.InputLog;
+import io.keylane.engine.model.InputRecord;
+import io.keylane.engine.model.JobModel;
+import io.keylane.engine.model.Observation;
+import io.keylane.engine.model.Program;
+import io.keylane.engine.model.ProgramJob;
+import io.keylane.engine.model.PromiseViolation;
+import io.keylane.engine.model.Seeds;
+import io.keylane.engine.model.StoredEntry;
+import io.keylane.protocol.testing.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class TaskPropertyTest {
+    private static final int SEED_COUNT = 300;
+    private static final int STEP_COUNT = 40;
+    private static final int MAX_TASK_COUNT = 4;
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(30);
+
+    @Test
+    void matchesSynchronousInterpreterOnRandomPrograms() {
+        Seeds.runSeeds(SEED_COUNT, TaskPropertyTest::runRandomProgram);
+    }
+
+    private static void runRandomProgram(long seed) {
+        SimulatedCluster simulation = new SimulatedCluster(seed);
+        RandomGenerator random = simulation.createRandom();
+        Program program = Program.createRandom(random);
+        InputLog<InputRecord> input = new InputLog<>(chooseOne(random, 1, 2, 4));
+        InputGenerator generator = new InputGenerator(input, random);
+        ProgramJob job = new ProgramJob(program, input, EncodingSink.NO_DESTINATION, () -> {});
+        int keyGroupCount = chooseOne(random, 1, 4, 9);
+        int maxTaskCount = Math.min(keyGroupCount, MAX_TASK_COUNT);
+        TaskCluster cluster = new TaskCluster(
+                simulation,
+                () -> JobGraph.buildGraph(job, List.of()),
+                keyGroupCount,
+                RandomLimits.createLimits(random),
+                TaskTiming.createRandom(random));
+        JobModel model = new JobModel(program, input, cluster.getPositions(), keyGroupCount);
+        cluster.setCheckpointListener(checkpoint -> checkCheckpoint(cluster, model, checkpoint));
+
+        double restartProbability = chooseOne(random, 0.0, 0.05, 0.2);
+        double pauseProbability = chooseOne(random, 0.0, 0.2);
+        int maxStepMillis = chooseOne(random, 5, 30, 150);
+        cluster.startAttempt(1 + random.nextInt(maxTaskCount));
+        for (int step = 0; step < STEP_COUNT; step++) {
+            generator.appendRecords(random.nextInt(chooseOne(random, 2, 10, 40)));
+            for (TaskHost host : cluster.getHosts()) {
+                boolean isPaused = random.nextDouble() < pauseProbability;
+                host.callTask(task -> task.setPaused(isPaused));
+            }
+            simulation.runFor(Duration.ofMillis(1 + random.nextInt(maxStepMillis)));
+            if (random.nextDouble() < restartProbability) {
+                cluster.startAttempt(1 + random.nextInt(maxTaskCount));
+            }
+        }
+        cluster.getHosts().forEach(host -> host.callTask(task -> task.setPaused(false)));
+        long deadlineNanos = simulation.getNanos() + CATCH_UP_TIMEOUT.toNanos();
+        while (!model.isCaughtUp()) {
+            if (simulation.getNanos() > deadlineNanos) {
+                throw new PromiseViolation(
+                        PromiseViolation.Promise.P5, "No progress: %s %s", model.describeProgress(), cluster.limits);
+            }
+            simulation.runFor(Duration.ofMillis(50));
+        }
+    }
+
+    private static void checkCheckpoint(TaskCluster cluster, JobModel model, TaskCluster.Checkpoint checkpoint) {
+        List<Observation> outputs = checkpoint.outboxes().stream()
+                .flatMap(outbox -> EncodingSink.decodeOutbox(outbox, Observation::read).stream())
+                .toList();
+        List<JobModel.ShardState> shards =
+                model.checkCheckpoint(checkpoint.positions(), checkpoint.keyGroupWatermarks(), outputs);
+        for (int shard = 0; shard < shards.size(); shard++) {
+            List<StoredEntry> entries =
+                    StoredEntry.decodeEntries(cluster.storage.readLatestEntries(shard), cluster.catalog);
+            shards.get(shard).checkEntries(entries, "shard=" + shard);
+        }
+    }
+}
