@@ -108,10 +108,10 @@ class TaskTimerTest {
                 TaskTiming.DEFAULT);
         scenario.cluster.startAttempt(2);
         for (int round = 0; round < 20; round++) {
-            scenario.sendEvent("key-" + round, round * 100, "set");
-            scenario.sendEvent("key-" + round, round * 100 + 1, "ignored");
+            scenario.sendEvent("key-" + round, round * 100L, "set");
+            scenario.sendEvent("key-" + round, round * 100L + 1, "ignored");
             scenario.input.appendMarker(0);
-            scenario.sendEvent("key-" + round, round * 100 + 11, "rejected");
+            scenario.sendEvent("key-" + round, round * 100L + 11, "rejected");
             scenario.commitInput();
 
             assertThat(scenario.outputs).hasSize(round + 1).endsWith("timer " + (round * 100 + 10));
