@@ -86,8 +86,8 @@ final class SegmentStager {
 
     void handleResponse(String nodeName, StorageMessage.StageResponse response) {
         ReplicaWriter writer = writersByNode.get(nodeName);
-        // A response that is not OK lists no shards. The timeout covers it.
-        if (writer != null && response.status() == StorageMessage.Status.OK) {
+        // Only the listed shards count, whatever the status. The timeout covers the others.
+        if (writer != null) {
             writer.handleResponse(response, retainedEpochs);
             reportDurableEpochs();
         }

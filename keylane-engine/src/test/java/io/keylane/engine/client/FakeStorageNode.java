@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -37,19 +38,23 @@ public final class FakeStorageNode implements MessageHandler {
     Status status = Status.OK;
     long readCount;
 
+    private final List<FakeStorageNode> peers;
     private final RandomGenerator random;
     private final Map<Integer, NavigableMap<Long, byte[]>> outboxesByShard = new HashMap<>();
 
-    private FakeStorageNode(SimulatedNode node) {
+    private FakeStorageNode(SimulatedNode node, List<FakeStorageNode> peers) {
+        this.peers = peers;
         this.node = node;
         this.random = node.createRandom();
         node.getTransport().setHandler(this);
     }
 
     public static List<FakeStorageNode> startNodes(SimulatedCluster cluster, int nodeCount) {
-        return IntStream.range(0, nodeCount)
-                .mapToObj(index -> new FakeStorageNode(cluster.startNode("storage-" + index)))
-                .toList();
+        List<FakeStorageNode> nodes = new ArrayList<>();
+        for (int index = 0; index < nodeCount; index++) {
+            nodes.add(new FakeStorageNode(cluster.startNode("storage-" + index), nodes));
+        }
+        return nodes;
     }
 
     /** Places shard s on the nodes s, s + 1 and s + 2, modulo 3, of four nodes. */
@@ -81,20 +86,23 @@ public final class FakeStorageNode implements MessageHandler {
                     senderName,
                     new StorageMessage.ScanResponse(request.client(), request.requestId(), status, new byte[0], true));
         } else if (message instanceof StorageMessage.OutboxRequest request) {
-            long throughEpoch = Math.min(request.through().epoch(), request.afterEpoch() + random.nextInt(1, 4));
-            List<StorageMessage.Outbox> outboxes =
-                    getOutboxes(request.shard())
-                            .subMap(request.afterEpoch(), false, throughEpoch, true)
-                            .entrySet()
-                            .stream()
-                            .filter(entry -> entry.getValue().length > 0)
-                            .map(entry -> new StorageMessage.Outbox(entry.getKey(), entry.getValue()))
-                            .toList();
-            sendLater(
-                    senderName,
-                    new StorageMessage.OutboxResponse(
-                            request.client(), request.requestId(), status, throughEpoch, outboxes));
+            sendLater(senderName, readOutboxes(request));
         }
+    }
+
+    /** Refuses, as a real node does, if it lacks one of the epochs that a peer holds. */
+    private StorageMessage readOutboxes(StorageMessage.OutboxRequest request) {
+        long throughEpoch = Math.min(request.through().epoch(), request.afterEpoch() + random.nextInt(1, 4));
+        Function<FakeStorageNode, Map<Long, byte[]>> findPage =
+                storage -> storage.getOutboxes(request.shard()).subMap(request.afterEpoch(), false, throughEpoch, true);
+        Map<Long, byte[]> page = findPage.apply(this);
+        boolean isLagging = peers.stream().anyMatch(peer -> findPage.apply(peer).size() > page.size());
+        List<StorageMessage.Outbox> outboxes = page.entrySet().stream()
+                .filter(entry -> entry.getValue().length > 0)
+                .map(entry -> new StorageMessage.Outbox(entry.getKey(), entry.getValue()))
+                .toList();
+        return new StorageMessage.OutboxResponse(
+                request.client(), request.requestId(), isLagging ? Status.UNAVAILABLE : status, throughEpoch, outboxes);
     }
 
     private StorageMessage stageSegments(StorageMessage.StageRequest request) {

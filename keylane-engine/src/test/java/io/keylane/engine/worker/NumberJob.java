@@ -1,0 +1,94 @@
+package io.keylane.engine.worker;
+
+import io.keylane.api.Job;
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceOutput;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.State;
+import io.keylane.engine.model.EncodingSink;
+import io.keylane.engine.output.FakeDestination;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Shuffles the offsets of one partition by key and writes each to the destination. */
+final class NumberJob implements Job {
+    final FakeDestination destination = new FakeDestination();
+    long failingNumber = -1;
+    long readRecordCount;
+    int openReaderCount;
+
+    private final List<Runnable> wakeUps = new ArrayList<>();
+    private long endOffset;
+
+    void appendRecords(int recordCount) {
+        endOffset += recordCount;
+        wakeUps.forEach(Runnable::run);
+    }
+
+    @Override
+    public String getName() {
+        return "numbers";
+    }
+
+    @Override
+    public void defineGraph(JobGraph graph, List<String> arguments) {
+        graph.readFrom("input", new NumberSource())
+                .keyBy(number -> number % 50, Serializers.LONG, Serializers.LONG)
+                .process(arguments.isEmpty() ? "echo" : arguments.get(0), new EchoFunction())
+                .writeTo(new EncodingSink<Long>(destination, (number, writer) -> writer.writeUtf8(number.toString())));
+    }
+
+    private final class EchoFunction implements KeyedFunction<Long, Long, Long> {
+        @Override
+        public List<State<?>> getStates() {
+            return List.of();
+        }
+
+        @Override
+        public Callback<Long> processRecord(Long key, Long number, StateReader reader) {
+            return context -> {
+                if (number == failingNumber) {
+                    throw new IllegalStateException("Planned failure");
+                }
+                context.emit(number);
+            };
+        }
+    }
+
+    private final class NumberSource implements Source<Long> {
+        @Override
+        public List<PartitionOffset> discoverPartitions() {
+            return List.of(new PartitionOffset(0, "topic", 0));
+        }
+
+        @Override
+        public SourceReader<Long> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+            wakeUps.add(wakeUp);
+            openReaderCount++;
+            return new SourceReader<>() {
+                private long offset = partitions.get(0).offset();
+
+                @Override
+                public int pollRecords(SourceOutput<Long> output, int maxRecordCount) {
+                    int recordCount = (int) Math.min(maxRecordCount, endOffset - offset);
+                    for (int index = 0; index < recordCount; index++, offset++) {
+                        output.emitRecord(0, offset, offset);
+                    }
+                    readRecordCount += recordCount;
+                    return recordCount;
+                }
+
+                @Override
+                public void close() {
+                    openReaderCount--;
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,252 @@
+package io.keylane.engine.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.engine.client.ClientSettings;
+import io.keylane.engine.client.FakeStorageNode;
+import io.keylane.engine.exchange.ExchangeSettings;
+import io.keylane.engine.output.PublisherSettings;
+import io.keylane.engine.task.TaskLimits;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.ExchangeMessage;
+import io.keylane.protocol.testing.NetworkConditions;
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.protocol.testing.SimulatedNode;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs two workers with real tasks against a scripted coordinator and fake storage. */
+class WorkerTest {
+    private static final Duration SETTLE_TIME = Duration.ofSeconds(5);
+    private static final TaskLimits LIMITS = TaskLimits.createDefault(1 << 20);
+
+    private final NumberJob job = new NumberJob();
+    private final List<String> refusals = new ArrayList<>();
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final List<MeterRegistry> registries = new ArrayList<>();
+    private SimulatedCluster cluster;
+    private ScriptedCoordinator coordinator;
+
+    static LongStream generateSeeds() {
+        return LongStream.rangeClosed(1, 50);
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void publishesEachRecordOnceWhenPausedWorkerIsReplacedAndResumes(long seed) {
+        ExchangeSettings tinyExchange = new ExchangeSettings(64, 256, 1_000_000, 1_000_000, 50_000_000, 200_000_000);
+        var tinyLimits = new TaskLimits(1 << 16, 2048, 4096, 64, 10, 1_000_000);
+        startCluster(
+                seed, new WorkerSettings(tinyLimits, ClientSettings.DEFAULT, tinyExchange, PublisherSettings.DEFAULT));
+        cluster.getNetwork().setConditions(NetworkConditions.UNRELIABLE);
+        coordinator.startAttempt(2);
+        job.appendRecords(1000);
+        takeCheckpoint();
+        takeCheckpoint();
+        nodes.get(1).setPaused(true);
+        coordinator.startAttempt(1);
+        takeCheckpoint();
+        nodes.get(1).setPaused(false);
+        cluster.runFor(Duration.ofSeconds(30));
+        takeCheckpoint();
+        cluster.runFor(SETTLE_TIME);
+
+        assertOutput(1000);
+        assertThat(getReport(1).attempt()).isZero();
+        assertThat(registries.get(1).find("keylane.task.reads.in.flight").gauges())
+                .isEmpty();
+        assertThat(registries.get(0).find("keylane.task.reads.in.flight").gauges())
+                .hasSize(2);
+        assertThat(job.openReaderCount).isEqualTo(1);
+    }
+
+    @Test
+    void combinesTaskCheckpointsAndPublishesOnlyAfterCompletion() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(2);
+        job.appendRecords(100);
+        cluster.runFor(SETTLE_TIME);
+        coordinator.triggeredEpoch = 2;
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(getReport(0).acknowledgments())
+                .map(ControlMessage.EpochAcknowledgment::epoch)
+                .containsExactly(1L, 2L);
+        ControlMessage.EpochAcknowledgment first =
+                getReport(0).acknowledgments().get(0);
+        assertThat(first.taskWatermarks()).hasSize(2);
+        assertThat(first.positions().get(0).offset()).isEqualTo(100);
+        assertOutput(0);
+
+        coordinator.completeTriggeredEpoch();
+        cluster.runFor(SETTLE_TIME);
+        assertOutput(100);
+        assertThat(getReport(0).acknowledgments()).isEmpty();
+        assertThat(getReport(1).publishedEpoch()).isEqualTo(2);
+    }
+
+    @Test
+    void keepsFramesThatArriveBeforeTheAssignment() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        cluster.getNetwork().partition(List.of("coordinator"), List.of("worker-1"));
+        coordinator.startAttempt(2);
+        job.appendRecords(100);
+        cluster.runFor(SETTLE_TIME);
+        cluster.getNetwork().healPartitions();
+        cluster.getNetwork()
+                .addInterceptor((sender, receiver, message) -> message instanceof ExchangeMessage ? null : message);
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(registries.get(1).get("keylane.task.keyed.records").functionCounters())
+                .allMatch(counter -> counter.count() > 0);
+    }
+
+    @Test
+    void pausesSourcesWhileStoppingAndIgnoresOlderDirective() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(2);
+        job.appendRecords(10);
+        cluster.runFor(SETTLE_TIME);
+        coordinator.isStopping = true;
+        takeCheckpoint();
+        job.appendRecords(10);
+        coordinator.sendMessage(
+                "worker-0", new ControlMessage.WorkerDirective(1, 0, 1, 0, CheckpointId.INITIAL, false));
+        cluster.runFor(SETTLE_TIME);
+        assertOutput(10);
+        assertThat(job.readRecordCount).isEqualTo(10);
+
+        coordinator.isStopping = false;
+        cluster.runFor(SETTLE_TIME);
+        assertThat(job.readRecordCount).isEqualTo(20);
+    }
+
+    @Test
+    void pausesAndRequestsCheckpointWhileOutputIsOverBudget() {
+        var publisher = new PublisherSettings(1 << 20, 10);
+        startCluster(1, new WorkerSettings(LIMITS, ClientSettings.DEFAULT, ExchangeSettings.DEFAULT, publisher));
+        coordinator.startAttempt(2);
+        job.appendRecords(100);
+        cluster.runFor(SETTLE_TIME);
+        coordinator.triggeredEpoch = 1;
+        cluster.runFor(SETTLE_TIME);
+        job.appendRecords(100);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(job.readRecordCount).isEqualTo(100);
+        assertThat(getReport(0).needsCheckpoint()).isTrue();
+
+        takeCheckpoint();
+        cluster.runFor(SETTLE_TIME);
+        assertThat(job.readRecordCount).isEqualTo(200);
+        assertThat(getReport(0).needsCheckpoint()).isFalse();
+    }
+
+    @Test
+    void reportsWhatTheOldestEpochWaitsFor() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(2);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(getReport(0).waitReason()).isEmpty();
+
+        cluster.getNetwork().partition(List.of("worker-0"), List.of("worker-1"));
+        coordinator.triggeredEpoch = 1;
+        cluster.runFor(SETTLE_TIME);
+        assertThat(getReport(0).waitReason()).isEqualTo("the barrier of worker-1");
+
+        cluster.getNetwork().healPartitions();
+        cluster.getNetwork().partition(List.of("worker-0"), List.of("storage-0", "storage-1"));
+        cluster.runFor(SETTLE_TIME);
+        assertThat(getReport(0).waitReason()).isEqualTo("a storage quorum for task 0");
+    }
+
+    @Test
+    void reportsTaskFailureUntilTheNextAttempt() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(1);
+        takeCheckpoint();
+        job.failingNumber = 7;
+        job.appendRecords(10);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(getReport(0).failure().offset()).isEqualTo(7);
+
+        job.failingNumber = -1;
+        coordinator.startAttempt(1);
+        cluster.runFor(SETTLE_TIME);
+        takeCheckpoint();
+        cluster.runFor(SETTLE_TIME);
+        assertThat(getReport(0).failure()).isNull();
+        assertOutput(10);
+    }
+
+    @Test
+    void registersAgainOnRequestAndEndsOnlyOnItsOwnRefusal() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(2);
+        cluster.runFor(SETTLE_TIME);
+        coordinator.registrations.clear();
+        coordinator.sendMessage("worker-0", new ControlMessage.RegistrationRequest());
+        cluster.runFor(SETTLE_TIME);
+        assertThat(coordinator.registrations).containsOnlyKeys("worker-0");
+
+        long incarnation = getReport(0).incarnation();
+        coordinator.sendMessage("worker-0", new ControlMessage.RegistrationRefusal(incarnation + 1, "old process"));
+        coordinator.sendMessage("worker-0", new ControlMessage.RegistrationRefusal(incarnation, "other format"));
+        cluster.runFor(SETTLE_TIME);
+        assertThat(refusals).containsExactly("other format");
+        assertThat(job.openReaderCount).isZero();
+    }
+
+    @Test
+    void derivesFingerprintFromTheGraphAlone() {
+        assertThat(PreparedJob.prepareJob(job, List.of(), 1).computeFingerprint())
+                .isEqualTo(PreparedJob.prepareJob(job, List.of("echo"), 2).computeFingerprint())
+                .isNotEqualTo(PreparedJob.prepareJob(job, List.of("renamed"), 1).computeFingerprint());
+    }
+
+    private void startCluster(long seed, WorkerSettings settings) {
+        cluster = new SimulatedCluster(seed);
+        FakeStorageNode.startNodes(cluster, 3);
+        coordinator = new ScriptedCoordinator(cluster.startNode("coordinator"));
+        cluster.getNetwork().requireEndpoints();
+        for (int workerIndex = 0; workerIndex < 2; workerIndex++) {
+            nodes.add(cluster.startNode("worker-" + workerIndex));
+            registries.add(new SimpleMeterRegistry());
+            new Worker(
+                            nodes.get(workerIndex),
+                            List.of(SimulatedNode.createEndpoint("coordinator")),
+                            PreparedJob.prepareJob(job, List.of(), 2),
+                            settings,
+                            registries.get(workerIndex),
+                            refusals::add)
+                    .start();
+        }
+        cluster.runUntil(() -> coordinator.reports.size() == 2, SETTLE_TIME);
+    }
+
+    private void takeCheckpoint() {
+        coordinator.triggeredEpoch++;
+        cluster.runUntil(coordinator::isTriggeredEpochAcknowledged, Duration.ofSeconds(30));
+        coordinator.completeTriggeredEpoch();
+    }
+
+    private ControlMessage.WorkerReport getReport(int workerIndex) {
+        return coordinator.reports.get("worker-" + workerIndex);
+    }
+
+    private void assertOutput(int recordCount) {
+        assertThat(Stream.of(0, 1)
+                        .flatMap(stream -> job.destination.getRecords(stream).stream())
+                        .map(Long::valueOf)
+                        .sorted())
+                .isEqualTo(LongStream.range(0, recordCount).boxed().toList());
+    }
+}

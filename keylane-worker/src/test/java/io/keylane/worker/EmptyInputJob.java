@@ -1,0 +1,38 @@
+package io.keylane.worker;
+
+import io.keylane.api.Job;
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceReader;
+import java.util.List;
+
+/** A job whose only argument names its topic. Only the topic {@code input} exists. */
+public final class EmptyInputJob implements Job {
+    @Override
+    public String getName() {
+        return "empty-input";
+    }
+
+    @Override
+    public void defineGraph(JobGraph graph, List<String> arguments) {
+        if (arguments.size() != 1) {
+            throw new IllegalArgumentException("Expected one argument, the topic");
+        }
+        graph.readFrom("source", new Source<String>() {
+            @Override
+            public List<PartitionOffset> discoverPartitions() {
+                if (!arguments.get(0).equals("input")) {
+                    throw new ConnectorException("Topic '%s' does not exist".formatted(arguments.get(0)));
+                }
+                return List.of(new PartitionOffset(0, "topic-id", 42));
+            }
+
+            @Override
+            public SourceReader<String> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+                throw new AssertionError("No test assigns a partition");
+            }
+        });
+    }
+}

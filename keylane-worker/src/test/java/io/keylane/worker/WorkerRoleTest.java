@@ -1,0 +1,80 @@
+package io.keylane.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.keylane.engine.worker.PreparedJob;
+import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.node.StartupException;
+import io.keylane.node.config.Configuration;
+import io.keylane.node.config.ConfigurationFile;
+import io.keylane.protocol.SourcePosition;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WorkerRoleTest {
+    private static final String JOB = "worker.job=empty-input";
+
+    @Test
+    void buildsOneGraphPerTaskAndDiscoversPartitions() {
+        PreparedJob job = prepareJob(JOB, "worker.job-arguments=[\"input\"]", "worker.tasks=3");
+
+        assertThat(job.graphs()).hasSize(3).doesNotHaveDuplicates();
+        assertThat(job.startPositions())
+                .containsExactly(new SourcePosition("source", 0, "topic-id", 42, Long.MIN_VALUE));
+    }
+
+    @Test
+    void listsKnownJobsForUnknownName() {
+        assertStartupError(() -> prepareJob("worker.job=frod"), "'frod'", "[empty-input]");
+    }
+
+    @Test
+    void namesTheCauseOfInvalidJobArguments() {
+        assertStartupError(() -> prepareJob(JOB), "Cannot start job 'empty-input': Expected one argument");
+    }
+
+    @Test
+    void namesMissingTopic() {
+        assertStartupError(() -> prepareJob(JOB, "worker.job-arguments=[\"übrig\"]"), "Topic 'übrig' does not exist");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--topic input", "[1]", "[null]", "{}", "[\"a\"] b", "[\"a\""})
+    void refusesArgumentsThatAreNotJsonArrayOfStrings(String text) {
+        assertStartupError(() -> prepareJob(JOB, "worker.job-arguments=" + text), "worker.job-arguments", "JSON array");
+    }
+
+    @Test
+    void dividesStateCacheAmongTasks() {
+        WorkerSettings settings = WorkerConfiguration.createWorkerSettings(
+                createConfiguration("worker.state-cache=64MiB", "worker.tasks=4", "worker.hedging=false"));
+
+        assertThat(settings.taskLimits().stateCacheBytes()).isEqualTo(16 << 20);
+        assertThat(settings.client().isHedgingEnabled()).isFalse();
+    }
+
+    @Test
+    void refusesStateCacheThatIsTooSmallForItsTasks() {
+        assertStartupError(
+                () -> WorkerConfiguration.createWorkerSettings(
+                        createConfiguration("worker.state-cache=1MiB", "worker.tasks=100")),
+                "worker.state-cache",
+                "worker.tasks=100");
+    }
+
+    private static PreparedJob prepareJob(String... assignments) {
+        return WorkerRole.prepareJob(createConfiguration(assignments));
+    }
+
+    private static Configuration createConfiguration(String... assignments) {
+        return ConfigurationFile.fromOverrides(List.of(assignments), new WorkerRole().getSettings());
+    }
+
+    private static void assertStartupError(ThrowingCallable call, String... expectedTexts) {
+        assertThatExceptionOfType(StartupException.class).isThrownBy(call).withMessageContainingAll(expectedTexts);
+    }
+}
