@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param reason one line that names what is not healthy; empty otherwise
  * @param attempt 0 before the first attempt
  * @param leader the node name of the leading coordinator
- * @param lastCheckpoint the last completed checkpoint, without source offsets
+ * @param lastCheckpoint the last completed checkpoint
  * @param publishedEpoch the epoch through which all output is visible
  * @param underReplicatedShardCount shards with a replica that lags or whose node is unavailable
  * @param failure the last reported failure, until the job has run for a while without one

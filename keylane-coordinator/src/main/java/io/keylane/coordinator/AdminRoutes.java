@@ -1,0 +1,113 @@
+package io.keylane.coordinator;
+
+import io.keylane.coordinator.leader.Leader;
+import io.keylane.coordinator.raft.RatisLog;
+import io.keylane.node.NodeContext;
+import io.keylane.protocol.CheckpointId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+
+/** Serves the admin API of a coordinator, by calling the leader on the main loop. */
+final class AdminRoutes {
+    private static final int DEFAULT_CHECKPOINT_LIMIT = 100;
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+
+    private final NodeContext context;
+    private final Coordinator coordinator;
+    private final RatisLog log;
+
+    AdminRoutes(NodeContext context, Coordinator coordinator, RatisLog log) {
+        this.context = context;
+        this.coordinator = coordinator;
+        this.log = log;
+    }
+
+    void addRoutes() {
+        context.addAdminRoute("GET", "/status", query -> callLeader(leader -> leader.getStatus(query.get("job"))));
+        context.addAdminRoute("GET", "/checkpoints", query -> {
+            CheckpointId after = query.containsKey("after") ? parseIdentifier(query.get("after")) : null;
+            int limit = query.containsKey("limit")
+                    ? parseNumber(query, "limit", Integer::parseInt)
+                    : DEFAULT_CHECKPOINT_LIMIT;
+            return callLeader(leader -> leader.listCheckpoints(query.get("job"), after, limit));
+        });
+        context.addAdminRoute(
+                "POST", "/stop", query -> awaitResult(callLeader(leader -> leader.stopJob(query.get("job")))));
+        context.addAdminRoute(
+                "POST", "/pins", query -> awaitResult(callLeader(leader -> leader.pinCheckpoint(query.get("job")))));
+        context.addAdminRoute(
+                "POST",
+                "/pins/renew",
+                query -> callLeader(leader -> {
+                    leader.renewPin(query.get("job"), parsePin(query));
+                    return Map.of();
+                }));
+        context.addAdminRoute(
+                "POST",
+                "/pins/release",
+                query -> callLeader(leader -> {
+                    leader.releasePin(query.get("job"), parsePin(query));
+                    return Map.of();
+                }));
+    }
+
+    private <T> T callLeader(Function<Leader, T> call) throws InterruptedException {
+        List<String> unansweredPeers = log.getUnansweredPeers();
+        if (!unansweredPeers.isEmpty()) {
+            throw new IllegalStateException("Coordinator '%s' has started, and joins once it has reached %s"
+                    .formatted(context.getEnvironment().getEndpoint().name(), unansweredPeers));
+        }
+        return awaitResult(CompletableFuture.supplyAsync(
+                () -> call.apply(coordinator.getLeader()),
+                context.getEnvironment().getMainLoop()));
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> result) throws InterruptedException {
+        try {
+            return result.get(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+        } catch (TimeoutException e) {
+            throw new IllegalStateException(
+                    "The request did not finish within %d s; the status names what the job waits for"
+                            .formatted(REQUEST_TIMEOUT.toSeconds()),
+                    e);
+        } finally {
+            result.cancel(false);
+        }
+    }
+
+    private static CheckpointId parsePin(Map<String, String> query) {
+        return new CheckpointId(
+                parseNumber(query, "attempt", Integer::parseInt), parseNumber(query, "epoch", Long::parseLong));
+    }
+
+    private static CheckpointId parseIdentifier(String text) {
+        if (!text.matches("\\d{1,9}-\\d{1,18}")) {
+            throw new IllegalArgumentException(
+                    "after='%s' must be a checkpoint identifier such as 1-250".formatted(text));
+        }
+        int separatorIndex = text.indexOf('-');
+        return new CheckpointId(
+                Integer.parseInt(text.substring(0, separatorIndex)),
+                Long.parseLong(text.substring(separatorIndex + 1)));
+    }
+
+    private static <T> T parseNumber(Map<String, String> query, String name, Function<String, T> parser) {
+        String text = query.getOrDefault(name, "");
+        try {
+            if (!text.startsWith("-")) {
+                return parser.apply(text);
+            }
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException("%s='%s' must be a non-negative integer".formatted(name, text), e);
+        }
+        throw new IllegalArgumentException("%s='%s' must not be negative".formatted(name, text));
+    }
+}

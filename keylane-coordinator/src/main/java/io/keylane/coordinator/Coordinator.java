@@ -1,0 +1,105 @@
+package io.keylane.coordinator;
+
+import io.keylane.coordinator.leader.Leader;
+import io.keylane.coordinator.log.ReplicatedLog;
+import io.keylane.coordinator.state.ClusterState;
+import io.keylane.coordinator.state.Command;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.MessageHandler;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state machine of one coordinator. It applies the replicated log to the cluster state and, while it is elected,
+ * runs a {@link Leader}.
+ *
+ * <p>Thread ownership: the main loop. The caller passes it the transport's messages.
+ */
+public final class Coordinator implements MessageHandler, ReplicatedLog.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+    private final Environment environment;
+    private final CoordinatorSettings settings;
+    private final ReplicatedLog log;
+    private ClusterState state = new ClusterState();
+    private @Nullable Leader leader;
+
+    public Coordinator(Environment environment, CoordinatorSettings settings, ReplicatedLog log) {
+        this.environment = environment;
+        this.settings = settings;
+        this.log = log;
+    }
+
+    public void start() {
+        log.start(this);
+    }
+
+    /** Returns the committed state, as far as this coordinator has applied it. */
+    public ClusterState getState() {
+        return state;
+    }
+
+    public boolean isLeader() {
+        return leader != null;
+    }
+
+    /** Returns the current leadership, or throws {@link IllegalStateException} if this coordinator has none. */
+    public Leader getLeader() {
+        if (leader == null) {
+            throw new IllegalStateException("Coordinator '%s' is not the leader"
+                    .formatted(environment.getEndpoint().name()));
+        }
+        return leader;
+    }
+
+    @Override
+    public void handleMessage(String senderName, Message message) {
+        if (leader != null) {
+            leader.handleMessage(senderName, message);
+        }
+    }
+
+    @Override
+    public void handleDisconnect(String nodeName) {
+        if (leader != null) {
+            leader.handleDisconnect(nodeName);
+        }
+    }
+
+    @Override
+    public void applyCommand(byte[] bytes) {
+        Command command = Command.fromBytes(bytes);
+        if (state.applyCommand(command) && leader != null) {
+            leader.handleCommit(command);
+        }
+    }
+
+    @Override
+    public byte[] createSnapshot() {
+        return state.toBytes();
+    }
+
+    @Override
+    public void restoreSnapshot(byte[] snapshot) {
+        handleLeadershipLoss();
+        state = ClusterState.fromBytes(snapshot);
+    }
+
+    @Override
+    public void handleLeadership(long term) {
+        handleLeadershipLoss();
+        LOG.info("Leading in term={}", term);
+        leader = new Leader(environment, settings, state, log, term);
+    }
+
+    @Override
+    public void handleLeadershipLoss() {
+        if (leader != null) {
+            LOG.info("No longer leading");
+            leader.close();
+            leader = null;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.keylane.coordinator;
+
+import io.keylane.coordinator.raft.RaftSettings;
+import io.keylane.node.config.Configuration;
+import io.keylane.node.config.Setting;
+import io.keylane.node.config.SettingParsers;
+import io.keylane.protocol.Placement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** The settings of the coordinator role. Give all coordinators the same values; the leader's apply. */
+public final class CoordinatorConfiguration {
+    public static final Setting<Duration> CHECKPOINT_INTERVAL = new Setting<>(
+            "checkpoint.interval",
+            "100ms",
+            "The time between two checkpoints. Output becomes visible once per checkpoint.",
+            SettingParsers.createDurationParser("5ms", "10m"));
+    public static final Setting<Duration> CHECKPOINT_TIMEOUT = new Setting<>(
+            "checkpoint.timeout",
+            "5s",
+            "The time after which an incomplete checkpoint is declined.",
+            SettingParsers.createDurationParser("100ms", "60m"));
+    public static final Setting<Integer> MAX_CHECKPOINTS_IN_PROGRESS = new Setting<>(
+            "checkpoint.max-in-progress",
+            "8",
+            "The number of checkpoints that may overlap.",
+            SettingParsers.createIntParser(1, 64));
+    public static final Setting<Optional<Integer>> KEY_GROUPS = new Setting<>(
+            "job.key-groups",
+            "auto",
+            "The key group count of a new job, which limits its task count. With auto, the smallest multiple of the"
+                    + " first source's partition count that is at least 1,024.",
+            SettingParsers.createOptionalParser("auto", SettingParsers.createIntParser(1, 32_768)));
+    public static final Setting<Integer> EXPECTED_WORKERS = new Setting<>(
+            "cluster.expected-workers",
+            "1",
+            "A job without running workers waits up to 10 s for this many.",
+            SettingParsers.createIntParser(1, 10_000));
+    public static final Setting<Integer> EXPECTED_STORAGE_NODES = new Setting<>(
+            "cluster.expected-storage-nodes",
+            "3",
+            "A new job waits up to 10 s for this many storage nodes before its shards are placed.",
+            SettingParsers.createIntParser(Placement.REPLICA_COUNT, 10_000));
+    public static final Setting<Duration> FAILURE_TIMEOUT = new Setting<>(
+            "coordinator.failure-timeout",
+            "2500ms",
+            "The time without a report after which a worker or storage node is dead.",
+            SettingParsers.createDurationParser("500ms", "10m"));
+    public static final Setting<Duration> SHARD_MOVE_DELAY = new Setting<>(
+            "coordinator.shard-move-delay",
+            "30s",
+            "The time for which a storage node is dead or has a failed disk before its shards move to other nodes.",
+            SettingParsers.createDurationParser("1s", "1440m"));
+    public static final Setting<Duration> ELECTION_TIMEOUT = new Setting<>(
+            "coordinator.election-timeout",
+            "400ms",
+            "The shortest time without a leader's message after which a coordinator stands for election.",
+            SettingParsers.createDurationParser("200ms", "60s"));
+
+    static final List<Setting<?>> ALL = List.of(
+            CHECKPOINT_INTERVAL,
+            CHECKPOINT_TIMEOUT,
+            MAX_CHECKPOINTS_IN_PROGRESS,
+            KEY_GROUPS,
+            EXPECTED_WORKERS,
+            EXPECTED_STORAGE_NODES,
+            FAILURE_TIMEOUT,
+            SHARD_MOVE_DELAY,
+            ELECTION_TIMEOUT);
+
+    private CoordinatorConfiguration() {}
+
+    static CoordinatorSettings createSettings(Configuration configuration) {
+        return new CoordinatorSettings(
+                configuration.get(KEY_GROUPS).orElse(CoordinatorSettings.AUTOMATIC_KEY_GROUP_COUNT),
+                configuration.get(EXPECTED_WORKERS),
+                configuration.get(EXPECTED_STORAGE_NODES),
+                new CoordinatorSettings.Checkpoints(
+                        configuration.get(CHECKPOINT_INTERVAL),
+                        configuration.get(CHECKPOINT_TIMEOUT),
+                        configuration.get(MAX_CHECKPOINTS_IN_PROGRESS)),
+                CoordinatorSettings.Timeouts.DEFAULTS.withFailureDetection(
+                        configuration.get(FAILURE_TIMEOUT), configuration.get(SHARD_MOVE_DELAY)));
+    }
+
+    static RaftSettings createRaftSettings(Configuration configuration) {
+        RaftSettings defaults = RaftSettings.DEFAULTS;
+        return new RaftSettings(
+                configuration.get(ELECTION_TIMEOUT), defaults.snapshotEntryCount(), defaults.segmentBytes());
+    }
+}

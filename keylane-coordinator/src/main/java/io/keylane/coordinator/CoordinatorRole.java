@@ -1,0 +1,65 @@
+package io.keylane.coordinator;
+
+import io.keylane.coordinator.raft.RatisLog;
+import io.keylane.node.NodeContext;
+import io.keylane.node.NodeRole;
+import io.keylane.node.StartupException;
+import io.keylane.node.config.Setting;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.RaftMessage;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.MessageHandler;
+import java.io.IOException;
+import java.util.List;
+
+/** Runs a {@link Coordinator} on a {@link RatisLog} in a node process. */
+public final class CoordinatorRole implements NodeRole {
+    @Override
+    public String getName() {
+        return "coordinator";
+    }
+
+    @Override
+    public List<Setting<?>> getSettings() {
+        return CoordinatorConfiguration.ALL;
+    }
+
+    @Override
+    public AutoCloseable start(NodeContext context) throws IOException {
+        Environment environment = context.getEnvironment();
+        List<String> coordinatorNames =
+                context.getCoordinators().stream().map(NodeEndpoint::name).toList();
+        if (!coordinatorNames.contains(environment.getEndpoint().name())) {
+            throw new StartupException("node.name='%s' of a coordinator must be one of cluster.coordinators=%s"
+                    .formatted(environment.getEndpoint().name(), coordinatorNames));
+        }
+        RatisLog log = new RatisLog(
+                environment,
+                coordinatorNames,
+                context.getDataDirectory().resolve("raft"),
+                CoordinatorConfiguration.createRaftSettings(context.getConfiguration()),
+                context::exitWithError);
+        Coordinator coordinator =
+                new Coordinator(environment, CoordinatorConfiguration.createSettings(context.getConfiguration()), log);
+        environment.getMainLoop().execute(coordinator::start);
+        environment.getTransport().setHandler(new MessageHandler() {
+            @Override
+            public void handleMessage(String senderName, Message message) {
+                if (message instanceof RaftMessage raftMessage) {
+                    log.handleMessage(senderName, raftMessage);
+                } else {
+                    coordinator.handleMessage(senderName, message);
+                }
+            }
+
+            @Override
+            public void handleDisconnect(String nodeName) {
+                coordinator.handleDisconnect(nodeName);
+            }
+        });
+        new AdminRoutes(context, coordinator, log).addRoutes();
+        log.open();
+        return log;
+    }
+}

@@ -1,0 +1,80 @@
+package io.keylane.coordinator;
+
+import io.keylane.protocol.Placement;
+import java.time.Duration;
+
+/**
+ * The timeouts and limits of a coordinator.
+ *
+ * @param keyGroupCount the key group count of a new job, or {@link #AUTOMATIC_KEY_GROUP_COUNT}
+ * @param expectedWorkerCount a job without running workers waits for this many, or for the startup grace period
+ * @param expectedStorageNodeCount a new job waits for this many, or for the startup grace period and three
+ */
+public record CoordinatorSettings(
+        int keyGroupCount,
+        int expectedWorkerCount,
+        int expectedStorageNodeCount,
+        Checkpoints checkpoints,
+        Timeouts timeouts) {
+    public static final int AUTOMATIC_KEY_GROUP_COUNT = 0;
+    public static final CoordinatorSettings DEFAULTS = new CoordinatorSettings(
+            AUTOMATIC_KEY_GROUP_COUNT, 1, Placement.REPLICA_COUNT, Checkpoints.DEFAULTS, Timeouts.DEFAULTS);
+
+    /**
+     * @param timeout the time after which a checkpoint is declined, if a later one has been triggered
+     * @param maxInProgressCount the limit of triggered checkpoints without an outcome; with declined ones, at most
+     *     twice as many epochs are open
+     */
+    public record Checkpoints(Duration interval, Duration timeout, int maxInProgressCount) {
+        public static final Checkpoints DEFAULTS = new Checkpoints(Duration.ofMillis(100), Duration.ofSeconds(5), 8);
+    }
+
+    /**
+     * @param tick the period of all checks that depend on time, except the checkpoint interval
+     * @param silence the time without a report after which a node is dead
+     * @param disconnect the time without a report after a disconnect hint, after which a node is dead
+     * @param proposal the time after which the leader assumes that its proposal is lost
+     * @param startupGrace the longest wait for the expected workers or storage nodes
+     * @param joinDelay the time without a further new worker, after which new workers join a running job
+     * @param initialBackoff the delay of the restart after a first failure; it doubles with each further one
+     * @param maxBackoff the limit of that delay; three times as long without a failure resets it
+     * @param shardMoveDelay the time for which a storage node is unavailable before its shards move
+     */
+    public record Timeouts(
+            Duration tick,
+            Duration silence,
+            Duration disconnect,
+            Duration proposal,
+            Duration startupGrace,
+            Duration joinDelay,
+            Duration initialBackoff,
+            Duration maxBackoff,
+            Duration shardMoveDelay,
+            Duration pinLease) {
+        public static final Timeouts DEFAULTS = new Timeouts(
+                Duration.ofMillis(50),
+                Duration.ofMillis(2500),
+                Duration.ofMillis(400),
+                Duration.ofSeconds(1),
+                Duration.ofSeconds(10),
+                Duration.ofSeconds(1),
+                Duration.ofMillis(100),
+                Duration.ofSeconds(10),
+                Duration.ofSeconds(30),
+                Duration.ofSeconds(60));
+
+        public Timeouts withFailureDetection(Duration newSilence, Duration newShardMoveDelay) {
+            return new Timeouts(
+                    tick,
+                    newSilence,
+                    disconnect,
+                    proposal,
+                    startupGrace,
+                    joinDelay,
+                    initialBackoff,
+                    maxBackoff,
+                    newShardMoveDelay,
+                    pinLease);
+        }
+    }
+}

@@ -1,0 +1,253 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.CheckpointSummary.Outcome;
+import io.keylane.coordinator.state.Change.CompleteCheckpoint;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
+import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoints of one attempt.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>Triggers are not replicated. The tracker learns those of other leaders from reports, and triggers nothing
+ *       before each worker has reported.
+ *   <li>The newest triggered epoch is never declined for a timeout, so however slow storage is, some checkpoint can
+ *       complete.
+ * </ul>
+ */
+final class CheckpointTracker {
+    private record Trigger(long loopNanos, long observedNanos, long epochMillis) {}
+
+    /** Memory pressure shortens the interval to this fraction while checkpoints are in progress. */
+    private static final int EARLY_TRIGGER_DIVISOR = 4;
+
+    private final LeaderContext context;
+    private final EventLoop loop;
+    private final CoordinatorSettings.Checkpoints settings;
+    private final int attempt;
+    private final List<WorkerProgress> workers;
+    /** An epoch without an entry was learned together with the next entry. */
+    private final NavigableMap<Long, Trigger> triggers = new TreeMap<>();
+
+    private long triggeredEpoch;
+    private long lastTriggerNanos;
+    /** The last epoch of a requested stop, or -1. */
+    private long stopEpoch = -1;
+
+    CheckpointTracker(LeaderContext context, JobRecord job) {
+        this.context = context;
+        this.loop = context.environment.getMainLoop();
+        this.settings = context.settings.checkpoints();
+        this.attempt = job.attempt().number();
+        this.workers = job.attempt().workers().stream().map(WorkerProgress::new).toList();
+        this.triggeredEpoch = job.decidedEpoch();
+        this.lastTriggerNanos = loop.getNanos() - settings.interval().toNanos();
+    }
+
+    int getAttempt() {
+        return attempt;
+    }
+
+    long getTriggeredEpoch() {
+        return triggeredEpoch;
+    }
+
+    List<WorkerProgress> getWorkers() {
+        return workers;
+    }
+
+    boolean haveAllReported() {
+        return !workers.isEmpty() && workers.stream().allMatch(worker -> worker.hasReported);
+    }
+
+    void handleReport(int workerIndex, WorkerReport report, JobRecord job) {
+        workers.get(workerIndex).mergeReport(report, job.decidedEpoch());
+        advanceTriggeredEpoch(report.triggeredEpoch());
+    }
+
+    void handleCommit(JobRecord job) {
+        advanceTriggeredEpoch(job.decidedEpoch());
+        triggers.headMap(job.decidedEpoch(), true).clear();
+    }
+
+    /** Triggers the next epoch if it is due, and returns whether it did. A stop triggers exactly one more. */
+    boolean triggerIfDue(JobRecord job, boolean isStopping, boolean isUrgent) {
+        if (!isStopping) {
+            stopEpoch = -1;
+        }
+        long inProgressCount = triggeredEpoch - job.decidedEpoch();
+        long openCount = triggeredEpoch - job.getCompleted().epoch();
+        boolean isAtLimit = inProgressCount >= settings.maxInProgressCount()
+                || (inProgressCount > 0 && openCount >= 2L * settings.maxInProgressCount());
+        if (isAtLimit || stopEpoch >= 0 || !haveAllReported()) {
+            return false;
+        }
+        long intervalNanos = settings.interval().toNanos();
+        if (isUrgent || workers.stream().anyMatch(worker -> worker.checkpointRequestEpoch == triggeredEpoch)) {
+            intervalNanos = inProgressCount == 0 ? 0 : intervalNanos / EARLY_TRIGGER_DIVISOR;
+        }
+        if (!isStopping && loop.getNanos() - lastTriggerNanos < intervalNanos) {
+            return false;
+        }
+        lastTriggerNanos = loop.getNanos();
+        advanceTriggeredEpoch(triggeredEpoch + 1);
+        if (isStopping) {
+            stopEpoch = triggeredEpoch;
+        }
+        return true;
+    }
+
+    /** Returns whether the last checkpoint of a stop has completed, and all its output is visible. */
+    boolean isStopPublished(JobRecord job) {
+        return stopEpoch >= 0 && job.getCompleted().epoch() >= triggeredEpoch && getPublishedEpoch() >= triggeredEpoch;
+    }
+
+    /** Returns the commit of the highest epoch that all workers have acknowledged, or null. */
+    @Nullable
+    CompleteCheckpoint findCompletion(JobRecord job, boolean isPinned) {
+        if (workers.isEmpty() || !workers.stream().allMatch(worker -> worker.isTakeoverComplete)) {
+            return null;
+        }
+        long epoch = workers.stream()
+                .mapToLong(worker -> worker.acknowledgedEpoch)
+                .min()
+                .orElseThrow();
+        if (epoch <= job.decidedEpoch()) {
+            return null;
+        }
+        List<SourcePosition> positions = new ArrayList<>();
+        long[] taskWatermarks = new long[job.attempt().getTaskCount()];
+        int placementVersion = Integer.MAX_VALUE;
+        for (WorkerProgress progress : workers) {
+            EpochAcknowledgment acknowledgment = progress.acknowledgments.get(epoch);
+            // A quorum under an older placement may include a replica that has been deleted since.
+            if (acknowledgment == null
+                    || acknowledgment.placementVersion() < job.recoveryPoint().placementVersion()) {
+                return null;
+            }
+            placementVersion = Math.min(placementVersion, acknowledgment.placementVersion());
+            positions.addAll(acknowledgment.positions());
+            int[] tasks = progress.worker.tasks();
+            for (int index = 0; index < tasks.length; index++) {
+                taskWatermarks[tasks[index]] = acknowledgment.taskWatermarks()[index];
+            }
+        }
+        positions.sort(Comparator.comparing(SourcePosition::source).thenComparingInt(SourcePosition::partition));
+        Trigger trigger = getTrigger(epoch);
+        return new CompleteCheckpoint(
+                new CheckpointId(attempt, epoch),
+                positions,
+                taskWatermarks,
+                placementVersion,
+                getPublishedEpoch(),
+                isPinned,
+                trigger.epochMillis(),
+                context.environment.getEpochMillis(),
+                getAgeMillis(trigger));
+    }
+
+    /** Returns the outcomes of the checkpoints that have timed out. */
+    List<CheckpointSummary> declineTimedOut(JobRecord job) {
+        List<CheckpointSummary> declined = new ArrayList<>();
+        for (long epoch = job.decidedEpoch() + 1; epoch < triggeredEpoch && hasTimedOut(epoch); epoch++) {
+            String reason =
+                    "Not complete within %d ms: %s".formatted(settings.timeout().toMillis(), describeDelay(epoch));
+            declined.add(createDecline(epoch, reason));
+        }
+        return declined;
+    }
+
+    /** Returns the outcomes of all checkpoints in progress, for the end of the attempt. */
+    List<CheckpointSummary> declineAll(JobRecord job, String reason) {
+        return LongStream.rangeClosed(job.decidedEpoch() + 1, triggeredEpoch)
+                .mapToObj(epoch -> createDecline(epoch, reason))
+                .toList();
+    }
+
+    /** Returns whether a checkpoint has timed out since the last completed one. */
+    boolean isStalled(JobRecord job) {
+        return job.decidedEpoch() > job.getCompleted().epoch()
+                || (triggeredEpoch > job.decidedEpoch() && hasTimedOut(job.decidedEpoch() + 1));
+    }
+
+    String describeDelay(long epoch) {
+        return workers.stream()
+                .map(worker -> worker.describeDelay(epoch))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse("the commit is pending");
+    }
+
+    /** Returns a reported failure, a fatal one if there is any, or null. */
+    @Nullable
+    Failure findFailure() {
+        Failure failure = null;
+        for (WorkerProgress worker : workers) {
+            if (worker.failure != null && (failure == null || (worker.failure.isFatal() && !failure.isFatal()))) {
+                failure = worker.failure;
+            }
+        }
+        return failure;
+    }
+
+    private long getPublishedEpoch() {
+        return workers.stream().mapToLong(worker -> worker.publishedEpoch).min().orElse(0);
+    }
+
+    private void advanceTriggeredEpoch(long epoch) {
+        if (epoch > triggeredEpoch) {
+            triggeredEpoch = epoch;
+            triggers.put(epoch, createTrigger());
+        }
+    }
+
+    private Trigger createTrigger() {
+        return new Trigger(loop.getNanos(), context.clock.getNanos(), context.environment.getEpochMillis());
+    }
+
+    private Trigger getTrigger(long epoch) {
+        Map.Entry<Long, Trigger> entry = triggers.ceilingEntry(epoch);
+        return entry == null ? createTrigger() : entry.getValue();
+    }
+
+    private boolean hasTimedOut(long epoch) {
+        return context.clock.hasElapsed(getTrigger(epoch).observedNanos(), settings.timeout());
+    }
+
+    private long getAgeMillis(Trigger trigger) {
+        return TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - trigger.loopNanos());
+    }
+
+    private CheckpointSummary createDecline(long epoch, String reason) {
+        Trigger trigger = getTrigger(epoch);
+        return new CheckpointSummary(
+                new CheckpointId(attempt, epoch).toString(),
+                attempt,
+                epoch,
+                Outcome.DECLINED,
+                getAgeMillis(trigger),
+                trigger.epochMillis(),
+                context.environment.getEpochMillis(),
+                List.of(),
+                reason);
+    }
+}

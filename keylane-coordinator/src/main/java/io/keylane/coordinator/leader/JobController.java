@@ -1,0 +1,336 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.StopResponse;
+import io.keylane.coordinator.planning.PlacementPlanner;
+import io.keylane.coordinator.state.Change;
+import io.keylane.coordinator.state.Change.ChangePlacement;
+import io.keylane.coordinator.state.Change.CompleteCheckpoint;
+import io.keylane.coordinator.state.Change.CreateJob;
+import io.keylane.coordinator.state.Change.DeclineCheckpoints;
+import io.keylane.coordinator.state.Change.HaltJob;
+import io.keylane.coordinator.state.Change.StartAttempt;
+import io.keylane.coordinator.state.Command;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.Lifecycle;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.ControlMessage.WorkerDirective;
+import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
+import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Leads one job: turns reports and timeouts into commands, and committed commands into directives.
+ *
+ * <p>At most one command is pending per revision and proposal timeout. Each is derived from the committed state alone,
+ * so a lost one needs no retry logic: the next update derives it, or a better one, again.
+ */
+final class JobController {
+    private static final Logger LOG = LoggerFactory.getLogger(JobController.class);
+    /** Placement changes are at least this many ticks apart, so that one version covers many shards. */
+    private static final int PLACEMENT_PERIOD_TICKS = 10;
+
+    final String jobName;
+    final WorkerRegistry workers;
+    final AttemptScheduler scheduler;
+    final PinLeases pins;
+    private final LeaderContext context;
+    private final StorageRegistry storage;
+    private final List<CompletableFuture<StopResponse>> stopRequests = new ArrayList<>();
+    private @Nullable CheckpointTracker tracker;
+    private EventLoop.@Nullable ScheduledAction intervalAction;
+    /** The latest report of a worker that was ahead of the log, to be compared again at each revision. */
+    private @Nullable WorkerReport reportAhead;
+
+    private long proposedRevision = -1;
+    private long proposalNanos;
+    private long placementCheckNanos;
+
+    JobController(LeaderContext context, StorageRegistry storage, String jobName) {
+        this.context = context;
+        this.storage = storage;
+        this.jobName = jobName;
+        this.workers = new WorkerRegistry(context);
+        this.scheduler = new AttemptScheduler(context, workers, storage);
+        this.pins = new PinLeases(context);
+        JobRecord job = findJob();
+        if (job != null && !job.lifecycle().needsNewWorker()) {
+            workers.expectWorkers(job.attempt());
+        }
+    }
+
+    @Nullable
+    JobRecord findJob() {
+        return context.state.findJob(jobName);
+    }
+
+    CheckpointTracker getTracker(JobRecord job) {
+        if (tracker == null || tracker.getAttempt() != job.attempt().number()) {
+            tracker = new CheckpointTracker(context, job);
+        }
+        return tracker;
+    }
+
+    boolean isStopRequested() {
+        stopRequests.removeIf(CompletableFuture::isDone);
+        return !stopRequests.isEmpty();
+    }
+
+    /** The stop continues until {@code request} is completed or cancelled, or the leadership ends. */
+    void requestStop(CompletableFuture<StopResponse> request) {
+        stopRequests.add(request);
+        update();
+    }
+
+    void handleRegistration(WorkerRegistration registration) {
+        WorkerSession session = workers.handleRegistration(registration);
+        update();
+        if (session != null && session.isAdmitted) {
+            sendDirective(session, findJob());
+        }
+    }
+
+    void handleReport(String workerName, WorkerReport report) {
+        WorkerSession session = workers.handleReport(workerName, report);
+        if (session == null) {
+            return;
+        }
+        JobRecord job = findJob();
+        int workerIndex = job == null ? -1 : job.attempt().findWorker(workerName, report.incarnation());
+        if (isAhead(report, job)) {
+            reportAhead = report;
+        } else if (job != null && workerIndex >= 0) {
+            if (report.attempt() < job.attempt().number()) {
+                sendAssignment(workerName, job);
+            } else {
+                getTracker(job).handleReport(workerIndex, report, job);
+                if (report.placementVersion() < job.placement().version()) {
+                    context.sendMessage(workerName, new PlacementUpdate(job.jobId(), job.placement()));
+                }
+            }
+        }
+        update();
+        if (session.isAdmitted && context.clock.hasElapsed(session.lastDirectiveNanos, context.timeouts.tick())) {
+            sendDirective(session, job);
+        }
+    }
+
+    /** Announces {@code change}, which has just been applied and has produced {@code job}. */
+    void handleCommit(JobRecord job, Change change) {
+        getTracker(job).handleCommit(job);
+        if (change instanceof CreateJob) {
+            LOG.info(
+                    "Created job='{}' with keyGroupCount={}",
+                    jobName,
+                    job.placement().getShardCount());
+            workers.repeatAdmissions(job);
+        } else if (change instanceof StartAttempt) {
+            List<String> names = job.attempt().workers().stream()
+                    .map(worker -> worker.endpoint().name())
+                    .toList();
+            LOG.info(
+                    "Starting attempt={} of job='{}' from checkpoint={} on {}",
+                    job.attempt().number(),
+                    jobName,
+                    job.getCompleted(),
+                    names);
+            scheduler.recordPhaseStart();
+            workers.expectWorkers(job.attempt());
+            workers.repeatAdmissions(job);
+            names.forEach(name -> sendAssignment(name, job));
+        } else if (change instanceof HaltJob) {
+            Failure failure = job.lifecycle().failure();
+            LOG.warn(
+                    "Job '{}' is {}{}",
+                    jobName,
+                    job.lifecycle().phase(),
+                    failure == null ? "" : ": " + failure.message());
+            scheduler.recordPhaseStart();
+        } else if (change instanceof CompleteCheckpoint completion && completion.isPinned()) {
+            pins.grantPin(job);
+        }
+        // Storage goes first, so that replicas know of a pin before a read floor makes them apply a later checkpoint.
+        storage.broadcastDirectives(change instanceof CreateJob || change instanceof ChangePlacement);
+        broadcastDirectives(job);
+        update(change instanceof CompleteCheckpoint);
+    }
+
+    void update() {
+        update(false);
+    }
+
+    void close(RuntimeException cause) {
+        if (intervalAction != null) {
+            intervalAction.cancel();
+        }
+        failRequests(cause);
+    }
+
+    private void update(boolean isAfterCheckpoint) {
+        JobRecord job = findJob();
+        scheduler.recordWorkerCount();
+        workers.updateAdmissions(job);
+        long revision = job == null ? 0 : job.revision();
+        if (revision != proposedRevision || context.clock.hasElapsed(proposalNanos, context.timeouts.proposal())) {
+            Change change = job == null ? scheduler.planCreation() : planChange(job, isAfterCheckpoint);
+            if (change != null) {
+                proposedRevision = revision;
+                proposalNanos = context.clock.getNanos();
+                context.log.proposeCommand(new Command(jobName, revision, change).toBytes());
+            }
+        }
+        if (job == null) {
+            return;
+        }
+        if (job.lifecycle().isActive()) {
+            triggerCheckpoint(job);
+        } else if (job.lifecycle().phase() != Lifecycle.Phase.BACKING_OFF) {
+            answerRequests(job);
+        }
+    }
+
+    /** Rare changes come first, so that a steady supply of checkpoints cannot starve them. */
+    private @Nullable Change planChange(JobRecord job, boolean isAfterCheckpoint) {
+        if (job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
+            return null;
+        }
+        CheckpointTracker checkpoints = getTracker(job);
+        return Stream.<Supplier<@Nullable Change>>of(
+                        () -> planLogLoss(job, checkpoints),
+                        () -> scheduler.planFailure(job, checkpoints),
+                        () -> scheduler.planAttempt(job, checkpoints, isAfterCheckpoint),
+                        () -> planPlacement(job),
+                        () -> pins.planRelease(job),
+                        () -> job.lifecycle().isActive() ? planCheckpoint(job, checkpoints) : null)
+                .map(Supplier::get)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /**
+     * A node may be ahead only because a later leader exists. The halt then follows that leader's commands in the log,
+     * if it commits at all, and its expected revision makes it ineffective.
+     */
+    private @Nullable Change planLogLoss(JobRecord job, CheckpointTracker checkpoints) {
+        String evidence = reportAhead != null && isAhead(reportAhead, job)
+                ? "a worker has attempt=%d, publishedEpoch=%d"
+                        .formatted(reportAhead.attempt(), reportAhead.publishedEpoch())
+                : storage.findNodeAhead(job);
+        if (evidence == null) {
+            return null;
+        }
+        String message = ("The coordinators have lost committed log entries: %s, but the log ends at attempt=%d,"
+                        + " checkpoint=%s, placementVersion=%d. Restore the newest data directories of the coordinators")
+                .formatted(
+                        evidence,
+                        job.attempt().number(),
+                        job.getCompleted(),
+                        job.placement().version());
+        return scheduler.createHalt(job, checkpoints, Lifecycle.Phase.LOG_LOST, new Failure(true, message, "", -1, -1));
+    }
+
+    private static boolean isAhead(WorkerReport report, @Nullable JobRecord job) {
+        return job == null
+                ? report.attempt() > 0
+                : report.attempt() > job.attempt().number()
+                        || (report.attempt() > 0
+                                && report.publishedEpoch() > job.getCompleted().epoch());
+    }
+
+    private @Nullable Change planPlacement(JobRecord job) {
+        if (!context.clock.hasElapsed(
+                placementCheckNanos, context.timeouts.tick().multipliedBy(PLACEMENT_PERIOD_TICKS))) {
+            return null;
+        }
+        placementCheckNanos = context.clock.getNanos();
+        Placement placement = PlacementPlanner.advancePlacement(
+                job.placement(), storage.getViews(job), job.recoveryPoint().placementVersion());
+        return placement == null ? null : new ChangePlacement(placement);
+    }
+
+    private @Nullable Change planCheckpoint(JobRecord job, CheckpointTracker checkpoints) {
+        if (isStopRequested() && checkpoints.isStopPublished(job)) {
+            return scheduler.createHalt(job, checkpoints, Lifecycle.Phase.STOPPED, null);
+        }
+        CompleteCheckpoint completion = checkpoints.findCompletion(job, pins.hasRequest());
+        if (completion != null) {
+            return completion;
+        }
+        List<CheckpointSummary> declined = checkpoints.declineTimedOut(job);
+        return declined.isEmpty() ? null : new DeclineCheckpoints(declined);
+    }
+
+    private void triggerCheckpoint(JobRecord job) {
+        if (getTracker(job).triggerIfDue(job, isStopRequested(), pins.hasRequest())) {
+            broadcastDirectives(job);
+            if (intervalAction != null) {
+                intervalAction.cancel();
+            }
+            intervalAction = context.environment
+                    .getMainLoop()
+                    .schedule(context.settings.checkpoints().interval().toNanos(), this::update);
+        }
+    }
+
+    /** Answers the requests that wait for a checkpoint, when none will follow. */
+    private void answerRequests(JobRecord job) {
+        if (job.lifecycle().phase() == Lifecycle.Phase.STOPPED) {
+            stopRequests.forEach(request -> request.complete(
+                    new StopResponse(jobName, job.getCompleted().toString())));
+        }
+        if (isStopRequested() || pins.hasRequest()) {
+            Failure failure = job.lifecycle().failure();
+            failRequests(new IllegalArgumentException("job='%s' takes no checkpoints, because it has %s"
+                    .formatted(
+                            jobName, failure == null ? "stopped" : "failed: " + StatusReporter.getFirstLine(failure))));
+        }
+    }
+
+    private void failRequests(RuntimeException cause) {
+        stopRequests.forEach(request -> request.completeExceptionally(cause));
+        pins.failRequests(cause);
+    }
+
+    private void sendAssignment(String workerName, JobRecord job) {
+        if (job.lifecycle().isActive() && !job.hasAttemptCompletedCheckpoint()) {
+            context.sendMessage(workerName, job.toAssignment());
+        }
+    }
+
+    private void broadcastDirectives(JobRecord job) {
+        workers.getAdmitted().forEach(session -> sendDirective(session, job));
+    }
+
+    private void sendDirective(WorkerSession session, @Nullable JobRecord job) {
+        // A directive names no job, so it goes only to a process that has named this job itself.
+        if (session.registration == null) {
+            return;
+        }
+        session.lastDirectiveNanos = context.clock.getNanos();
+        long sequenceNumber = context.allocateSequenceNumber();
+        context.sendMessage(
+                session.getName(),
+                job == null
+                        ? new WorkerDirective(context.term, sequenceNumber, 0, 0, CheckpointId.INITIAL, false)
+                        : new WorkerDirective(
+                                context.term,
+                                sequenceNumber,
+                                job.attempt().number(),
+                                getTracker(job).getTriggeredEpoch(),
+                                job.getCompleted(),
+                                isStopRequested() || !job.lifecycle().isActive()));
+    }
+}

@@ -1,0 +1,38 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.log.ReplicatedLog;
+import io.keylane.coordinator.state.ClusterState;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.runtime.Environment;
+
+/** What all parts of one leadership share. */
+final class LeaderContext {
+    final Environment environment;
+    final CoordinatorSettings settings;
+    final CoordinatorSettings.Timeouts timeouts;
+    final ClusterState state;
+    final ReplicatedLog log;
+    final long term;
+    final ObservedClock clock;
+    private long sequenceNumber;
+
+    LeaderContext(
+            Environment environment, CoordinatorSettings settings, ClusterState state, ReplicatedLog log, long term) {
+        this.environment = environment;
+        this.settings = settings;
+        this.timeouts = settings.timeouts();
+        this.state = state;
+        this.log = log;
+        this.term = term;
+        this.clock = new ObservedClock(environment.getMainLoop(), timeouts.tick());
+    }
+
+    long allocateSequenceNumber() {
+        return ++sequenceNumber;
+    }
+
+    void sendMessage(String nodeName, ControlMessage message) {
+        environment.getTransport().sendMessage(nodeName, message);
+    }
+}

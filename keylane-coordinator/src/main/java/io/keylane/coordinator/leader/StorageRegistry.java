@@ -1,0 +1,201 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.coordinator.planning.StorageNodeView;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.Lifecycle;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.ControlMessage.StorageDirective;
+import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
+import io.keylane.protocol.message.ControlMessage.StorageJobReport;
+import io.keylane.protocol.message.ControlMessage.StorageReport;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The storage nodes that the leader knows from reports or placements, and the directives to them. */
+final class StorageRegistry {
+    private final class Node {
+        final FailureDetector detector = new FailureDetector(context);
+        NodeEndpoint endpoint;
+
+        @Nullable
+        StorageReport report;
+
+        long lastAvailableNanos = context.clock.getNanos();
+
+        Node(NodeEndpoint endpoint) {
+            this.endpoint = endpoint;
+        }
+
+        StorageNodeView.Health getHealth() {
+            if (detector.isAlive() && (report == null || report.diskFailure().isEmpty())) {
+                return report == null ? StorageNodeView.Health.UNKNOWN : StorageNodeView.Health.AVAILABLE;
+            }
+            return context.clock.hasElapsed(lastAvailableNanos, context.timeouts.shardMoveDelay())
+                    ? StorageNodeView.Health.LOST
+                    : StorageNodeView.Health.UNAVAILABLE;
+        }
+    }
+
+    private final LeaderContext context;
+    private final Map<String, Node> nodes = new TreeMap<>();
+
+    StorageRegistry(LeaderContext context) {
+        this.context = context;
+    }
+
+    void handleReport(StorageReport report) {
+        Node node = getNode(report.endpoint());
+        if (node.report == null || !node.endpoint.equals(report.endpoint())) {
+            context.environment.getTransport().registerEndpoint(report.endpoint());
+        }
+        node.endpoint = report.endpoint();
+        node.report = report;
+        node.detector.recordMessage();
+        if (report.diskFailure().isEmpty()) {
+            node.lastAvailableNanos = context.clock.getNanos();
+        }
+        sendPlacements(report);
+        sendDirective(report);
+    }
+
+    void handleDisconnect(String nodeName) {
+        Node node = nodes.get(nodeName);
+        if (node != null) {
+            node.detector.recordDisconnect();
+        }
+    }
+
+    /** Sends the committed state to each live node; {@code isPlacementChanged} adds the placements that it lacks. */
+    void broadcastDirectives(boolean isPlacementChanged) {
+        for (Node node : nodes.values()) {
+            StorageReport report = node.report;
+            if (report != null && node.detector.isAlive()) {
+                if (isPlacementChanged) {
+                    sendPlacements(report);
+                }
+                sendDirective(report);
+            }
+        }
+    }
+
+    /** Returns the nodes of {@code job}'s placement in its order, then all other nodes. */
+    List<StorageNodeView> getViews(@Nullable JobRecord job) {
+        Map<String, Node> orderedNodes = new LinkedHashMap<>();
+        if (job != null) {
+            job.placement().nodes().forEach(endpoint -> orderedNodes.put(endpoint.name(), getNode(endpoint)));
+        }
+        orderedNodes.putAll(nodes);
+        return orderedNodes.values().stream().map(node -> createView(node, job)).toList();
+    }
+
+    @Nullable
+    StorageReport findReport(String nodeName) {
+        Node node = nodes.get(nodeName);
+        return node == null ? null : node.report;
+    }
+
+    boolean isAlive(NodeEndpoint endpoint) {
+        return getNode(endpoint).detector.isAlive();
+    }
+
+    /**
+     * Returns whether a quorum of one shard has reported to this leader. Every completed checkpoint has reached one of
+     * these nodes, so {@link #findNodeAhead} is then meaningful.
+     */
+    boolean hasQuorumReported(Placement placement) {
+        return IntStream.range(0, Placement.REPLICA_COUNT)
+                        .filter(index -> findReport(placement
+                                        .nodes()
+                                        .get(placement.getReplica(0, index))
+                                        .name())
+                                != null)
+                        .count()
+                >= Placement.WRITE_QUORUM;
+    }
+
+    /** Describes a node that has seen a commit that {@code job} lacks, or returns null. */
+    @Nullable
+    String findNodeAhead(JobRecord job) {
+        for (Node node : nodes.values()) {
+            StorageJobReport report = findJobReport(node.report, job);
+            if (report != null
+                    && (report.highestAttempt() > job.attempt().number()
+                            || report.highestApplied().isAfter(job.getCompleted())
+                            || report.placementVersion() > job.placement().version())) {
+                return "storage node '%s' has attempt=%d, checkpoint=%s, placementVersion=%d"
+                        .formatted(
+                                node.endpoint.name(),
+                                report.highestAttempt(),
+                                report.highestApplied(),
+                                report.placementVersion());
+            }
+        }
+        return null;
+    }
+
+    private Node getNode(NodeEndpoint endpoint) {
+        return nodes.computeIfAbsent(endpoint.name(), name -> new Node(endpoint));
+    }
+
+    private static StorageNodeView createView(Node node, @Nullable JobRecord job) {
+        StorageJobReport jobReport = job == null ? null : findJobReport(node.report, job);
+        return new StorageNodeView(
+                node.endpoint,
+                node.report == null ? "" : node.report.zone(),
+                node.getHealth(),
+                jobReport == null ? 0 : jobReport.placementVersion(),
+                jobReport == null
+                        ? Set.of()
+                        : Arrays.stream(jobReport.laggingShards()).boxed().collect(Collectors.toSet()));
+    }
+
+    private static @Nullable StorageJobReport findJobReport(@Nullable StorageReport report, JobRecord job) {
+        return report == null
+                ? null
+                : report.jobs().stream()
+                        .filter(jobReport -> jobReport.jobId() == job.jobId())
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    private void sendPlacements(StorageReport report) {
+        for (JobRecord job : getJobsOfNode(report)) {
+            StorageJobReport jobReport = findJobReport(report, job);
+            if (jobReport == null
+                    || jobReport.placementVersion() < job.placement().version()) {
+                context.sendMessage(report.endpoint().name(), new PlacementUpdate(job.jobId(), job.placement()));
+            }
+        }
+    }
+
+    private void sendDirective(StorageReport report) {
+        List<StorageJobDirective> jobs = getJobsOfNode(report).stream()
+                .map(job -> new StorageJobDirective(
+                        job.jobId(),
+                        job.attempt().number(),
+                        job.getCompleted(),
+                        job.recoveryPoint().publishedEpoch(),
+                        job.pins()))
+                .toList();
+        context.sendMessage(
+                report.endpoint().name(), new StorageDirective(context.term, context.allocateSequenceNumber(), jobs));
+    }
+
+    private List<JobRecord> getJobsOfNode(StorageReport report) {
+        String nodeName = report.endpoint().name();
+        return context.state.getJobs().stream()
+                .filter(job -> job.lifecycle().phase() != Lifecycle.Phase.LOG_LOST)
+                .filter(job -> job.placement().nodes().stream()
+                        .anyMatch(endpoint -> endpoint.name().equals(nodeName)))
+                .toList();
+    }
+}

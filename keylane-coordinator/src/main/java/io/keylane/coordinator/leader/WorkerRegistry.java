@@ -1,0 +1,224 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.planning.AttemptPlanner;
+import io.keylane.coordinator.planning.TaskAssigner;
+import io.keylane.coordinator.state.Attempt;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.message.ControlMessage.AssignedWorker;
+import io.keylane.protocol.message.ControlMessage.RegistrationRefusal;
+import io.keylane.protocol.message.ControlMessage.RegistrationRequest;
+import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
+import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The worker processes of one job, at most one per node name, and their admission. */
+final class WorkerRegistry {
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerRegistry.class);
+
+    private final LeaderContext context;
+    private final Map<String, WorkerSession> sessions = new TreeMap<>();
+    /** Keeps a delayed registration of a replaced process from replacing its successor. */
+    private final Map<String, Long> replacedIncarnations = new HashMap<>();
+
+    WorkerRegistry(LeaderContext context) {
+        this.context = context;
+    }
+
+    /** Gives the workers of an attempt that another leader has started a full timeout to report. */
+    void expectWorkers(Attempt attempt) {
+        for (AssignedWorker worker : attempt.workers()) {
+            if (!sessions.containsKey(worker.endpoint().name())) {
+                WorkerSession session = addSession(worker.endpoint(), worker.incarnation(), attempt.graphFingerprint());
+                session.isAdmitted = true;
+                context.sendMessage(session.getName(), new RegistrationRequest());
+            }
+        }
+    }
+
+    /** Returns the session of the registered process, or null if that process has been replaced. */
+    @Nullable
+    WorkerSession handleRegistration(WorkerRegistration registration) {
+        String name = registration.endpoint().name();
+        WorkerSession session = sessions.get(name);
+        if (session != null && session.incarnation != registration.incarnation()) {
+            if (session.detector.isAlive()
+                    && Objects.equals(replacedIncarnations.get(name), registration.incarnation())) {
+                return null;
+            }
+            replacedIncarnations.put(name, session.incarnation);
+            session = null;
+        }
+        if (session == null) {
+            session = addSession(registration.endpoint(), registration.incarnation(), registration.graphFingerprint());
+        }
+        session.registration = registration;
+        recordMessage(session);
+        return session;
+    }
+
+    /** Returns the session of the reporting process, if it has one. Requests a missing registration. */
+    @Nullable
+    WorkerSession handleReport(String name, WorkerReport report) {
+        WorkerSession session = findSession(name, report.incarnation());
+        if (session == null || session.registration == null) {
+            context.sendMessage(name, new RegistrationRequest());
+        }
+        if (session != null) {
+            recordMessage(session);
+        }
+        return session;
+    }
+
+    void handleDisconnect(String name) {
+        WorkerSession session = sessions.get(name);
+        if (session != null) {
+            session.detector.recordDisconnect();
+        }
+    }
+
+    /** Forgets a node that now runs another job. */
+    void removeWorker(String name) {
+        sessions.remove(name);
+    }
+
+    Collection<WorkerSession> getSessions() {
+        return sessions.values();
+    }
+
+    List<WorkerSession> getAdmitted() {
+        return sessions.values().stream().filter(session -> session.isAdmitted).toList();
+    }
+
+    /** Returns the first worker of {@code attempt} that is dead, replaced or refused, or null. */
+    @Nullable
+    AssignedWorker findLostWorker(Attempt attempt) {
+        for (AssignedWorker worker : attempt.workers()) {
+            WorkerSession session = findSession(worker.endpoint().name(), worker.incarnation());
+            if (session == null || !session.isAdmitted) {
+                return worker;
+            }
+        }
+        return null;
+    }
+
+    /** Withdraws the admission of dead processes, and admits or refuses the waiting ones. */
+    void updateAdmissions(@Nullable JobRecord job) {
+        for (WorkerSession session : sessions.values()) {
+            if (session.isAdmitted && !session.detector.isAlive()) {
+                LOG.warn("Worker '{}' is dead: it has stopped reporting", session.getName());
+                session.isAdmitted = false;
+            }
+        }
+        for (WorkerSession session : sessions.values()) {
+            WorkerRegistration registration = session.registration;
+            if (!session.isAdmitted && session.refusal == null && registration != null && session.detector.isAlive()) {
+                decideAdmission(session, registration, job);
+            }
+        }
+    }
+
+    /** Admits the registered processes anew, after the job's catalog or key group count has been committed. */
+    void repeatAdmissions(JobRecord job) {
+        sessions.values().forEach(session -> session.isAdmitted &= session.registration == null);
+        // The attempt's workers go first, so that a conflict refuses the others.
+        for (AssignedWorker worker : job.attempt().workers()) {
+            WorkerSession session = findSession(worker.endpoint().name(), worker.incarnation());
+            if (session != null && session.refusal == null && session.detector.isAlive()) {
+                session.isAdmitted = true;
+            }
+        }
+        updateAdmissions(job);
+    }
+
+    int getKeyGroupCount(WorkerRegistration registration, @Nullable JobRecord job) {
+        if (job != null) {
+            return job.placement().getShardCount();
+        }
+        return context.settings.keyGroupCount() == CoordinatorSettings.AUTOMATIC_KEY_GROUP_COUNT
+                ? TaskAssigner.chooseKeyGroupCount(registration.startPositions())
+                : context.settings.keyGroupCount();
+    }
+
+    private void decideAdmission(WorkerSession session, WorkerRegistration registration, @Nullable JobRecord job) {
+        int keyGroupCount = getKeyGroupCount(registration, job);
+        if (registration.taskCount() < 1 || registration.taskCount() > keyGroupCount) {
+            refuseWorker(
+                    session,
+                    "taskCount=%d must be between 1 and the job's keyGroupCount=%d"
+                            .formatted(registration.taskCount(), keyGroupCount));
+            return;
+        }
+        String schemaConflict =
+                job == null ? null : AttemptPlanner.findSchemaConflict(job.catalog(), registration.schemas());
+        if (schemaConflict != null) {
+            refuseWorker(session, schemaConflict);
+            return;
+        }
+        int taskCount = registration.taskCount();
+        boolean hasConflict = false;
+        for (WorkerSession other : getAdmitted()) {
+            taskCount += other.registration == null ? 0 : other.registration.taskCount();
+            String conflict = null;
+            if (!session.hasSameGraph(other)) {
+                conflict =
+                        ("The job graph (graphFingerprint='%s') or its states differ from those of the running worker"
+                                        + " '%s' (graphFingerprint='%s'). Stop all workers of job='%s' to change the job")
+                                .formatted(
+                                        session.graphFingerprint,
+                                        other.getName(),
+                                        other.graphFingerprint,
+                                        registration.jobName());
+            } else if (taskCount > keyGroupCount) {
+                conflict = "With taskCount=%d more, the job would have more tasks than its keyGroupCount=%d"
+                        .formatted(registration.taskCount(), keyGroupCount);
+            }
+            // The other process may have ended just now. Only a later report proves the conflict.
+            if (conflict != null
+                    && other.detector.getLastHeardNanos() - session.arrivalNanos
+                            > context.timeouts.disconnect().toNanos()) {
+                refuseWorker(session, conflict);
+                return;
+            }
+            hasConflict |= conflict != null;
+        }
+        session.isAdmitted = !hasConflict;
+    }
+
+    private void refuseWorker(WorkerSession session, String reason) {
+        LOG.warn("Refusing worker '{}': {}", session.getName(), reason);
+        session.refusal = reason;
+        context.sendMessage(session.getName(), new RegistrationRefusal(session.incarnation, reason));
+    }
+
+    private void recordMessage(WorkerSession session) {
+        if (!session.detector.isAlive()) {
+            session.arrivalNanos = context.clock.getNanos();
+        }
+        session.detector.recordMessage();
+        if (session.refusal != null) {
+            context.sendMessage(session.getName(), new RegistrationRefusal(session.incarnation, session.refusal));
+        }
+    }
+
+    private @Nullable WorkerSession findSession(String name, long incarnation) {
+        WorkerSession session = sessions.get(name);
+        return session != null && session.incarnation == incarnation ? session : null;
+    }
+
+    private WorkerSession addSession(NodeEndpoint endpoint, long incarnation, String graphFingerprint) {
+        WorkerSession session = new WorkerSession(context, endpoint, incarnation, graphFingerprint);
+        sessions.put(endpoint.name(), session);
+        context.environment.getTransport().registerEndpoint(endpoint);
+        return session;
+    }
+}

@@ -1,0 +1,44 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader knows about one worker process. */
+final class WorkerSession {
+    final NodeEndpoint endpoint;
+    final long incarnation;
+    final String graphFingerprint;
+    final FailureDetector detector;
+    /** Null while the process is known only from the attempt. */
+    @Nullable
+    WorkerRegistration registration;
+    /** Whether the process is alive and compatible with the job's state and with all other admitted processes. */
+    boolean isAdmitted;
+    /** Why the process was refused; a refusal is final. */
+    @Nullable
+    String refusal;
+    /** When the process registered, or returned after it was dead. */
+    long arrivalNanos;
+
+    long lastDirectiveNanos;
+
+    WorkerSession(LeaderContext context, NodeEndpoint endpoint, long incarnation, String graphFingerprint) {
+        this.endpoint = endpoint;
+        this.incarnation = incarnation;
+        this.graphFingerprint = graphFingerprint;
+        this.detector = new FailureDetector(context);
+        this.arrivalNanos = context.clock.getNanos();
+    }
+
+    String getName() {
+        return endpoint.name();
+    }
+
+    boolean hasSameGraph(WorkerSession other) {
+        return graphFingerprint.equals(other.graphFingerprint)
+                && (registration == null
+                        || other.registration == null
+                        || registration.schemas().equals(other.registration.schemas()));
+    }
+}

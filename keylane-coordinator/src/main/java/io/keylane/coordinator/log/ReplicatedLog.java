@@ -1,0 +1,28 @@
+package io.keylane.coordinator.log;
+
+/** The consensus log of one coordinator. Its methods and those of its listener run on the main loop. */
+public interface ReplicatedLog {
+    /** Receives the committed commands in log order, and changes of leadership. */
+    interface Listener {
+        void applyCommand(byte[] command);
+
+        /** Returns the state after all commands applied so far. */
+        byte[] createSnapshot();
+
+        /** Replaces the state. The next command follows the snapshot. */
+        void restoreSnapshot(byte[] snapshot);
+
+        /**
+         * This node was elected in {@code term} and has applied all commands of earlier terms. A later leader may exist
+         * before {@link #handleLeadershipLoss} is called.
+         */
+        void handleLeadership(long term);
+
+        void handleLeadershipLoss();
+    }
+
+    void start(Listener listener);
+
+    /** Proposes {@code command} without blocking. It may be lost, or committed after later proposals. */
+    void proposeCommand(byte[] command);
+}

@@ -1,0 +1,5 @@
+/** The interface between the coordinator and the consensus protocol. */
+@NullMarked
+package io.keylane.coordinator.log;
+
+import org.jspecify.annotations.NullMarked;

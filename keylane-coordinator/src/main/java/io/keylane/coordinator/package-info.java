@@ -1,0 +1,5 @@
+/** The coordinator process and its state machine. */
+@NullMarked
+package io.keylane.coordinator;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,135 @@
+package io.keylane.coordinator.planning;
+
+import io.keylane.coordinator.state.Attempt;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.message.ControlMessage.AssignedWorker;
+import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the next attempt of a job from the registrations of its workers, which all run the same graph. */
+public final class AttemptPlanner {
+    private AttemptPlanner() {}
+
+    /** Returns why {@code schemas} cannot read the state that {@code catalog} describes, or null if they can. */
+    public static @Nullable String findSchemaConflict(StateCatalog catalog, List<StateSchema> schemas) {
+        for (StateSchema schema : schemas) {
+            for (StateSchema stored : catalog.schemas()) {
+                if (stored.operator().equals(schema.operator())
+                        && stored.state().equals(schema.state())
+                        && !stored.equals(schema)) {
+                    return "%s of operator='%s' is stored with %s, but the job declares %s"
+                            .formatted(
+                                    schema.state().isEmpty() ? "The key" : "state='" + schema.state() + "'",
+                                    schema.operator(),
+                                    describeFormat(stored),
+                                    describeFormat(schema));
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns a fatal failure if a worker has found another input under the name of a stored one, otherwise null. */
+    public static @Nullable Failure findReplacedInput(JobRecord job, List<WorkerRegistration> workers) {
+        Map<String, Map<Integer, SourcePosition>> stored =
+                indexPositions(job.recoveryPoint().positions());
+        for (WorkerRegistration worker : workers) {
+            for (SourcePosition found : worker.startPositions()) {
+                SourcePosition position =
+                        stored.getOrDefault(found.source(), Map.of()).get(found.partition());
+                if (position != null && !position.identity().equals(found.identity())) {
+                    String message = ("The input of source='%s' was replaced: partition=%d has identity='%s', but the"
+                                    + " checkpointed offset=%d belongs to identity='%s'")
+                            .formatted(
+                                    found.source(),
+                                    found.partition(),
+                                    found.identity(),
+                                    position.offset(),
+                                    position.identity());
+                    return new Failure(true, message, found.source(), found.partition(), position.offset());
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Requires at least one worker, and at most as many tasks as key groups. */
+    public static Attempt planAttempt(JobRecord job, List<WorkerRegistration> workers) {
+        List<AssignedWorker> assignedWorkers = new ArrayList<>();
+        int taskCount = 0;
+        for (WorkerRegistration worker : workers) {
+            int[] tasks =
+                    IntStream.range(taskCount, taskCount + worker.taskCount()).toArray();
+            assignedWorkers.add(new AssignedWorker(worker.endpoint(), worker.incarnation(), tasks));
+            taskCount += tasks.length;
+        }
+        List<SourcePosition> positions = resolvePositions(job.recoveryPoint().positions(), workers);
+        return new Attempt(
+                job.attempt().number() + 1,
+                workers.get(0).graphFingerprint(),
+                assignedWorkers,
+                TaskAssigner.assignKeyGroups(job.placement().getShardCount(), positions, taskCount),
+                TaskAssigner.assignPartitions(positions, taskCount),
+                Math.max(job.attempt().streamCount(), workers.size()));
+    }
+
+    /** Returns {@code catalog} with the states that it lacks appended. Requires that no schema conflicts. */
+    public static StateCatalog extendCatalog(StateCatalog catalog, List<StateSchema> schemas) {
+        return new StateCatalog(Stream.concat(catalog.schemas().stream(), schemas.stream())
+                .distinct()
+                .toList());
+    }
+
+    /**
+     * Returns the position of each partition of the workers' sources. A new source starts at the lowest offset that a
+     * worker found. A new partition of a stored source starts at 0 whatever the source's start setting: all its records
+     * were written after the job started, so "latest" would skip some.
+     */
+    private static List<SourcePosition> resolvePositions(
+            List<SourcePosition> storedPositions, List<WorkerRegistration> workers) {
+        Map<String, Map<Integer, SourcePosition>> stored = indexPositions(storedPositions);
+        Map<String, Map<Integer, SourcePosition>> found = indexPositions(workers.stream()
+                .flatMap(worker -> worker.startPositions().stream())
+                .toList());
+        List<SourcePosition> positions = new ArrayList<>();
+        found.forEach((source, partitions) -> {
+            Map<Integer, SourcePosition> storedPartitions = stored.get(source);
+            if (storedPartitions != null) {
+                partitions.replaceAll((partition, position) ->
+                        new SourcePosition(source, partition, position.identity(), 0, position.watermark()));
+                partitions.putAll(storedPartitions);
+            }
+            positions.addAll(partitions.values());
+        });
+        return positions;
+    }
+
+    /** Groups by source, in order of appearance, and by partition, keeping the lowest offset. */
+    private static Map<String, Map<Integer, SourcePosition>> indexPositions(List<SourcePosition> positions) {
+        Map<String, Map<Integer, SourcePosition>> index = new LinkedHashMap<>();
+        for (SourcePosition position : positions) {
+            index.computeIfAbsent(position.source(), source -> new TreeMap<>())
+                    .merge(
+                            position.partition(),
+                            position,
+                            (first, second) -> second.offset() < first.offset() ? second : first);
+        }
+        return index;
+    }
+
+    private static String describeFormat(StateSchema schema) {
+        return "kind=%s, keyFormat='%s', mapKeyFormat='%s', valueFormat='%s'"
+                .formatted(schema.kind(), schema.keyFormat(), schema.mapKeyFormat(), schema.valueFormat());
+    }
+}

@@ -1,0 +1,31 @@
+package io.keylane.coordinator.planning;
+
+import io.keylane.protocol.NodeEndpoint;
+import java.util.Set;
+
+/**
+ * What the leader knows about a storage node, for one job.
+ *
+ * @param laggingShards the shards that cannot acknowledge segments under {@code placementVersion}
+ */
+public record StorageNodeView(
+        NodeEndpoint endpoint, String zone, Health health, int placementVersion, Set<Integer> laggingShards) {
+    /** Whether a node can hold replicas. */
+    public enum Health {
+        AVAILABLE,
+        /** The leadership is too recent for a report or a timeout. */
+        UNKNOWN,
+        /** Dead, or with a disk failure. */
+        UNAVAILABLE,
+        /** Unavailable for longer than the shard move delay. */
+        LOST
+    }
+
+    public boolean isAvailable() {
+        return health == Health.AVAILABLE;
+    }
+
+    public boolean isUnavailable() {
+        return health == Health.UNAVAILABLE || health == Health.LOST;
+    }
+}

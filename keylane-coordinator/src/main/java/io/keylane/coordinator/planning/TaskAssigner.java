@@ -1,0 +1,64 @@
+package io.keylane.coordinator.planning;
+
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Assigns key groups and source partitions to tasks.
+ *
+ * <p>If the key group count is a multiple of the partition count, keyed input puts key group g in partition
+ * {@code g % partitionCount}. The key groups are sorted by that partition and cut into one equal range per task, and a
+ * partition is read by the task that owns the middle of its key groups. So no record changes its task if the task count
+ * divides the partition count. With more tasks than partitions, a partition feeds consecutive tasks, which are on the
+ * same worker.
+ */
+public final class TaskAssigner {
+    private static final int MIN_AUTOMATIC_KEY_GROUP_COUNT = 1024;
+
+    private TaskAssigner() {}
+
+    /** Returns the smallest multiple of the first source's partition count that is at least 1,024. */
+    public static int chooseKeyGroupCount(List<SourcePosition> positions) {
+        int partitionCount = countFirstSourcePartitions(positions);
+        return (MIN_AUTOMATIC_KEY_GROUP_COUNT + partitionCount - 1) / partitionCount * partitionCount;
+    }
+
+    /** Returns the task of each key group. Requires {@code taskCount <= keyGroupCount}. */
+    static int[] assignKeyGroups(int keyGroupCount, List<SourcePosition> positions, int taskCount) {
+        int partitionCount = countFirstSourcePartitions(positions);
+        int[] owners = new int[keyGroupCount];
+        long rank = 0;
+        for (int partition = 0; partition < partitionCount; partition++) {
+            for (int keyGroup = partition; keyGroup < keyGroupCount; keyGroup += partitionCount) {
+                owners[keyGroup] = (int) ((2 * rank++ + 1) * taskCount / (2L * keyGroupCount));
+            }
+        }
+        return owners;
+    }
+
+    /** Requires {@code positions} to be in partition order within each source. */
+    static List<AssignedPartition> assignPartitions(List<SourcePosition> positions, int taskCount) {
+        Map<String, List<SourcePosition>> positionsBySource = positions.stream()
+                .collect(Collectors.groupingBy(SourcePosition::source, LinkedHashMap::new, Collectors.toList()));
+        List<AssignedPartition> partitions = new ArrayList<>();
+        for (List<SourcePosition> sourcePositions : positionsBySource.values()) {
+            for (int index = 0; index < sourcePositions.size(); index++) {
+                int task = (int) ((2L * index + 1) * taskCount / (2L * sourcePositions.size()));
+                partitions.add(new AssignedPartition(sourcePositions.get(index), task));
+            }
+        }
+        return partitions;
+    }
+
+    private static int countFirstSourcePartitions(List<SourcePosition> positions) {
+        long partitionCount = positions.stream()
+                .filter(position -> position.source().equals(positions.get(0).source()))
+                .count();
+        return (int) Math.max(1, partitionCount);
+    }
+}

@@ -1,0 +1,80 @@
+package io.keylane.coordinator.raft;
+
+import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.Serializers;
+import java.io.IOException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the calls of peers to the local Ratis server, as far as the {@link RestartGuard} permits. */
+final class GuardedService implements RaftChannel.Service {
+    /** A Ratis vote reply, and whether the voter was verified. */
+    record VoteReply(boolean isVerified, byte[] reply) {}
+
+    static final Serializer<VoteReply> VOTE_REPLY_SERIALIZER = Serializers.forStrictRecord(VoteReply.class);
+    static final Serializer<RestartGuard.LogEnd> LOG_END_SERIALIZER =
+            Serializers.forStrictRecord(RestartGuard.LogEnd.class);
+
+    private final RaftServer.Division division;
+    private final RaftServer server;
+    private final RestartGuard guard;
+
+    GuardedService(RaftServer.Division division, RestartGuard guard) {
+        this.division = division;
+        this.server = division.getRaftServer();
+        this.guard = guard;
+    }
+
+    @Override
+    public byte @Nullable [] serveCall(RaftChannel.CallType type, byte[] request) throws IOException {
+        return switch (type) {
+            case GET_LOG_END -> LOG_END_SERIALIZER.toBytes(getLogEnd());
+            case REQUEST_VOTE -> requestVote(RequestVoteRequestProto.parseFrom(request));
+            case APPEND_ENTRIES -> appendEntries(AppendEntriesRequestProto.parseFrom(request));
+            case INSTALL_SNAPSHOT -> installSnapshot(InstallSnapshotRequestProto.parseFrom(request));
+        };
+    }
+
+    private RestartGuard.LogEnd getLogEnd() {
+        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+        if (lastEntry == null) {
+            lastEntry = division.getStateMachine().getLastAppliedTermIndex();
+        }
+        return new RestartGuard.LogEnd(division.getInfo().getCurrentTerm(), lastEntry.getTerm(), lastEntry.getIndex());
+    }
+
+    private byte[] requestVote(RequestVoteRequestProto request) throws IOException {
+        boolean isVerified = guard.isVerified();
+        return VOTE_REPLY_SERIALIZER.toBytes(
+                new VoteReply(isVerified, server.requestVote(request).toByteArray()));
+    }
+
+    private byte @Nullable [] appendEntries(AppendEntriesRequestProto request) throws IOException {
+        if (!guard.permitsLeader(request.getLeaderTerm())) {
+            return null;
+        }
+        AppendEntriesReplyProto reply = server.appendEntries(request);
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            int entryCount = request.getEntriesCount();
+            guard.recordMatch(
+                    request.getLeaderTerm(),
+                    entryCount > 0
+                            ? TermIndex.valueOf(request.getEntries(entryCount - 1))
+                            : TermIndex.valueOf(
+                                    request.getPreviousLog().getTerm(),
+                                    request.getPreviousLog().getIndex()));
+        }
+        return reply.toByteArray();
+    }
+
+    private byte @Nullable [] installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        return guard.permitsLeader(request.getLeaderTerm())
+                ? server.installSnapshot(request).toByteArray()
+                : null;
+    }
+}

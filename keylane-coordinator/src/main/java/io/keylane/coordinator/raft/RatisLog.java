@@ -1,0 +1,218 @@
+package io.keylane.coordinator.raft;
+
+import io.keylane.coordinator.log.ReplicatedLog;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.message.RaftMessage;
+import io.keylane.protocol.runtime.Environment;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.ratis.io.CorruptedFileException;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The replicated log on Apache Ratis. Call {@link #start} on the main loop, then {@link #open} on another thread. */
+public final class RatisLog implements ReplicatedLog, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+    private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+    private static final List<Class<? extends Exception>> CORRUPTION_TYPES =
+            List.of(ChecksumException.class, CorruptedFileException.class, InvalidProtocolBufferException.class);
+
+    private final Environment environment;
+    private final List<String> peerNames;
+    private final Path directory;
+    private final RaftSettings settings;
+    private final Consumer<String> failureHandler;
+    private final RaftChannel channel;
+    private final RestartGuard guard;
+    private final Thread queryThread = RaftChannel.createDaemon(this::queryPeers, "raft-restart");
+    private final ClientId clientId = ClientId.randomId();
+    private @Nullable Listener listener;
+    private long nextCallId;
+    /** Non-null while the log is open. */
+    private volatile @Nullable RaftServer server;
+
+    /**
+     * @param coordinatorNames all coordinators, this one included
+     * @param failureHandler receives the reason why the log can no longer work
+     */
+    public RatisLog(
+            Environment environment,
+            List<String> coordinatorNames,
+            Path directory,
+            RaftSettings settings,
+            Consumer<String> failureHandler) {
+        this.environment = environment;
+        this.peerNames = coordinatorNames.stream()
+                .filter(name -> !name.equals(environment.getEndpoint().name()))
+                .toList();
+        this.directory = directory;
+        this.settings = settings;
+        this.failureHandler = failureHandler;
+        this.channel = new RaftChannel(environment.getTransport(), environment.createRandom());
+        this.guard = new RestartGuard(peerNames);
+    }
+
+    @Override
+    public void start(Listener newListener) {
+        listener = newListener;
+    }
+
+    /** Loads the log and joins the peers. A corrupt log is set aside: the restart rule makes an empty one safe. */
+    public void open() throws IOException {
+        try {
+            startServer();
+        } catch (IOException | RuntimeException e) {
+            Throwable corruption = findCorruption(e);
+            if (corruption == null) {
+                throw new StartupException(
+                        ("Cannot load the coordinator log in '%s': %s. If it is damaged and the other"
+                                        + " coordinators are intact, move the directory away and start again")
+                                .formatted(directory, e),
+                        e);
+            }
+            Path corruptDirectory =
+                    directory.resolveSibling(directory.getFileName() + "-corrupt-" + environment.getEpochMillis());
+            LOG.error(
+                    "The coordinator log is corrupt; moving it to '{}' and copying a peer's: {}",
+                    corruptDirectory,
+                    corruption.toString());
+            Files.move(directory, corruptDirectory);
+            startServer();
+        }
+        queryThread.start();
+    }
+
+    @Override
+    public void proposeCommand(byte[] command) {
+        RaftServer currentServer = server;
+        if (currentServer == null) {
+            return;
+        }
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(currentServer.getId())
+                .setGroupId(GROUP_ID)
+                .setCallId(nextCallId++)
+                .setMessage(Message.valueOf(ByteString.copyFrom(command)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        try {
+            var unused = currentServer.submitClientRequestAsync(request).whenComplete((reply, error) -> {
+                if (error != null || !reply.isSuccess()) {
+                    LOG.info("A proposal failed: {}", String.valueOf(error != null ? error : reply.getException()));
+                }
+            });
+        } catch (IOException | RejectedExecutionException e) {
+            LOG.info("A proposal failed: {}", e.toString());
+        }
+    }
+
+    /** Does not block. */
+    public void handleMessage(String senderName, RaftMessage message) {
+        if (peerNames.contains(senderName)) {
+            channel.handleMessage(senderName, message);
+        }
+    }
+
+    /** Returns whether this coordinator has caught up since its start, so that its vote counts in a majority. */
+    public boolean isVerified() {
+        return guard.isVerified();
+    }
+
+    /** Returns the peers whose terms this coordinator still needs before it may catch up. */
+    public List<String> getUnansweredPeers() {
+        return guard.getUnansweredPeers();
+    }
+
+    RestartGuard getGuard() {
+        return guard;
+    }
+
+    @Override
+    public void close() throws IOException {
+        RaftServer currentServer = server;
+        server = null;
+        queryThread.interrupt();
+        channel.close();
+        if (currentServer != null) {
+            currentServer.close();
+        }
+    }
+
+    private void startServer() throws IOException {
+        String name = environment.getEndpoint().name();
+        List<RaftPeer> members = Stream.concat(Stream.of(name), peerNames.stream())
+                .sorted()
+                .map(member -> RaftPeer.newBuilder().setId(member).build())
+                .toList();
+        RatisStateMachine stateMachine = new RatisStateMachine(
+                action -> environment.getMainLoop().execute(() -> action.accept(Objects.requireNonNull(listener))),
+                reason -> {
+                    if (server != null) {
+                        failureHandler.accept(reason);
+                    }
+                });
+        RaftServer newServer = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(name))
+                .setGroup(RaftGroup.valueOf(GROUP_ID, members))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setStateMachine(stateMachine)
+                .setProperties(settings.toProperties(directory))
+                .setParameters(TransportRpcType.createParameters(new TransportRpc(channel, guard, peerNames)))
+                .build();
+        try {
+            newServer.start();
+        } catch (IOException | RuntimeException e) {
+            newServer.close();
+            throw e;
+        }
+        stateMachine.restoreLoadedSnapshot();
+        server = newServer;
+        channel.open(new GuardedService(newServer.getDivision(GROUP_ID), guard));
+    }
+
+    private void queryPeers() {
+        while (server != null && !guard.getUnansweredPeers().isEmpty()) {
+            for (String peerName : guard.getUnansweredPeers()) {
+                try {
+                    byte[] reply = channel.callPeer(peerName, RaftChannel.CallType.GET_LOG_END, new byte[0]);
+                    guard.recordLogEnd(peerName, GuardedService.LOG_END_SERIALIZER.fromBytes(reply));
+                } catch (InterruptedIOException e) {
+                    return;
+                } catch (IOException e) {
+                    LOG.warn(
+                            "After a start, a coordinator joins only once it has reached all others: {}",
+                            e.getMessage());
+                }
+            }
+        }
+    }
+
+    private static @Nullable Throwable findCorruption(Throwable error) {
+        return Stream.iterate(error, Objects::nonNull, Throwable::getCause)
+                .filter(cause -> CORRUPTION_TYPES.stream().anyMatch(type -> type.isInstance(cause)))
+                .findFirst()
+                .orElse(null);
+    }
+}

@@ -1,0 +1,51 @@
+package io.keylane.coordinator.state;
+
+import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import io.keylane.protocol.message.ControlMessage.AssignedWorker;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * One assignment of key groups and source partitions to tasks.
+ *
+ * @param partitions the partitions at the attempt's parent checkpoint
+ * @param streamCount the highest worker count of this or any earlier attempt
+ */
+public record Attempt(
+        int number,
+        String graphFingerprint,
+        List<AssignedWorker> workers,
+        int[] keyGroupOwners,
+        List<AssignedPartition> partitions,
+        int streamCount) {
+    /** Precedes the first attempt. */
+    static final Attempt NONE = new Attempt(0, "", List.of(), new int[0], List.of(), 0);
+
+    public int getTaskCount() {
+        return workers.stream().mapToInt(worker -> worker.tasks().length).sum();
+    }
+
+    /** Returns the index of the worker process in {@code workers}, or -1. */
+    public int findWorker(String name, long incarnation) {
+        for (int index = 0; index < workers.size(); index++) {
+            AssignedWorker worker = workers.get(index);
+            if (worker.incarnation() == incarnation && worker.endpoint().name().equals(name)) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns, for each worker, the lowest shard of each of its tasks. */
+    List<int[]> getOutboxShards() {
+        int[] lowestShards = new int[getTaskCount()];
+        for (int shard = keyGroupOwners.length - 1; shard >= 0; shard--) {
+            lowestShards[keyGroupOwners[shard]] = shard;
+        }
+        return workers.stream()
+                .map(worker -> Arrays.stream(worker.tasks())
+                        .map(task -> lowestShards[task])
+                        .toArray())
+                .toList();
+    }
+}

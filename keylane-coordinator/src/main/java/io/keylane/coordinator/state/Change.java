@@ -1,0 +1,57 @@
+package io.keylane.coordinator.state;
+
+import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateCatalog;
+import java.util.List;
+
+/** A transition of one job. */
+public sealed interface Change {
+    /** The index of a type is stored, so this list only grows. */
+    List<Class<? extends Change>> TYPES = List.of(
+            CreateJob.class,
+            StartAttempt.class,
+            CompleteCheckpoint.class,
+            DeclineCheckpoints.class,
+            ChangePlacement.class,
+            HaltJob.class,
+            ReleasePin.class);
+
+    record CreateJob(String instanceId, Placement placement) implements Change {}
+
+    /**
+     * Fences all earlier attempts, and commits the start positions of new partitions before any task reads them.
+     *
+     * @param declined the open checkpoints of the previous attempt
+     */
+    record StartAttempt(Attempt attempt, StateCatalog catalog, List<CheckpointSummary> declined) implements Change {}
+
+    /**
+     * The commit point of a checkpoint and of all earlier epochs of its attempt.
+     *
+     * @param taskWatermarks the effective watermark of each task of the attempt
+     */
+    record CompleteCheckpoint(
+            CheckpointId checkpoint,
+            List<SourcePosition> positions,
+            long[] taskWatermarks,
+            int placementVersion,
+            long publishedEpoch,
+            boolean isPinned,
+            long triggerEpochMillis,
+            long completionEpochMillis,
+            long durationMillis)
+            implements Change {}
+
+    /** Records checkpoints that have timed out. None of them completes afterwards, except as an ancestor. */
+    record DeclineCheckpoints(List<CheckpointSummary> declined) implements Change {}
+
+    record ChangePlacement(Placement placement) implements Change {}
+
+    /** Ends the checkpoints of the current attempt. */
+    record HaltJob(Lifecycle lifecycle, List<CheckpointSummary> declined) implements Change {}
+
+    record ReleasePin(CheckpointId checkpoint) implements Change {}
+}

@@ -1,0 +1,85 @@
+package io.keylane.coordinator.state;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.state.Change.CreateJob;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** All jobs of the cluster. Equal on each coordinator that has applied the same commands. Not thread-safe. */
+public final class ClusterState {
+    /** The stored form of one job. */
+    public record JobSnapshot(JobRecord job, List<CheckpointSummary> history) {}
+
+    /** The stored form of the state, after the format version. */
+    public record Snapshot(List<JobSnapshot> jobs) {}
+
+    private static final Serializer<Snapshot> SNAPSHOT_SERIALIZER = Serializers.forStrictRecord(Snapshot.class);
+
+    private final Map<String, JobRecord> jobs = new TreeMap<>();
+    private final Map<String, CheckpointHistory> histories = new HashMap<>();
+
+    public @Nullable JobRecord findJob(String jobName) {
+        return jobs.get(jobName);
+    }
+
+    public Collection<JobRecord> getJobs() {
+        return Collections.unmodifiableCollection(jobs.values());
+    }
+
+    public CheckpointHistory getHistory(String jobName) {
+        return histories.getOrDefault(jobName, new CheckpointHistory());
+    }
+
+    /** Applies {@code command} unless it is stale or invalid, and returns whether it did. */
+    public boolean applyCommand(Command command) {
+        String jobName = command.jobName();
+        JobRecord job = jobs.get(jobName);
+        if (job == null) {
+            if (!(command.change() instanceof CreateJob creation)) {
+                return false;
+            }
+            addJob(JobRecord.create(jobs.size() + 1, jobName, creation), List.of());
+            return true;
+        }
+        if (command.expectedRevision() != job.revision() || !job.permitsChange(command.change())) {
+            return false;
+        }
+        jobs.put(jobName, job.applyChange(command.change()));
+        getHistory(jobName).recordChange(command.change());
+        return true;
+    }
+
+    public byte[] toBytes() {
+        List<JobSnapshot> snapshots = jobs.values().stream()
+                .map(job -> new JobSnapshot(job, getHistory(job.name()).listCheckpoints(null, Integer.MAX_VALUE)))
+                .toList();
+        ByteWriter writer = new ByteWriter();
+        Command.writeFormatVersion(writer);
+        SNAPSHOT_SERIALIZER.write(new Snapshot(snapshots), writer);
+        return writer.toByteArray();
+    }
+
+    public static ClusterState fromBytes(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        Command.checkFormatVersion(reader.readByte());
+        ClusterState state = new ClusterState();
+        SNAPSHOT_SERIALIZER.read(reader).jobs().forEach(snapshot -> state.addJob(snapshot.job(), snapshot.history()));
+        return state;
+    }
+
+    private void addJob(JobRecord job, List<CheckpointSummary> summaries) {
+        CheckpointHistory history = new CheckpointHistory();
+        summaries.forEach(history::addSummary);
+        jobs.put(job.name(), job);
+        histories.put(job.name(), history);
+    }
+}

@@ -1,0 +1,144 @@
+package io.keylane.coordinator.state;
+
+import io.keylane.coordinator.state.Change.ChangePlacement;
+import io.keylane.coordinator.state.Change.CompleteCheckpoint;
+import io.keylane.coordinator.state.Change.CreateJob;
+import io.keylane.coordinator.state.Change.DeclineCheckpoints;
+import io.keylane.coordinator.state.Change.HaltJob;
+import io.keylane.coordinator.state.Change.ReleasePin;
+import io.keylane.coordinator.state.Change.StartAttempt;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import io.keylane.protocol.message.ControlMessage.Assignment;
+import io.keylane.protocol.message.ControlMessage.Takeover;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The replicated state of one job. Immutable.
+ *
+ * @param instanceId random, so that a job that is created again under its old name has other output streams
+ * @param revision the number of commands applied to the job
+ * @param decidedEpoch the highest epoch of the attempt that is completed or declined; initially the parent's epoch
+ */
+public record JobRecord(
+        int jobId,
+        String name,
+        String instanceId,
+        long revision,
+        StateCatalog catalog,
+        Placement placement,
+        Attempt attempt,
+        RecoveryPoint recoveryPoint,
+        long decidedEpoch,
+        Lifecycle lifecycle,
+        List<CheckpointId> pins) {
+
+    static JobRecord create(int jobId, String name, CreateJob creation) {
+        return new JobRecord(
+                jobId,
+                name,
+                creation.instanceId(),
+                1,
+                new StateCatalog(List.of()),
+                creation.placement(),
+                Attempt.NONE,
+                RecoveryPoint.createInitial(creation.placement().getShardCount()),
+                0,
+                Lifecycle.INITIAL,
+                List.of());
+    }
+
+    /** Returns the last completed checkpoint. */
+    public CheckpointId getCompleted() {
+        return recoveryPoint.checkpoint();
+    }
+
+    public boolean hasAttemptCompletedCheckpoint() {
+        return attempt.number() > 0 && getCompleted().attempt() == attempt.number();
+    }
+
+    /** Returns the message that starts the attempt. Valid until the attempt has completed a checkpoint. */
+    public Assignment toAssignment() {
+        return new Assignment(
+                jobId,
+                instanceId,
+                attempt.number(),
+                getCompleted(),
+                attempt.workers(),
+                attempt.keyGroupOwners(),
+                recoveryPoint.keyGroupWatermarks(),
+                attempt.partitions(),
+                catalog,
+                placement,
+                new Takeover(attempt.streamCount(), recoveryPoint.outboxShards(), recoveryPoint.publishedEpoch()));
+    }
+
+    /** Returns whether {@code change} keeps attempts, checkpoints and placements moving forward. */
+    boolean permitsChange(Change change) {
+        if (lifecycle.phase() == Lifecycle.Phase.LOG_LOST) {
+            return false;
+        } else if (change instanceof StartAttempt start) {
+            return start.attempt().number() == attempt.number() + 1;
+        } else if (change instanceof CompleteCheckpoint completion) {
+            return lifecycle.isActive()
+                    && completion.checkpoint().attempt() == attempt.number()
+                    && completion.checkpoint().epoch() > decidedEpoch
+                    && completion.placementVersion() >= recoveryPoint.placementVersion();
+        } else if (change instanceof ChangePlacement update) {
+            return update.placement().version() == placement.version() + 1;
+        }
+        return !(change instanceof CreateJob);
+    }
+
+    JobRecord applyChange(Change change) {
+        StateCatalog newCatalog = catalog;
+        Placement newPlacement = placement;
+        Attempt newAttempt = attempt;
+        RecoveryPoint newRecoveryPoint = recoveryPoint;
+        long newDecidedEpoch = decidedEpoch;
+        Lifecycle newLifecycle = lifecycle;
+        List<CheckpointId> newPins = new ArrayList<>(pins);
+        if (change instanceof StartAttempt start) {
+            newCatalog = start.catalog();
+            newAttempt = start.attempt();
+            newRecoveryPoint = recoveryPoint.withPositions(newAttempt.partitions().stream()
+                    .map(AssignedPartition::position)
+                    .toList());
+            newDecidedEpoch = getCompleted().epoch();
+            newLifecycle = lifecycle.activate();
+        } else if (change instanceof CompleteCheckpoint completion) {
+            newRecoveryPoint = recoveryPoint.advanceTo(completion, attempt);
+            newDecidedEpoch = completion.checkpoint().epoch();
+            if (completion.isPinned()) {
+                newPins.add(completion.checkpoint());
+            }
+        } else if (change instanceof DeclineCheckpoints decline) {
+            newDecidedEpoch += decline.declined().size();
+        } else if (change instanceof ChangePlacement update) {
+            newPlacement = update.placement();
+        } else if (change instanceof HaltJob halt) {
+            newLifecycle = halt.lifecycle();
+            newDecidedEpoch += halt.declined().size();
+            if (newLifecycle.phase() == Lifecycle.Phase.STOPPED) {
+                newRecoveryPoint = recoveryPoint.withAllOutputPublished();
+            }
+        } else if (change instanceof ReleasePin release) {
+            newPins.remove(release.checkpoint());
+        }
+        return new JobRecord(
+                jobId,
+                name,
+                instanceId,
+                revision + 1,
+                newCatalog,
+                newPlacement,
+                newAttempt,
+                newRecoveryPoint,
+                newDecidedEpoch,
+                newLifecycle,
+                List.copyOf(newPins));
+    }
+}

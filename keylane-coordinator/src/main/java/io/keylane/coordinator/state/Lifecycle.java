@@ -1,0 +1,45 @@
+package io.keylane.coordinator.state;
+
+import io.keylane.protocol.Failure;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a job's attempt may complete checkpoints, and if not, what starts the next attempt.
+ *
+ * @param failure the last failure; it stays through the attempts that follow it
+ * @param failureCount the consecutive failures, which determine the back-off
+ * @param knownIncarnations in STOPPED and FAILED, the worker processes that do not resume the job
+ */
+public record Lifecycle(Phase phase, @Nullable Failure failure, int failureCount, long[] knownIncarnations) {
+    static final Lifecycle INITIAL = new Lifecycle(Phase.ACTIVE, null, 0, new long[0]);
+
+    /** The ordinals are stored. */
+    public enum Phase {
+        ACTIVE,
+        /** The next attempt starts after a delay. */
+        BACKING_OFF,
+        /** All output is published. A new worker process starts the next attempt. */
+        STOPPED,
+        /** A new worker process starts the next attempt. */
+        FAILED,
+        /** The log lacks commands that other nodes have acted on. Terminal. */
+        LOG_LOST
+    }
+
+    public boolean isActive() {
+        return phase == Phase.ACTIVE;
+    }
+
+    public boolean needsNewWorker() {
+        return phase == Phase.STOPPED || phase == Phase.FAILED;
+    }
+
+    public boolean isKnown(long incarnation) {
+        return Arrays.stream(knownIncarnations).anyMatch(known -> known == incarnation);
+    }
+
+    Lifecycle activate() {
+        return needsNewWorker() ? INITIAL : new Lifecycle(Phase.ACTIVE, failure, failureCount, new long[0]);
+    }
+}

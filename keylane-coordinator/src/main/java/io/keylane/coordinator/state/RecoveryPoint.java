@@ -1,0 +1,73 @@
+package io.keylane.coordinator.state;
+
+import io.keylane.coordinator.state.Change.CompleteCheckpoint;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.SourcePosition;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The last completed checkpoint, with all that a new attempt needs to continue from it.
+ *
+ * @param positions every partition that the job has ever been assigned, including those of removed sources
+ * @param placementVersion the lowest placement version under which its segments had a quorum; it never decreases
+ * @param outboxShards the outbox shards of each worker of the checkpoint's attempt
+ * @param publishedEpoch the epoch through which all output is known to be visible
+ */
+public record RecoveryPoint(
+        CheckpointId checkpoint,
+        List<SourcePosition> positions,
+        long[] keyGroupWatermarks,
+        int placementVersion,
+        List<int[]> outboxShards,
+        long publishedEpoch) {
+
+    private record PartitionKey(String source, int partition) {}
+
+    static RecoveryPoint createInitial(int keyGroupCount) {
+        long[] watermarks = new long[keyGroupCount];
+        Arrays.fill(watermarks, Long.MIN_VALUE);
+        return new RecoveryPoint(CheckpointId.INITIAL, List.of(), watermarks, 0, List.of(), 0);
+    }
+
+    /** Returns the recovery point at {@code completion}, a checkpoint of {@code attempt}. */
+    RecoveryPoint advanceTo(CompleteCheckpoint completion, Attempt attempt) {
+        long[] watermarks = new long[keyGroupWatermarks.length];
+        Arrays.setAll(
+                watermarks,
+                keyGroup -> Math.max(
+                        keyGroupWatermarks[keyGroup], completion.taskWatermarks()[attempt.keyGroupOwners()[keyGroup]]));
+        return new RecoveryPoint(
+                completion.checkpoint(),
+                mergePositions(completion.positions()),
+                watermarks,
+                completion.placementVersion(),
+                checkpoint.attempt() == attempt.number() ? outboxShards : attempt.getOutboxShards(),
+                Math.max(publishedEpoch, completion.publishedEpoch()));
+    }
+
+    RecoveryPoint withPositions(List<SourcePosition> newPositions) {
+        return new RecoveryPoint(
+                checkpoint,
+                mergePositions(newPositions),
+                keyGroupWatermarks,
+                placementVersion,
+                outboxShards,
+                publishedEpoch);
+    }
+
+    RecoveryPoint withAllOutputPublished() {
+        return new RecoveryPoint(
+                checkpoint, positions, keyGroupWatermarks, placementVersion, outboxShards, checkpoint.epoch());
+    }
+
+    private List<SourcePosition> mergePositions(List<SourcePosition> newPositions) {
+        Map<PartitionKey, SourcePosition> merged = new LinkedHashMap<>();
+        for (List<SourcePosition> list : List.of(positions, newPositions)) {
+            list.forEach(position -> merged.put(new PartitionKey(position.source(), position.partition()), position));
+        }
+        return List.copyOf(merged.values());
+    }
+}
