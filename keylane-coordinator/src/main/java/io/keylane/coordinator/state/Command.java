@@ -14,8 +14,8 @@ import java.util.List;
  */
 public record Command(String jobName, long expectedRevision, Change change) {
     private static final int FORMAT_VERSION = 1;
-    private static final List<Serializer<? extends Change>> SERIALIZERS = Change.TYPES.stream()
-            .<Serializer<? extends Change>>map(type -> Serializers.forStrictRecord(type))
+    private static final List<Serializer<? extends Record>> SERIALIZERS = Change.TYPES.stream()
+            .<Serializer<? extends Record>>map(type -> Serializers.forStrictRecord(type.asSubclass(Record.class)))
             .toList();
 
     public byte[] toBytes() {
@@ -26,8 +26,8 @@ public record Command(String jobName, long expectedRevision, Change change) {
         int typeIndex = Change.TYPES.indexOf(change.getClass());
         writer.writeByte(typeIndex);
         @SuppressWarnings("unchecked") // typeIndex selects the serializer of the change's class.
-        Serializer<Change> serializer = (Serializer<Change>) SERIALIZERS.get(typeIndex);
-        writer.writeBytes(serializer.toBytes(change));
+        Serializer<Record> serializer = (Serializer<Record>) SERIALIZERS.get(typeIndex);
+        writer.writeBytes(serializer.toBytes((Record) change));
         return writer.toByteArray();
     }
 
@@ -36,8 +36,8 @@ public record Command(String jobName, long expectedRevision, Change change) {
         checkFormatVersion(reader.readByte());
         String jobName = reader.readString();
         long expectedRevision = reader.readVarLong();
-        return new Command(
-                jobName, expectedRevision, SERIALIZERS.get(reader.readByte()).read(reader));
+        return new Command(jobName, expectedRevision, (Change)
+                SERIALIZERS.get(reader.readByte()).read(reader));
     }
 
     /** Writes the format version that commands and snapshots share. */

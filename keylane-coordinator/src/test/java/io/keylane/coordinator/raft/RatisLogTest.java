@@ -1,0 +1,258 @@
+package io.keylane.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class RatisLogTest {
+    /** Small, so that a few commands cause snapshots and purges. */
+    private static final RaftSettings SETTINGS = new RaftSettings(Duration.ofMillis(200), 40, 512);
+
+    private enum Disk {
+        OLD,
+        EMPTY
+    }
+
+    @TempDir
+    Path directory;
+
+    private RaftCluster cluster;
+    private String leader;
+    private String follower;
+    private String otherFollower;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new RaftCluster(directory, SETTINGS);
+        cluster.startAll();
+        cluster.commitCommands(5);
+        cluster.waitForConvergence();
+        findRoles();
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void electsNewLeaderWithAllCommands() throws IOException {
+        List<String> committed = cluster.commitCommands(3);
+        cluster.stopNode(leader);
+        assertThat(cluster.commitCommands(3)).startsWith(committed.toArray(String[]::new));
+        cluster.startNode(leader);
+        assertThat(cluster.waitForConvergence()).containsAll(committed);
+    }
+
+    @Test
+    void recoversFromSnapshotsAfterColdStart() throws IOException {
+        List<String> committed = cluster.commitCommands(100);
+        for (String name : RaftCluster.NAMES) {
+            cluster.stopNode(name);
+        }
+        cluster.startAll();
+        assertThat(cluster.waitForConvergence()).containsAll(committed);
+        assertThat(cluster.getRestoredSnapshotCount(leader)).isPositive();
+    }
+
+    @Test
+    void electsNobodyInColdStartWithoutAllNodes() throws IOException {
+        for (String name : RaftCluster.NAMES) {
+            cluster.stopNode(name);
+        }
+        cluster.startNode(leader);
+        cluster.startNode(follower);
+        cluster.waitForVoteRequests(leader, 20);
+        assertThat(cluster.isLeader(leader) || cluster.isLeader(follower)).isFalse();
+        cluster.startNode(otherFollower);
+        cluster.waitForConvergence();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OLD,10", "EMPTY,10", "OLD,120", "EMPTY,120"})
+    void repairsFollowerWhoseLogWentBackwardsUnderOneIdleLeader(Disk disk, int commandCount) throws IOException {
+        saveDisk(follower);
+        List<String> committed = cluster.commitCommands(commandCount);
+        cluster.waitForConvergence();
+        replaceDisk(follower, disk);
+        cluster.startNode(follower);
+        RaftCluster.waitUntil("the follower is verified", () -> cluster.isVerified(follower));
+
+        // The repaired follower now carries each majority, also after another restart.
+        cluster.stopNode(follower);
+        cluster.startNode(follower);
+        cluster.waitForConvergence();
+        cluster.stopNode(otherFollower);
+        assertThat(cluster.commitCommands(2)).containsAll(committed);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Disk.class)
+    void keepsCommandsWhenRewoundNodeMeetsLaggingPeer(Disk disk) throws IOException {
+        List<String> committed = commitThenRewindFollower(disk, true);
+        cluster.waitForVoteRequests(otherFollower, 20);
+        assertThat(cluster.isLeader(follower) || cluster.isLeader(otherFollower))
+                .isFalse();
+        assertThat(cluster.isVerified(follower)).isFalse();
+
+        cluster.healNetwork();
+        assertThat(cluster.waitForConvergence()).containsAll(committed);
+    }
+
+    @Test
+    void losesCommandsWithoutRestartRule() throws IOException {
+        List<String> committed = commitThenRewindFollower(Disk.OLD, false);
+        cluster.stopNode(leader);
+        assertThat(cluster.commitCommands(1))
+                .doesNotContainAnyElementsOf(committed.subList(committed.size() - 10, committed.size()));
+    }
+
+    @Test
+    void refusesEntriesFromFormerLeaderAfterForgettingVote() throws IOException {
+        saveDisk(follower);
+        cluster.isolateNode(leader);
+        RaftCluster.waitUntil(
+                "another node leads", () -> cluster.isLeader(follower) || cluster.isLeader(otherFollower));
+        List<String> committed = cluster.commitCommands(3);
+        replaceDisk(follower, Disk.OLD);
+        cluster.isolateNode(otherFollower);
+        cluster.startNode(follower);
+        cluster.proposeCommand(leader, "conflict");
+        cluster.waitForVoteRequests(leader, 20);
+        assertThat(cluster.getApplied(leader)).doesNotContain("conflict");
+
+        cluster.healNetwork();
+        assertThat(cluster.waitForConvergence()).containsAll(committed);
+    }
+
+    @Test
+    void truncatesUncommittedEntriesOfOldDisk() throws IOException {
+        String rewound = leader;
+        cluster.isolateNode(rewound);
+        for (int index = 0; index < 3; index++) {
+            cluster.proposeCommand(rewound, "uncommitted-" + index);
+        }
+        RaftCluster.waitUntil("the leader steps down", () -> !cluster.isLeader(rewound));
+        cluster.commitCommands(8);
+        cluster.healNetwork();
+        cluster.stopNode(rewound);
+        copyDirectory(cluster.getDirectory(rewound), directory.resolve("saved"));
+        cluster.startNode(rewound);
+        List<String> committed = cluster.waitForConvergence();
+        replaceDisk(rewound, Disk.OLD);
+        cluster.startNode(rewound);
+        assertThat(cluster.waitForConvergence())
+                .containsAll(committed)
+                .noneMatch(command -> command.startsWith("uncommitted"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 120})
+    void keepsCommandsWhenTwoDisksAreEmpty(int commandCount) throws IOException {
+        List<String> committed = cluster.commitCommands(commandCount);
+        cluster.isolateNode(leader);
+        replaceDisk(follower, Disk.EMPTY);
+        replaceDisk(otherFollower, Disk.EMPTY);
+        cluster.startNode(follower);
+        cluster.startNode(otherFollower);
+        cluster.waitForVoteRequests(follower, 20);
+        assertThat(cluster.isLeader(follower) || cluster.isLeader(otherFollower))
+                .isFalse();
+
+        RaftCluster.waitUntil("the leader steps down", () -> !cluster.isLeader(leader));
+        cluster.healNetwork();
+        assertThat(cluster.waitForConvergence()).containsAll(committed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "log_\\d+-\\d+,0.0",
+        "log_\\d+-\\d+,0.05",
+        "log_\\d+-\\d+,0.5",
+        "log_\\d+-\\d+,0.99",
+        "snapshot\\.\\d+_\\d+,0.5"
+    })
+    void replacesCorruptLogByPeerCopy(String filePattern, double position) throws IOException {
+        cluster.commitCommands(70);
+        List<String> committed = cluster.waitForConvergence();
+        cluster.stopNode(follower);
+        try (Stream<Path> paths = Files.walk(cluster.getDirectory(follower))) {
+            for (Path path : paths.filter(file -> file.getFileName().toString().matches(filePattern))
+                    .toList()) {
+                byte[] bytes = Files.readAllBytes(path);
+                bytes[(int) (bytes.length * position)] ^= 0x55;
+                Files.write(path, bytes);
+            }
+        }
+        cluster.startNode(follower);
+        assertThat(cluster.waitForConvergence()).containsAll(committed);
+        try (Stream<Path> paths = Files.list(directory)) {
+            assertThat(paths).anyMatch(path -> path.getFileName().toString().startsWith(follower + "-corrupt-"));
+        }
+    }
+
+    @Test
+    void commitsOverLossyNetwork() {
+        cluster.setDropRule((sender, receiver) -> ThreadLocalRandom.current().nextInt(10) == 0);
+        List<String> committed = cluster.commitCommands(60);
+        cluster.healNetwork();
+        assertThat(cluster.waitForConvergence()).containsAll(committed);
+    }
+
+    /** Commits without the other follower, rewinds the follower, and leaves these two connected only to each other. */
+    private List<String> commitThenRewindFollower(Disk disk, boolean hasRestartRule) throws IOException {
+        saveDisk(follower);
+        cluster.isolateNode(otherFollower);
+        List<String> committed = cluster.commitCommands(10);
+        replaceDisk(follower, disk);
+        cluster.isolateNode(leader);
+        cluster.startNode(follower, hasRestartRule);
+        return committed;
+    }
+
+    private void findRoles() {
+        leader = cluster.waitForLeader();
+        List<String> followers =
+                RaftCluster.NAMES.stream().filter(name -> !name.equals(leader)).toList();
+        follower = followers.get(0);
+        otherFollower = followers.get(1);
+    }
+
+    private void saveDisk(String name) throws IOException {
+        cluster.stopNode(name);
+        copyDirectory(cluster.getDirectory(name), directory.resolve("saved"));
+        cluster.startNode(name);
+        cluster.waitForConvergence();
+    }
+
+    private void replaceDisk(String name, Disk disk) throws IOException {
+        cluster.stopNode(name);
+        FileUtils.deleteFully(cluster.getDirectory(name));
+        if (disk == Disk.OLD) {
+            copyDirectory(directory.resolve("saved"), cluster.getDirectory(name));
+        }
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+}
