@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class StreamHandle {
     private static final Logger LOG = LoggerFactory.getLogger(StreamHandle.class);
 
+    private final Environment environment;
     private final int streamIndex;
     private final EventLoop mainLoop;
     private final EventLoop blockingLoop;
@@ -33,6 +34,7 @@ final class StreamHandle {
     private volatile boolean isClosed;
 
     StreamHandle(Environment environment, int streamIndex, Consumer<Failure> onFailure) {
+        this.environment = environment;
         this.streamIndex = streamIndex;
         this.mainLoop = environment.getMainLoop();
         this.blockingLoop = environment.createLoop("output-" + streamIndex);
@@ -73,8 +75,11 @@ final class StreamHandle {
     void close() {
         if (!isClosed) {
             isClosed = true;
-            closeWriter();
             blockingLoop.shutDown();
+            // The blocking loop may be inside a call, and closing a client may join its I/O thread.
+            EventLoop closingLoop = environment.createLoop("output-" + streamIndex + "-close");
+            closingLoop.execute(this::closeWriter);
+            closingLoop.shutDown();
         }
     }
 
