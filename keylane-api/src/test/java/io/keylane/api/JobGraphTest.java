@@ -1,0 +1,91 @@
+package io.keylane.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.SideOutput;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.graph.GraphNode;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.State;
+import io.keylane.api.state.ValueState;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JobGraphTest {
+    private static final ValueState<Long> TIME = ValueState.declare("time", Serializers.LONG);
+
+    private final JobGraph graph = new JobGraph();
+    private final DataStream<String> input = graph.readFrom("input", new UnopenedSource());
+
+    private record UnopenedSource() implements Source<String> {
+        @Override
+        public List<PartitionOffset> discoverPartitions() {
+            throw new AssertionError("Building a graph must do no I/O");
+        }
+
+        @Override
+        public SourceReader<String> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+            throw new AssertionError("Building a graph must do no I/O");
+        }
+    }
+
+    private record Identity(List<State<?>> getStates) implements KeyedFunction<String, String, String> {
+        @Override
+        public Callback<String> processRecord(String key, String record, StateReader reader) {
+            return context -> context.emit(record);
+        }
+    }
+
+    private static KeyedStream<String, String> keyByValue(DataStream<String> stream) {
+        return stream.keyBy(value -> value, Serializers.STRING, Serializers.STRING);
+    }
+
+    @Test
+    void connectsMainAndSideOutputsToTheirProducer() {
+        SideOutput<String> tag = new SideOutput<>("side");
+        DataStream<String> mapped = input.map(String::strip);
+        mapped.filter(String::isEmpty);
+        mapped.getSideOutput(tag).filter(String::isEmpty);
+        List<GraphNode> consumers = graph.getNodes().subList(2, 4);
+        assertThat(consumers).extracting(node -> node.input().index()).containsExactly(1, 1);
+        assertThat(consumers).extracting(GraphNode::inputSideOutput).containsExactly(null, tag);
+    }
+
+    @Test
+    void refusesDuplicateNames() {
+        assertThatThrownBy(() -> keyByValue(input).process("input", new Identity(List.of())))
+                .hasMessageContaining("name='input'");
+        assertThatThrownBy(() -> keyByValue(input).process("keyed", new Identity(List.of(TIME, TIME))))
+                .hasMessageContaining("'time' twice");
+    }
+
+    @Test
+    void refusesKeyByAndEventTimeAfterKeyedOperator() {
+        DataStream<String> output =
+                keyByValue(input).process("keyed", new Identity(List.of())).map(String::strip);
+        assertThatThrownBy(() -> keyByValue(output)).hasMessageContaining("keyBy after the keyed operator 'keyed'");
+        assertThatThrownBy(() -> output.withEventTime(String::length, Duration.ZERO))
+                .hasMessageContaining("withEventTime after");
+    }
+
+    @Test
+    void refusesInvalidDurations() {
+        assertThatThrownBy(() -> input.withEventTime(String::length, Duration.ofMillis(-1)))
+                .hasMessageContaining("maxOutOfOrderness");
+        assertThatThrownBy(() -> TIME.withTtl(Duration.ZERO, time -> time)).hasMessageContaining("ttl");
+    }
+
+    @Test
+    void saturatesExpiry() {
+        ValueState<Long> state = TIME.withTtl(Duration.ofMillis(10), time -> time);
+        assertThat(state.computeExpiry(5L)).isEqualTo(14);
+        assertThat(state.computeExpiry(Long.MAX_VALUE - 5)).isEqualTo(State.NO_EXPIRY);
+    }
+}

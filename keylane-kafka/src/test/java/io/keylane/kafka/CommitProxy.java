@@ -1,0 +1,99 @@
+package io.keylane.kafka;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** Forwards Kafka connections to a loopback port, and can hold back one commit request. */
+final class CommitProxy implements AutoCloseable {
+    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final AtomicReference<CompletableFuture<HeldCommit>> interception = new AtomicReference<>();
+    private final int brokerPort;
+
+    /** A commit request that has not reached the broker. Its client still waits for the response. */
+    record HeldCommit(byte[] frame, Socket client, int brokerPort) {
+        /** Sends the request to the broker and discards the response. */
+        void deliverRequest() throws IOException {
+            try (Socket broker = new Socket(InetAddress.getLoopbackAddress(), brokerPort)) {
+                broker.getOutputStream().write(frame);
+                readFrame(broker);
+            }
+        }
+    }
+
+    private interface SocketLoop {
+        void run() throws IOException;
+    }
+
+    CommitProxy(int brokerPort) throws IOException {
+        this.brokerPort = brokerPort;
+        startThread(() -> {
+            while (true) {
+                Socket client = listener.accept();
+                startThread(() -> forwardRequests(client));
+            }
+        });
+    }
+
+    String getAddress() {
+        return "127.0.0.1:" + listener.getLocalPort();
+    }
+
+    CompletableFuture<HeldCommit> holdNextCommit() {
+        CompletableFuture<HeldCommit> future = new CompletableFuture<>();
+        interception.set(future);
+        return future;
+    }
+
+    private void forwardRequests(Socket client) throws IOException {
+        try (client;
+                Socket broker = new Socket(InetAddress.getLoopbackAddress(), brokerPort)) {
+            startThread(() -> {
+                try (client) {
+                    broker.getInputStream().transferTo(client.getOutputStream());
+                }
+            });
+            while (true) {
+                byte[] frame = readFrame(client);
+                boolean isCommit = ByteBuffer.wrap(frame).getShort(Integer.BYTES) == ApiKeys.END_TXN.id;
+                CompletableFuture<HeldCommit> future = isCommit ? interception.getAndSet(null) : null;
+                if (future == null) {
+                    broker.getOutputStream().write(frame);
+                } else {
+                    future.complete(new HeldCommit(frame, client, brokerPort));
+                }
+            }
+        }
+    }
+
+    private static byte[] readFrame(Socket socket) throws IOException {
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        int length = input.readInt();
+        byte[] frame = ByteBuffer.allocate(Integer.BYTES + length).putInt(length).array();
+        input.readFully(frame, Integer.BYTES, length);
+        return frame;
+    }
+
+    private static void startThread(SocketLoop loop) {
+        Thread thread = new Thread(() -> {
+            try {
+                loop.run();
+            } catch (IOException expected) {
+                // Each loop ends when its socket closes.
+            }
+        });
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+    }
+}

@@ -1,0 +1,245 @@
+package io.keylane.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.StreamWriter;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Serializers;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KafkaSinkTest extends BrokerFixture {
+    private KafkaSink<String> sink;
+
+    @BeforeEach
+    void openDefaultSink() {
+        sink = openSink(cluster, topic);
+    }
+
+    @Test
+    void publishesKeyValueAndHeaders() throws Exception {
+        sink = KafkaSink.create(cluster, topic, (text, writer) -> {
+            writer.addHeader("name", "é");
+            writer.writeKey(7, Serializers.INTEGER::write);
+            writer.writeValue(text.isEmpty() ? null : text.getBytes(UTF_8));
+        });
+        sink.open();
+        try (StreamWriter writer = openStream(0);
+                TestReader reader = openReader()) {
+            assertThat(writer.readProgress()).isNull();
+            publishValues(writer, 1, "", "a");
+            assertThat(reader.readThrough("a")).containsExactly(null, "a");
+            assertThat(reader.records.get(0).key()).containsExactly(0, 0, 0, 7);
+            assertThat(reader.records.get(0).headers()).containsExactly(new RecordHeader("name", "é".getBytes(UTF_8)));
+        }
+    }
+
+    @Test
+    void fencesFormerWriter() throws Exception {
+        try (StreamWriter former = openStream(0)) {
+            publishValues(former, 1, "a");
+            try (StreamWriter current = openStream(0)) {
+                assertThatThrownBy(() -> publishValues(former, 2, "stale")).isInstanceOf(KafkaException.class);
+                assertThat(current.readProgress()).containsExactly(1);
+                assertVisibleOutput(current, "a");
+            }
+        }
+    }
+
+    @Test
+    void readsProgressBehindOpenTransactionOfOtherStream() throws Exception {
+        try (var otherStream = broker.openProducer("keylane-" + topic + "-1");
+                StreamWriter former = openStream(0)) {
+            publishValues(former, 1, "a");
+            otherStream.beginTransaction();
+            otherStream.send(new ProducerRecord<>(topic + "-progress", "other", "open")).get();
+            otherStream.send(new ProducerRecord<>(topic, "abandoned")).get();
+            publishValues(former, 2, "b");
+            try (StreamWriter current = openStream(0)) {
+                CompletableFuture<byte[]> progress = CompletableFuture.supplyAsync(current::readProgress);
+                assertThatThrownBy(() -> progress.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+                openStream(1).close();
+                assertThat(progress.get()).containsExactly(2);
+                assertVisibleOutput(current, "a", "b");
+            }
+        }
+    }
+
+    @Test
+    void findsOldProgressAndIgnoresOtherJobInstances() throws Exception {
+        try (StreamWriter former = openStream(0);
+                var otherStream = broker.openProducer("other")) {
+            publishValues(former, 1, "a");
+            publishValues(former, 2, "b");
+            otherStream.beginTransaction();
+            for (int index = 0; index < 20_000; index++) {
+                assertThat(otherStream.send(new ProducerRecord<>(topic + "-progress", "other", "")))
+                        .isNotCancelled();
+            }
+            otherStream.commitTransaction();
+        }
+        try (StreamWriter current = openStream(0);
+                StreamWriter recreatedJob = sink.getDestination().openStream("recreated", 0)) {
+            assertThat(current.readProgress()).containsExactly(2);
+            assertThat(recreatedJob.readProgress()).isNull();
+        }
+    }
+
+    @Test
+    void commitsOnceWhenResponseIsLost() throws Exception {
+        sink = openSink(createClusterBuilder(broker.getProxy().getAddress()).build(), topic);
+        try (StreamWriter writer = openStream(0)) {
+            var interception = broker.getProxy().holdNextCommit();
+            var publication = CompletableFuture.runAsync(() -> publishValues(writer, 1, "a"));
+            interception.get().deliverRequest();
+            interception.get().client().close();
+            publication.get();
+            assertVisibleOutput(writer, "a");
+        }
+    }
+
+    @Test
+    void ignoresCommitThatArrivesAfterTakeover() throws Exception {
+        sink = openSink(createClusterBuilder(broker.getProxy().getAddress()).build(), topic);
+        StreamWriter former = openStream(0);
+        var interception = broker.getProxy().holdNextCommit();
+        var publication = CompletableFuture.runAsync(() -> publishValues(former, 1, "stale"));
+        CommitProxy.HeldCommit commit = interception.get();
+        former.close();
+        assertThatThrownBy(publication::get).hasCauseInstanceOf(KafkaException.class);
+        try (StreamWriter current = openStream(0)) {
+            assertThat(current.readProgress()).isNull();
+            commit.deliverRequest();
+            assertVisibleOutput(current);
+        }
+    }
+
+    @Test
+    void failsTransactionWhenBrokerIsDownPastDeliveryTimeout() throws Exception {
+        KafkaCluster shortTimeouts = createClusterBuilder(broker.getAddress())
+                .setProperty("producer.request.timeout.ms", "2000")
+                .setProperty("delivery.timeout.ms", "3000")
+                .setProperty("max.block.ms", "5000")
+                .build();
+        try (StreamWriter former = openSink(shortTimeouts, topic).getDestination().openStream(topic, 0)) {
+            publishValues(former, 1, "a");
+            broker.stopServer();
+            Throwable failure = catchThrowable(() -> publishValues(former, 2, "undelivered"));
+            broker.startServer();
+            assertThat(failure).isInstanceOf(KafkaException.class);
+        }
+        try (StreamWriter current = openStream(0)) {
+            assertThat(current.readProgress()).containsExactly(1);
+            assertVisibleOutput(current, "a");
+        }
+    }
+
+    @Test
+    void publishesEveryRecordThatPassesSizeCheck() throws Exception {
+        broker.createTopic("small", Map.of("max.message.bytes", "20000"));
+        sink = openSink(cluster, "small");
+        source = KafkaSource.builder(cluster, "small").build();
+        String largestValue = "x".repeat(19_680);
+        assertThatThrownBy(() -> sink.encodeRecord(largestValue + "x", new ByteWriter()))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("max.message.bytes");
+        List<String> values = new ArrayList<>(Collections.nCopies(500, "y".repeat(1000)));
+        values.add(largestValue);
+        try (StreamWriter writer = openStream(0)) {
+            publishValues(writer, 1, values.toArray(String[]::new));
+            assertVisibleOutput(writer, values.toArray(String[]::new));
+        }
+    }
+
+    @Test
+    void stopsWhenKafkaRefusesStoredRecord() {
+        broker.createTopic("shrunk", Map.of("max.message.bytes", "1000"));
+        ByteWriter stored = new ByteWriter();
+        new KafkaRecordWriter("shrunk".getBytes(UTF_8), stored).writeValue("x".repeat(2000));
+        try (StreamWriter writer = openStream(0)) {
+            assertThatThrownBy(() -> writer.publishRecords(
+                            consumer -> consumer.accept(new ByteReader(stored.toByteArray())), new byte[1]))
+                    .isInstanceOf(ConnectorException.class);
+        }
+        try (StreamWriter writer = openStream(0)) {
+            assertThat(writer.readProgress()).isNull();
+        }
+    }
+
+    @Test
+    void refusesUnusableTopics() {
+        broker.createTopic("compacted", Map.of("cleanup.policy", "compact"));
+        assertThatThrownBy(() -> openSink(cluster, "compacted").encodeRecord("a", new ByteWriter()))
+                .hasMessageContaining("must have a key");
+        KafkaCluster deletedProgress =
+                KafkaCluster.builder(broker.getAddress()).setProgressTopic(topic).build();
+        assertThatThrownBy(() -> openSink(deletedProgress, "compacted")).hasMessageContaining("expected compact");
+        assertThatThrownBy(() -> openSink(cluster, "missing"))
+                .isInstanceOf(ConnectorException.class)
+                .hasMessageContaining("'missing' does not exist");
+    }
+
+    @Test
+    void refusesUnsafeTopicOnSeveralBrokers(@TempDir Path directory) throws Exception {
+        try (TestBroker first = new TestBroker(directory.resolve("first"), null);
+                TestBroker second = new TestBroker(directory.resolve("second"), first)) {
+            second.createTopic(new NewTopic("safe", 1, (short) 2).configs(Map.of("min.insync.replicas", "2")));
+            second.createTopic(new NewTopic("unsafe", 1, (short) 2));
+            KafkaCluster.Builder builder = createClusterBuilder(second.getAddress());
+            openSink(builder.build(), "safe");
+            assertThatThrownBy(() -> openSink(builder.build(), "unsafe"))
+                    .isInstanceOf(ConnectorException.class)
+                    .hasMessageContaining("min.insync.replicas=1");
+            openSink(builder.setAllowsUnsafeTopics(true).build(), "unsafe");
+        }
+    }
+
+    private static KafkaSink<String> openSink(KafkaCluster target, String outputTopic) {
+        KafkaSink<String> newSink = KafkaSink.create(target, outputTopic, (text, writer) -> writer.writeValue(text));
+        newSink.open();
+        return newSink;
+    }
+
+    private StreamWriter openStream(int streamIndex) {
+        return sink.getDestination().openStream(topic, streamIndex);
+    }
+
+    private void publishValues(StreamWriter writer, int progress, String... values) {
+        writer.publishRecords(
+                consumer -> {
+                    for (String value : values) {
+                        ByteWriter bytes = new ByteWriter();
+                        sink.encodeRecord(value, bytes);
+                        consumer.accept(new ByteReader(bytes.toByteArray()));
+                    }
+                },
+                new byte[] {(byte) progress});
+    }
+
+    /** Publishes a last value, and checks that exactly {@code expectedValues} are visible before it. */
+    private void assertVisibleOutput(StreamWriter writer, String... expectedValues) throws InterruptedException {
+        publishValues(writer, 99, "last");
+        try (TestReader reader = openReader()) {
+            List<String> values = reader.readThrough("last");
+            assertThat(values.subList(0, values.size() - 1)).containsExactly(expectedValues);
+        }
+    }
+}

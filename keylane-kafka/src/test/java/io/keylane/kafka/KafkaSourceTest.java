@@ -1,0 +1,152 @@
+package io.keylane.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.PartitionOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+class KafkaSourceTest extends BrokerFixture {
+    @Test
+    void advancesOverAbortedRecordsAndMarkers() throws Exception {
+        produceTransaction(true, "a", "b", "c");
+        produceTransaction(false, "aborted");
+        produceTransaction(true, "d");
+        produceTransaction(false, "aborted");
+        try (TestReader reader = openReader()) {
+            reader.pollUntil(() -> reader.nextOffset == 10);
+            assertThat(reader.readThrough("d")).containsExactly("a", "b", "c", "d");
+        }
+    }
+
+    @Test
+    void resumesAtStoredLatestOffset() throws Exception {
+        produceTransaction(true, "old");
+        try (TestReader reader = openReader()) {
+            reader.pollUntil(() -> reader.nextOffset == 2);
+        }
+        KafkaSource latest = KafkaSource.builder(cluster, topic).startAtLatest().build();
+        List<PartitionOffset> checkpointed = latest.discoverPartitions();
+        produceTransaction(true, "new");
+        try (TestReader reader = new TestReader(latest, checkpointed)) {
+            assertThat(reader.readThrough("new")).containsExactly("new");
+        }
+    }
+
+    @Test
+    void readsBacklogLargerThanQueue() throws Exception {
+        String[] values = IntStream.range(0, 60)
+                .mapToObj(index -> index + "x".repeat(500_000))
+                .toArray(String[]::new);
+        produceTransaction(true, values);
+        try (TestReader reader = openReader()) {
+            assertThat(reader.readThrough(values[59]).equals(List.of(values))).isTrue();
+        }
+    }
+
+    @Test
+    void stopsWhenOffsetsWereDeleted() throws Exception {
+        List<PartitionOffset> checkpointed = source.discoverPartitions();
+        produceTransaction(true, "a", "b");
+        var deletion = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1));
+        try (AdminSession session = broker.openAdmin()) {
+            session.sendRequest(admin -> admin.deleteRecords(deletion).all());
+        }
+        try (TestReader reader = new TestReader(source, checkpointed)) {
+            assertReaderStops(reader, "no longer has the next offsets");
+        }
+    }
+
+    @Test
+    void stopsWhenTopicWasRecreatedBeforeRestore() throws Exception {
+        List<PartitionOffset> checkpointed = source.discoverPartitions();
+        recreateTopic();
+        try (TestReader reader = new TestReader(source, checkpointed)) {
+            assertReaderStops(reader, "was recreated");
+            assertThat(reader.records).isEmpty();
+        }
+    }
+
+    @Test
+    void stopsWhenTopicIsRecreatedWhileReading() throws Exception {
+        produceTransaction(true, "a");
+        try (TestReader reader = openReader()) {
+            reader.readThrough("a");
+            recreateTopic();
+            assertReaderStops(reader, topic);
+            assertThat(reader.records).hasSize(1);
+        }
+    }
+
+    @Test
+    void continuesAfterBrokerRestart() throws Exception {
+        produceTransaction(true, "a");
+        List<PartitionOffset> start = source.discoverPartitions();
+        try (TestReader running = new TestReader(source, start)) {
+            running.readThrough("a");
+            broker.stopServer();
+            try (TestReader openedDuringOutage = new TestReader(source, start)) {
+                broker.startServer();
+                produceTransaction(true, "b");
+                assertThat(running.readThrough("b")).containsExactly("a", "b");
+                assertThat(openedDuringOutage.readThrough("b")).containsExactly("a", "b");
+            }
+        }
+    }
+
+    @Test
+    void namesMissingTopic() {
+        assertThatThrownBy(KafkaSource.builder(cluster, "missing").build()::discoverPartitions)
+                .isInstanceOf(ConnectorException.class)
+                .hasMessageContaining("'missing' does not exist");
+    }
+
+    @Test
+    void namesUnreachableBroker() {
+        broker.stopServer();
+        try {
+            assertThatThrownBy(source::discoverPartitions)
+                    .isInstanceOf(ConnectorException.class)
+                    .hasMessageContainingAll(broker.getAddress(), "no broker answered");
+        } finally {
+            broker.startServer();
+        }
+    }
+
+    private static void assertReaderStops(TestReader reader, String expectedMessage) {
+        assertThatThrownBy(() -> reader.pollUntil(() -> false))
+                .isInstanceOf(ConnectorException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    private void recreateTopic() throws ExecutionException, InterruptedException {
+        try (AdminSession session = broker.openAdmin()) {
+            session.sendRequest(admin -> admin.deleteTopics(List.of(topic)).all());
+        }
+        broker.createTopic(topic, Map.of());
+        produceTransaction(true, "w", "x", "y", "z");
+    }
+
+    private void produceTransaction(boolean isCommitted, String... values)
+            throws ExecutionException, InterruptedException {
+        try (var producer = broker.openProducer(topic)) {
+            producer.beginTransaction();
+            for (String value : values) {
+                producer.send(new ProducerRecord<>(topic, value)).get();
+            }
+            if (isCommitted) {
+                producer.commitTransaction();
+            } else {
+                producer.abortTransaction();
+            }
+        }
+    }
+}

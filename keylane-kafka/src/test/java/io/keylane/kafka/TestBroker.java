@@ -1,0 +1,120 @@
+package io.keylane.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
+import kafka.tools.StorageTool;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Time;
+
+/** A real Kafka broker in the test's JVM. It has a second listener that clients reach through a {@link CommitProxy}. */
+final class TestBroker implements AutoCloseable {
+    private static final String CLUSTER_ID = "a2V5bGFuZS10ZXN0LWlkMQ";
+
+    private final Properties properties = new Properties();
+    private final String address = findFreeAddress();
+    private final String controllerAddress;
+    private final CommitProxy proxy;
+    private KafkaRaftServer server;
+
+    /** Starts a new cluster if {@code controller} is null, and otherwise joins its cluster. */
+    TestBroker(Path directory, TestBroker controller) throws IOException {
+        boolean isController = controller == null;
+        controllerAddress = isController ? findFreeAddress() : controller.controllerAddress;
+        String proxiedAddress = findFreeAddress();
+        proxy = new CommitProxy(Integer.parseInt(proxiedAddress.substring(proxiedAddress.indexOf(':') + 1)));
+        properties.put("process.roles", isController ? "broker,controller" : "broker");
+        properties.put("node.id", isController ? "1" : "2");
+        properties.put("controller.quorum.voters", "1@" + controllerAddress);
+        properties.put("controller.listener.names", "CONTROLLER");
+        properties.put(
+                "listeners",
+                "PLAINTEXT://%s,PROXIED://%s".formatted(address, proxiedAddress)
+                        + (isController ? ",CONTROLLER://" + controllerAddress : ""));
+        properties.put("advertised.listeners", "PLAINTEXT://%s,PROXIED://%s".formatted(address, proxy.getAddress()));
+        properties.put("listener.security.protocol.map", "PLAINTEXT:PLAINTEXT,PROXIED:PLAINTEXT,CONTROLLER:PLAINTEXT");
+        properties.put("log.dirs", Files.createDirectories(directory).resolve("log").toString());
+        properties.put("auto.create.topics.enable", "false");
+        properties.put("broker.heartbeat.interval.ms", "200");
+        properties.put("log.cleaner.dedupe.buffer.size", "2097152");
+        properties.put("transaction.state.log.replication.factor", "1");
+        properties.put("transaction.state.log.min.isr", "1");
+        properties.put("transaction.state.log.num.partitions", "1");
+        Path configFile = directory.resolve("server.properties");
+        try (Writer writer = Files.newBufferedWriter(configFile)) {
+            properties.store(writer, null);
+        }
+        String[] arguments = {"format", "--config", configFile.toString(), "--cluster-id=" + CLUSTER_ID};
+        assertThat(StorageTool.execute(arguments, new PrintStream(OutputStream.nullOutputStream())))
+                .isZero();
+        startServer();
+    }
+
+    static String findFreeAddress() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return "127.0.0.1:" + socket.getLocalPort();
+        }
+    }
+
+    void startServer() {
+        server = new KafkaRaftServer(KafkaConfig.fromProps(properties, false), Time.SYSTEM);
+        server.startup();
+    }
+
+    void stopServer() {
+        server.shutdown();
+        server.awaitShutdown();
+    }
+
+    String getAddress() {
+        return address;
+    }
+
+    CommitProxy getProxy() {
+        return proxy;
+    }
+
+    AdminSession openAdmin() {
+        return new AdminSession(new ClientProperties(address, Map.of()));
+    }
+
+    void createTopic(String topic, Map<String, String> config) {
+        createTopic(new NewTopic(topic, 1, (short) 1).configs(config));
+    }
+
+    void createTopic(NewTopic topic) {
+        try (AdminSession session = openAdmin()) {
+            session.sendRequest(admin -> admin.createTopics(List.of(topic)).all());
+            session.describeTopic(topic.name());
+        }
+    }
+
+    /** Returns a producer with initialized transactions. */
+    KafkaProducer<String, String> openProducer(String transactionalId) {
+        Map<String, Object> config =
+                Map.of("bootstrap.servers", address, "transactional.id", transactionalId, "retry.backoff.ms", 5);
+        var producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+        producer.initTransactions();
+        return producer;
+    }
+
+    @Override
+    public void close() throws IOException {
+        proxy.close();
+        stopServer();
+    }
+}

@@ -1,0 +1,59 @@
+package io.keylane.kafka;
+
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.SourceOutput;
+import io.keylane.api.connector.SourceReader;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** Polls a source as a task does: after an empty poll, only a wake-up makes it poll again. */
+final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, AutoCloseable {
+    private static final int MAX_POLL_RECORD_COUNT = 2;
+
+    private final Semaphore wakeUps = new Semaphore(0);
+    private final SourceReader<ConsumerRecord<byte[], byte[]>> reader;
+    final List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    long nextOffset;
+
+    TestReader(KafkaSource source, List<PartitionOffset> partitions) {
+        reader = source.openReader(partitions, wakeUps::release);
+    }
+
+    void pollUntil(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            if (reader.pollRecords(this, MAX_POLL_RECORD_COUNT) == 0 && !condition.getAsBoolean()) {
+                wakeUps.acquire();
+            }
+        }
+    }
+
+    /** Returns all values so far, once the last one equals {@code lastValue}. */
+    List<String> readThrough(String lastValue) throws InterruptedException {
+        pollUntil(() -> !records.isEmpty() && lastValue.equals(decodeValue(records.get(records.size() - 1))));
+        return records.stream().map(TestReader::decodeValue).toList();
+    }
+
+    private static String decodeValue(ConsumerRecord<byte[], byte[]> record) {
+        return record.value() == null ? null : new String(record.value(), StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public void emitRecord(int partition, long offset, ConsumerRecord<byte[], byte[]> record) {
+        records.add(record);
+        nextOffset = offset + 1;
+    }
+
+    @Override
+    public void advanceOffset(int partition, long offset) {
+        nextOffset = offset;
+    }
+
+    @Override
+    public void close() {
+        reader.close();
+    }
+}
