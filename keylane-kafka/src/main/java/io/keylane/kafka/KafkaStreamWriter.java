@@ -73,7 +73,10 @@ final class KafkaStreamWriter implements StreamWriter {
     @Override
     public void close() {
         progressLog.cancelReads();
-        producer.close(Duration.ZERO);
+        // Even with a zero timeout, the producer waits for its sender thread, which may be in a DNS lookup.
+        Thread closingThread = new Thread(() -> producer.close(Duration.ZERO), "kafka-producer-close");
+        closingThread.setDaemon(true);
+        closingThread.start();
     }
 
     /** Returns a {@link ConnectorException} if a restart would fail in the same way. */

@@ -75,7 +75,8 @@ final class CommitProxy implements AutoCloseable {
     private static byte[] readFrame(Socket socket) throws IOException {
         DataInputStream input = new DataInputStream(socket.getInputStream());
         int length = input.readInt();
-        byte[] frame = ByteBuffer.allocate(Integer.BYTES + length).putInt(length).array();
+        byte[] frame =
+                ByteBuffer.allocate(Integer.BYTES + length).putInt(length).array();
         input.readFully(frame, Integer.BYTES, length);
         return frame;
     }

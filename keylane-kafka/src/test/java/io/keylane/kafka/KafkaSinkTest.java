@@ -70,7 +70,9 @@ class KafkaSinkTest extends BrokerFixture {
                 StreamWriter former = openStream(0)) {
             publishValues(former, 1, "a");
             otherStream.beginTransaction();
-            otherStream.send(new ProducerRecord<>(topic + "-progress", "other", "open")).get();
+            otherStream
+                    .send(new ProducerRecord<>(topic + "-progress", "other", "open"))
+                    .get();
             otherStream.send(new ProducerRecord<>(topic, "abandoned")).get();
             publishValues(former, 2, "b");
             try (StreamWriter current = openStream(0)) {
@@ -139,7 +141,8 @@ class KafkaSinkTest extends BrokerFixture {
                 .setProperty("delivery.timeout.ms", "3000")
                 .setProperty("max.block.ms", "5000")
                 .build();
-        try (StreamWriter former = openSink(shortTimeouts, topic).getDestination().openStream(topic, 0)) {
+        try (StreamWriter former =
+                openSink(shortTimeouts, topic).getDestination().openStream(topic, 0)) {
             publishValues(former, 1, "a");
             broker.stopServer();
             Throwable failure = catchThrowable(() -> publishValues(former, 2, "undelivered"));
@@ -189,8 +192,9 @@ class KafkaSinkTest extends BrokerFixture {
         broker.createTopic("compacted", Map.of("cleanup.policy", "compact"));
         assertThatThrownBy(() -> openSink(cluster, "compacted").encodeRecord("a", new ByteWriter()))
                 .hasMessageContaining("must have a key");
-        KafkaCluster deletedProgress =
-                KafkaCluster.builder(broker.getAddress()).setProgressTopic(topic).build();
+        KafkaCluster deletedProgress = KafkaCluster.builder(broker.getAddress())
+                .setProgressTopic(topic)
+                .build();
         assertThatThrownBy(() -> openSink(deletedProgress, "compacted")).hasMessageContaining("expected compact");
         assertThatThrownBy(() -> openSink(cluster, "missing"))
                 .isInstanceOf(ConnectorException.class)

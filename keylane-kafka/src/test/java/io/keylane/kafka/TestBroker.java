@@ -47,7 +47,8 @@ final class TestBroker implements AutoCloseable {
                         + (isController ? ",CONTROLLER://" + controllerAddress : ""));
         properties.put("advertised.listeners", "PLAINTEXT://%s,PROXIED://%s".formatted(address, proxy.getAddress()));
         properties.put("listener.security.protocol.map", "PLAINTEXT:PLAINTEXT,PROXIED:PLAINTEXT,CONTROLLER:PLAINTEXT");
-        properties.put("log.dirs", Files.createDirectories(directory).resolve("log").toString());
+        properties.put(
+                "log.dirs", Files.createDirectories(directory).resolve("log").toString());
         properties.put("auto.create.topics.enable", "false");
         properties.put("broker.heartbeat.interval.ms", "200");
         properties.put("log.cleaner.dedupe.buffer.size", "2097152");

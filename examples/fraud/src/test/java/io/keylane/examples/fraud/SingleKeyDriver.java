@@ -50,7 +50,8 @@ final class SingleKeyDriver<I, O> implements KeyContext<O> {
     private <V> StateFuture<V> readEntry(State<V> state, Object mapKey) {
         byte[] bytes = entries.get(List.of(state, mapKey));
         V value = bytes == null ? null : state.getValueSerializer().fromBytes(bytes);
-        return () -> value == null || state.computeExpiry(value) <= watermark ? null : value;
+        long expiry = value == null ? State.NO_EXPIRY : state.computeExpiry(value);
+        return () -> expiry != State.NO_EXPIRY && expiry <= watermark ? null : value;
     }
 
     @Override
