@@ -4,7 +4,6 @@ import static io.keylane.node.Await.takeNext;
 import static io.keylane.node.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.node.admin.AdminClient;
 import io.keylane.node.admin.AdminException;
@@ -16,9 +15,9 @@ import io.keylane.node.security.ClusterCredentials;
 import io.keylane.node.security.UntrustedClients;
 import io.keylane.node.transport.NetworkFaults;
 import io.keylane.protocol.message.RaftMessage;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ServerSocket;
@@ -85,7 +84,7 @@ class NodeProcessTest {
     }
 
     private static InetSocketAddress getAddress(int port) {
-        return new InetSocketAddress("127.0.0.1", port);
+        return new InetSocketAddress(NetUtil.LOCALHOST4, port);
     }
 
     @ParameterizedTest(name = "tls={0}")
@@ -200,7 +199,7 @@ class NodeProcessTest {
     @ParameterizedTest
     @ValueSource(strings = {"node.port", "node.admin-port"})
     void namesBusyPort(String settingName) throws IOException {
-        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+        try (ServerSocket listener = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
             String override = settingName + "=" + listener.getLocalPort();
             assertStartupError("Cannot listen on 127.0.0.1 with " + override, override);
         }
@@ -235,8 +234,12 @@ class NodeProcessTest {
             if (cause.equals("sigterm")) {
                 process.toHandle().destroy();
             } else {
-                // The process halts before or after it responds.
-                catchThrowable(() -> client.sendRequest("POST", address, "/fail", Map.of(cause, "")));
+                try {
+                    client.sendRequest("POST", address, "/fail", Map.of(cause, ""));
+                } catch (IOException exception) {
+                    // The process may halt before it responds.
+                    assertThat(exception).isNotInstanceOf(AdminException.class);
+                }
             }
             assertThat(process.errorReader(StandardCharsets.UTF_8).lines())
                     .anyMatch(output -> output.contains(expectedOutput));

@@ -87,6 +87,7 @@ public final class AdminServer implements AutoCloseable {
         handlerThreads.shutdownNow();
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of closing.
     private void initializeChannel(Channel channel, @Nullable SslContext context) {
         if (context != null) {
             channel.pipeline().addLast(context.newHandler(channel.alloc()));

@@ -12,6 +12,7 @@ import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RaftMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.runtime.MessageHandler;
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -35,7 +36,8 @@ final class TestNode implements MessageHandler, AutoCloseable {
         loop = new SocketLoop(name, failures::add);
         transport = new TcpTransport(name, credentials, tls, loop, settings);
         transport.setHandler(this);
-        endpoint = new NodeEndpoint(name, "127.0.0.1", transport.listen(new InetSocketAddress("127.0.0.1", port)));
+        endpoint =
+                new NodeEndpoint(name, "127.0.0.1", transport.listen(new InetSocketAddress(NetUtil.LOCALHOST4, port)));
     }
 
     static Message createCall(long callId) {

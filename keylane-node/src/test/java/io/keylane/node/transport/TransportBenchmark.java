@@ -33,8 +33,10 @@ final class TransportBenchmark {
             client.transport.registerEndpoint(server.endpoint);
             server.transport.setHandler((name, message) -> server.transport.sendMessage(name, TestNode.createCall(0)));
             System.out.println("epoll=" + Epoll.isAvailable() + " boringssl=" + OpenSsl.isAvailable());
-            // Payload bytes, messages in flight, message count.
-            int[][] cases = {{64, 32, 500_000}, {4096, 32, 150_000}, {4096, 1, 10_000}, {1 << 20, 4, 800}};
+            // Payload bytes, messages in flight, message count. Those in flight must fit the send buffer.
+            int[][] cases = {
+                {64, 32, 500_000}, {4096, 32, 150_000}, {4096, 1, 10_000}, {1 << 20, 4, 800}, {6 << 20, 2, 150}
+            };
             for (int[] parameters : cases) {
                 measureMicros(client, parameters[0], parameters[1], 2 * parameters[2]);
                 StringBuilder line =
