@@ -1,9 +1,83 @@
 package io.keylane.protocol.message;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.StorageMessage.Outbox;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import java.util.List;
 
-/** Messages between storage nodes. */
+/**
+ * Messages between storage nodes. A lagging replica pulls one bounded page at a time, for many shards at once. Each
+ * request states where to continue, so it can be repeated. A response has the {@code requestId} of its request.
+ */
 public sealed interface RepairMessage extends Message {
-    /** Asks a peer for the committed segments of {@code shards} that follow {@code after}. */
-    record SegmentRequest(int jobId, long requestId, int[] shards, CheckpointId after) implements RepairMessage {}
+    int jobId();
+
+    long requestId();
+
+    /** Returns what the sender knows. It commits segments that the receiver holds only as staged. */
+    JobProgress progress();
+
+    @Override
+    default boolean isBulk() {
+        return true;
+    }
+
+    /** {@code commits} has the highest known committed checkpoint of each recent attempt, in ascending order. */
+    record JobProgress(List<CheckpointId> commits, long publishedEpoch) {}
+
+    /** The segments of several shards at one checkpoint. */
+    record SegmentBatch(CheckpointId checkpoint, CheckpointId parent, long watermark, List<Segment> segments) {}
+
+    /** The requester has {@code shard} committed through {@code committedEpoch}, and staged through {@code tip}. */
+    record ShardTip(int shard, long committedEpoch, CheckpointId tip) {}
+
+    /** Asks for the logged segments after each tip, committed or not. */
+    record SegmentRequest(int jobId, long requestId, JobProgress progress, List<ShardTip> tips)
+            implements RepairMessage {}
+
+    /**
+     * Segments in log order.
+     *
+     * @param snapshotShards shards for which the log does not reach back far enough, but a snapshot would help
+     */
+    record SegmentResponse(
+            int jobId,
+            long requestId,
+            JobProgress progress,
+            List<SegmentBatch> batches,
+            boolean isLast,
+            int[] snapshotShards)
+            implements RepairMessage {}
+
+    /**
+     * With an empty {@code fromKey}, the start of any snapshot at or after {@code checkpoint}. Otherwise a key in the
+     * snapshot at exactly {@code checkpoint} that the previous response left unfinished.
+     */
+    record SnapshotCursor(int shard, CheckpointId checkpoint, byte[] fromKey) {}
+
+    record SnapshotRequest(int jobId, long requestId, JobProgress progress, List<SnapshotCursor> cursors)
+            implements RepairMessage {}
+
+    /** Entries of one shard in key order. It has at least one entry unless {@code isLast}. */
+    record SnapshotPage(int shard, CheckpointId checkpoint, long watermark, byte[] entries, boolean isLast) {}
+
+    /** Only the last page can be unfinished. A shard that is neither here nor refused did not fit. */
+    record SnapshotResponse(
+            int jobId, long requestId, JobProgress progress, List<SnapshotPage> pages, int[] refusedShards)
+            implements RepairMessage {}
+
+    /**
+     * The non-empty outboxes of the committed epochs in {@code (afterEpoch, throughEpoch]}, in ascending order.
+     *
+     * @param position the requester's committed checkpoint, at or after {@code throughEpoch}
+     */
+    record OutboxRange(int shard, CheckpointId position, long afterEpoch, long throughEpoch, List<Outbox> outboxes) {}
+
+    /** Asks for the unpublished outboxes that precede an imported snapshot. Its ranges have no outboxes. */
+    record OutboxCopyRequest(int jobId, long requestId, JobProgress progress, List<OutboxRange> ranges)
+            implements RepairMessage {}
+
+    /** A range may have a higher {@code afterEpoch} than requested, or be missing. */
+    record OutboxCopyResponse(int jobId, long requestId, JobProgress progress, List<OutboxRange> ranges)
+            implements RepairMessage {}
 }

@@ -1,0 +1,28 @@
+package io.keylane.storage;
+
+import io.keylane.storage.runtime.StoreProvider;
+import io.keylane.store.StateStore;
+import io.keylane.store.StateStores;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens the production store in {@code directory}. */
+record DirectoryStoreProvider(Path directory, long cacheBytes, MeterRegistry meters) implements StoreProvider {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryStoreProvider.class);
+
+    @Override
+    public StateStore openStore() {
+        return StateStores.open(directory, cacheBytes, meters);
+    }
+
+    @Override
+    public void quarantineStore() throws IOException {
+        Path parent = Files.createTempDirectory(directory.resolve("..").normalize(), "corrupt-");
+        Path target = Files.move(directory, parent.resolve(directory.getFileName()));
+        LOGGER.error("Moved the corrupt store to {}. Delete it when no shard is under-replicated", target);
+    }
+}

@@ -1,0 +1,209 @@
+package io.keylane.storage;
+
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.ControlMessage.StorageDirective;
+import io.keylane.protocol.message.ControlMessage.StorageJobReport;
+import io.keylane.protocol.message.ControlMessage.StorageReport;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.RepairMessage;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.StorageMessage.Status;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.MessageHandler;
+import io.keylane.storage.latency.LatencyProfile;
+import io.keylane.storage.latency.ResponseScheduler;
+import io.keylane.storage.read.Refusals;
+import io.keylane.storage.replica.JobRecovery;
+import io.keylane.storage.replica.JobReplica;
+import io.keylane.storage.runtime.Disk;
+import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.runtime.StorageMetrics;
+import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.storage.runtime.StoreProvider;
+import io.keylane.store.StoreException;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state machine of a storage node.
+ *
+ * <p>When the store fails, the node drops all its state and opens the disk again, as a restart would. Meanwhile it
+ * refuses requests and reports the failure. Corruption that cannot be confined to a shard, and that survives one
+ * reopening, moves the store aside; the node then repairs all shards from its log and its peers.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+public final class StorageNode implements MessageHandler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StorageNode.class);
+    private static final int CORRUPTION_COUNT_BEFORE_QUARANTINE = 2;
+
+    private final Environment environment;
+    private final List<NodeEndpoint> coordinators;
+    private final String zone;
+    private final StorageSettings settings;
+    private final Disk disk;
+    private final StoreProvider storeProvider;
+    private final StorageMetrics metrics;
+    private final ResponseScheduler scheduler;
+    private final long incarnation;
+    private CompletableFuture<Boolean> contextClosed = CompletableFuture.completedFuture(true);
+    private @Nullable StorageContext context;
+    private @Nullable StorageService service;
+    private String storeFailure = "";
+    private int corruptionCount;
+    private boolean isStopped;
+
+    public StorageNode(
+            Environment environment,
+            List<NodeEndpoint> coordinators,
+            String zone,
+            StorageSettings settings,
+            Disk disk,
+            StoreProvider storeProvider,
+            MeterRegistry meters) {
+        this.environment = environment;
+        this.coordinators = coordinators;
+        this.zone = zone;
+        this.settings = settings;
+        this.disk = disk;
+        this.storeProvider = storeProvider;
+        this.metrics = new StorageMetrics(meters);
+        this.scheduler = new ResponseScheduler(
+                environment.getMainLoop(),
+                environment.createRandom(),
+                settings.reads().tickNanos(),
+                LatencyProfile.NONE);
+        this.incarnation = environment.createRandom().nextLong();
+    }
+
+    /** Sets the transport's handler, and starts to open the store and replay the logs. */
+    public void start() {
+        coordinators.forEach(environment.getTransport()::registerEndpoint);
+        environment.getTransport().setHandler(this);
+        openDisk();
+        sendPeriodicReport();
+    }
+
+    public void setLatencyProfile(LatencyProfile profile) {
+        scheduler.setProfile(profile);
+    }
+
+    /** Returns a future that completes, on another loop, when the store is closed. */
+    public CompletableFuture<?> stop() {
+        isStopped = true;
+        closeDisk();
+        return contextClosed;
+    }
+
+    @Override
+    public void handleMessage(String senderName, Message message) {
+        if (message instanceof StorageMessage request) {
+            if (Refusals.isRequest(request) && (service == null || !service.tryHandleRequest(senderName, request))) {
+                environment.getTransport().sendMessage(senderName, Refusals.createRefusal(request, Status.UNAVAILABLE));
+            }
+        } else if (service != null && message instanceof RepairMessage repair) {
+            service.handleRepairMessage(senderName, repair);
+        } else if (service != null
+                && ((message instanceof StorageDirective directive && service.handleDirective(directive))
+                        || (message instanceof PlacementUpdate update && service.handlePlacement(update)))) {
+            sendReport();
+        }
+    }
+
+    @Override
+    public void handleDisconnect(String nodeName) {
+        if (service != null) {
+            service.handleDisconnect(nodeName);
+        }
+    }
+
+    private void openDisk() {
+        if (isStopped) {
+            return;
+        }
+        boolean quarantinesStore = corruptionCount >= CORRUPTION_COUNT_BEFORE_QUARANTINE;
+        if (quarantinesStore) {
+            corruptionCount = 0;
+        }
+        metrics.stagedMemoryBytes.set(0);
+        StorageContext newContext = new StorageContext(environment, settings, metrics, disk, this::handleStoreFailure);
+        context = newContext;
+        newContext.computeResult(newContext.getLogLoop(), () -> recoverJobs(newContext, quarantinesStore), jobs -> {
+            LOGGER.info("Opened the store and the logs of {} jobs", jobs.size());
+            storeFailure = "";
+            service = new StorageService(newContext, scheduler, jobs);
+            sendReport();
+        });
+    }
+
+    /** Runs on the log loop. */
+    private List<JobReplica> recoverJobs(StorageContext newContext, boolean quarantinesStore) {
+        try {
+            if (quarantinesStore) {
+                storeProvider.quarantineStore();
+            }
+            newContext.openStore(storeProvider);
+            return JobRecovery.recoverJobs(newContext);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("Cannot open the data directory: " + exception, exception);
+        }
+    }
+
+    private void handleStoreFailure(RuntimeException exception) {
+        String failure = String.valueOf(exception.getMessage());
+        if (!failure.equals(storeFailure)) {
+            LOGGER.error("The disk failed; the node refuses all requests until it has reopened it", exception);
+        }
+        storeFailure = failure;
+        if (exception instanceof StoreException storeException && storeException.isCorruption()) {
+            metrics.corruptions.increment();
+            corruptionCount++;
+        }
+        closeDisk();
+        var unused = contextClosed.thenRun(
+                () -> environment.getMainLoop().schedule(settings.diskRetryNanos(), this::openDisk));
+        sendReport();
+    }
+
+    private void closeDisk() {
+        if (context != null) {
+            CompletableFuture<Boolean> closed = new CompletableFuture<>();
+            contextClosed = closed;
+            context.close(() -> closed.complete(true));
+        }
+        context = null;
+        service = null;
+    }
+
+    private void sendPeriodicReport() {
+        if (!isStopped) {
+            sendReport();
+            environment.getMainLoop().schedule(settings.reportIntervalNanos(), this::sendPeriodicReport);
+        }
+    }
+
+    /** The first report waits for recovery, so that it does not describe an empty disk. */
+    private void sendReport() {
+        if (service == null && storeFailure.isEmpty()) {
+            return;
+        }
+        List<StorageJobReport> jobs = service == null ? List.of() : service.createJobReports();
+        metrics.laggingShards.set(
+                jobs.stream().mapToLong(job -> job.laggingShards().length).sum());
+        StorageReport report = new StorageReport(
+                environment.getEndpoint(),
+                zone,
+                incarnation,
+                jobs,
+                (long) metrics.repairedBytes.count(),
+                service == null ? storeFailure : service.getLogFailure());
+        coordinators.forEach(coordinator -> environment.getTransport().sendMessage(coordinator.name(), report));
+    }
+}

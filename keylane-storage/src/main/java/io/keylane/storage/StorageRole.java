@@ -1,0 +1,130 @@
+package io.keylane.storage;
+
+import io.keylane.node.NodeContext;
+import io.keylane.node.NodeRole;
+import io.keylane.node.config.CommonSettings;
+import io.keylane.node.config.Configuration;
+import io.keylane.node.config.Setting;
+import io.keylane.node.config.SettingParsers;
+import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.storage.latency.LatencyProfile;
+import io.keylane.storage.runtime.FileDisk;
+import io.keylane.storage.runtime.StorageSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Runs a {@link StorageNode} on the node's data directory. */
+public final class StorageRole implements NodeRole {
+    public static final Setting<Long> CACHE = new Setting<>(
+            "storage.cache",
+            "680MiB",
+            "Memory for the store's memtables, caches, indexes and filters.",
+            SettingParsers.createByteSizeParser("16MiB", "4096GiB"));
+    public static final Setting<LatencyProfile> LATENCY = new Setting<>(
+            "storage.latency",
+            "none",
+            "Injected latency: none, remote, fixed:50ms, uniform:2ms-10ms or a mixture.",
+            LatencyProfile::parse);
+    public static final Setting<Duration> LATENCY_TICK = new Setting<>(
+            "storage.latency-tick",
+            "2ms",
+            "Injected delays are rounded up to this; a task gets one read response per tick.",
+            SettingParsers.createDurationParser("1ms", "100ms"));
+    public static final Setting<Integer> READER_THREADS = new Setting<>(
+            "storage.reader-threads",
+            "16",
+            "The most threads that read the store at once. One runs while reads do not block.",
+            SettingParsers.createIntParser(1, 1024));
+    public static final Setting<Long> LOG_FLUSH_SIZE = new Setting<>(
+            "storage.log-flush-size",
+            "1GiB",
+            "The size of a job's log beyond the store's flushed position at which a flush is forced.",
+            SettingParsers.createByteSizeParser("1MiB", "64GiB"));
+    public static final Setting<Long> LOG_RETENTION_SIZE = new Setting<>(
+            "storage.log-retention-size",
+            "1GiB",
+            "The size of a job's log that is kept so that peers can catch up without a snapshot.",
+            SettingParsers.createByteSizeParser("1MiB", "64GiB"));
+    public static final Setting<Long> REPAIR_RATE = new Setting<>(
+            "storage.repair-rate",
+            "128MiB",
+            "Snapshot bytes per second that this node copies from peers while checkpoints complete.",
+            SettingParsers.createByteSizeParser("1MiB", "64GiB"));
+
+    private static final long STOP_TIMEOUT_SECONDS = 60;
+
+    @Override
+    public String getName() {
+        return "storage";
+    }
+
+    @Override
+    public List<Setting<?>> getSettings() {
+        return List.of(CACHE, LATENCY, LATENCY_TICK, READER_THREADS, LOG_FLUSH_SIZE, LOG_RETENTION_SIZE, REPAIR_RATE);
+    }
+
+    @Override
+    public AutoCloseable start(NodeContext context) throws IOException {
+        Configuration configuration = context.getConfiguration();
+        EventLoop mainLoop = context.getEnvironment().getMainLoop();
+        FileDisk disk = new FileDisk(context.getDataDirectory().resolve("log"));
+        StorageNode node = CompletableFuture.supplyAsync(() -> startNode(context, configuration, disk), mainLoop)
+                .join();
+        context.addAdminRoute("POST", "/latency", parameters -> {
+            LatencyProfile profile = LatencyProfile.parse(parameters.getOrDefault("spec", ""));
+            CompletableFuture.runAsync(() -> node.setLatencyProfile(profile), mainLoop)
+                    .join();
+            return Map.of("latency", profile.toString());
+        });
+        return () -> {
+            CompletableFuture.supplyAsync(node::stop, mainLoop)
+                    .thenCompose(storeClosed -> storeClosed)
+                    .get(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            disk.close();
+        };
+    }
+
+    private static StorageNode startNode(NodeContext context, Configuration configuration, FileDisk disk) {
+        StorageNode node = new StorageNode(
+                context.getEnvironment(),
+                context.getCoordinators(),
+                configuration.get(CommonSettings.ZONE),
+                createSettings(configuration),
+                disk,
+                new DirectoryStoreProvider(
+                        context.getDataDirectory().resolve("store"),
+                        configuration.get(CACHE),
+                        context.getMeterRegistry()),
+                context.getMeterRegistry());
+        node.setLatencyProfile(configuration.get(LATENCY));
+        node.start();
+        return node;
+    }
+
+    private static StorageSettings createSettings(Configuration configuration) {
+        StorageSettings defaults = StorageSettings.DEFAULT;
+        long flushBytes = configuration.get(LOG_FLUSH_SIZE);
+        StorageSettings.Reads reads = defaults.reads();
+        StorageSettings.Repair repair = defaults.repair();
+        return defaults.withLog(new StorageSettings.Log(
+                        Math.min(defaults.log().fileBytes(), flushBytes / 4),
+                        flushBytes,
+                        configuration.get(LOG_RETENTION_SIZE)))
+                .withReads(new StorageSettings.Reads(
+                        configuration.get(LATENCY_TICK).toNanos(),
+                        reads.floorWaitNanos(),
+                        configuration.get(READER_THREADS),
+                        reads.queuedBytes(),
+                        reads.responseBytes()))
+                .withRepair(new StorageSettings.Repair(
+                        repair.delayNanos(),
+                        repair.lagNanos(),
+                        repair.timeoutNanos(),
+                        repair.pageBytes(),
+                        configuration.get(REPAIR_RATE)));
+    }
+}

@@ -1,0 +1,114 @@
+package io.keylane.storage;
+
+import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.ControlMessage.StorageDirective;
+import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
+import io.keylane.protocol.message.ControlMessage.StorageJobReport;
+import io.keylane.protocol.message.RepairMessage;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.StorageMessage.OutboxRequest;
+import io.keylane.protocol.message.StorageMessage.ReadRequest;
+import io.keylane.protocol.message.StorageMessage.ScanRequest;
+import io.keylane.protocol.message.StorageMessage.StageRequest;
+import io.keylane.storage.latency.ResponseScheduler;
+import io.keylane.storage.read.ReadService;
+import io.keylane.storage.repair.RepairThrottle;
+import io.keylane.storage.replica.JobReplica;
+import io.keylane.storage.runtime.StorageContext;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Routes messages to the jobs of an open store. Thread ownership: the main loop. */
+final class StorageService {
+    private final StorageContext context;
+    private final ResponseScheduler scheduler;
+    private final ReadService reads;
+    private final RepairThrottle throttle;
+    private final Map<Integer, HostedJob> jobs = new TreeMap<>();
+    private long directiveTerm = Long.MIN_VALUE;
+    private long directiveSequenceNumber;
+
+    StorageService(StorageContext context, ResponseScheduler scheduler, List<JobReplica> recoveredJobs) {
+        this.context = context;
+        this.scheduler = scheduler;
+        this.reads = new ReadService(context, scheduler);
+        this.throttle = new RepairThrottle(context.getSettings().repair().bytesPerSecond(), context.getNanos());
+        recoveredJobs.forEach(job -> jobs.put(job.getJobId(), new HostedJob(context, job, scheduler, throttle)));
+        runMaintenance();
+    }
+
+    /** Returns false if the job is unknown. */
+    boolean tryHandleRequest(String senderName, StorageMessage request) {
+        HostedJob job = jobs.get(request.client().jobId());
+        if (job == null) {
+            return false;
+        }
+        if (request instanceof ReadRequest read) {
+            reads.handleRead(senderName, job.replica, read);
+        } else if (request instanceof StageRequest stage) {
+            job.stager.handleRequest(senderName, stage);
+        } else if (request instanceof ScanRequest scan) {
+            reads.handleScan(senderName, job.replica, scan);
+        } else if (request instanceof OutboxRequest outbox) {
+            reads.handleOutboxRequest(senderName, job.replica, outbox);
+        }
+        return true;
+    }
+
+    void handleRepairMessage(String senderName, RepairMessage message) {
+        getOrCreateJob(message.jobId()).handleRepairMessage(senderName, message);
+    }
+
+    /** Returns whether the placement is new. */
+    boolean handlePlacement(PlacementUpdate update) {
+        return getOrCreateJob(update.jobId()).control.handlePlacement(update.placement());
+    }
+
+    /** Returns whether the directive names a new job. */
+    boolean handleDirective(StorageDirective directive) {
+        boolean isLatest = directive.term() > directiveTerm
+                || (directive.term() == directiveTerm && directive.sequenceNumber() >= directiveSequenceNumber);
+        if (isLatest) {
+            directiveTerm = directive.term();
+            directiveSequenceNumber = directive.sequenceNumber();
+        }
+        int jobCount = jobs.size();
+        for (StorageJobDirective jobDirective : directive.jobs()) {
+            getOrCreateJob(jobDirective.jobId()).control.handleDirective(jobDirective, isLatest);
+        }
+        return jobs.size() > jobCount;
+    }
+
+    void handleDisconnect(String nodeName) {
+        jobs.values().forEach(job -> job.repairClient.handleDisconnect(nodeName));
+    }
+
+    List<StorageJobReport> createJobReports() {
+        return jobs.values().stream().map(job -> job.control.createReport()).toList();
+    }
+
+    /** Returns why a log cannot be written, or an empty string. */
+    String getLogFailure() {
+        return jobs.values().stream()
+                .map(job -> job.replica.getLog().getFailure())
+                .filter(failure -> !failure.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
+    private HostedJob getOrCreateJob(int jobId) {
+        return jobs.computeIfAbsent(
+                jobId, id -> new HostedJob(context, new JobReplica(context, id), scheduler, throttle));
+    }
+
+    private void runMaintenance() {
+        jobs.values().forEach(HostedJob::runMaintenance);
+        context.getMetrics()
+                .logBytes
+                .set(jobs.values().stream()
+                        .mapToLong(job -> job.replica.getLog().getDiskBytes())
+                        .sum());
+        context.schedule(context.getSettings().repair().delayNanos() / 2, this::runMaintenance);
+    }
+}

@@ -1,0 +1,5 @@
+/** Injected response latency. */
+@NullMarked
+package io.keylane.storage.latency;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,182 @@
+package io.keylane.storage.log;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RepairMessage.JobProgress;
+import io.keylane.protocol.message.RepairMessage.OutboxRange;
+import io.keylane.protocol.message.RepairMessage.SegmentBatch;
+import io.keylane.protocol.message.StorageMessage.Outbox;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+
+/**
+ * The format of log records. A file is a sequence of them.
+ *
+ * <pre>
+ * header:  payload length, CRC-32C of the payload, CRC-32C of the header (4 bytes each)
+ * payload: format version, record type (1 byte each), fields (variable-width numbers)
+ * </pre>
+ *
+ * The header's checksum also covers the file name and the record's offset. So recovery can search for the next record
+ * after a damaged one, and misplaced or stale disk blocks are never taken for records.
+ */
+final class LogCodec {
+    static final int HEADER_BYTES = 12;
+
+    private static final int FORMAT_VERSION = 1;
+    private static final int SEGMENTS_TYPE = 1;
+    private static final int JOB_STATE_TYPE = 2;
+    private static final int OUTBOXES_TYPE = 3;
+
+    private LogCodec() {}
+
+    /** Appends the record for {@code fileOffset}, and returns its length. */
+    static int writeRecord(ByteWriter writer, LogRecord record, String fileName, long fileOffset) {
+        int start = writer.getSize();
+        writer.writeBytes(new byte[HEADER_BYTES]);
+        writer.writeByte(FORMAT_VERSION);
+        writeFields(writer, record);
+        int payloadLength = writer.getSize() - start - HEADER_BYTES;
+        int payloadChecksum = computeChecksum(writer.getArray(), start + HEADER_BYTES, payloadLength);
+        ByteBuffer.wrap(writer.getArray(), start, HEADER_BYTES)
+                .putInt(payloadLength)
+                .putInt(payloadChecksum)
+                .putInt(computeHeaderChecksum(payloadLength, payloadChecksum, fileName, fileOffset));
+        return HEADER_BYTES + payloadLength;
+    }
+
+    /** Returns the length of the intact record at index {@code start}, or -1 if there is none. */
+    static int findRecordLength(byte[] bytes, int start, String fileName, long fileOffset) {
+        if (bytes.length - start <= HEADER_BYTES) {
+            return -1;
+        }
+        ByteReader header = new ByteReader(bytes, start, HEADER_BYTES);
+        int payloadLength = header.readInt();
+        int payloadChecksum = header.readInt();
+        boolean isIntact = payloadLength > 0
+                && payloadLength <= bytes.length - start - HEADER_BYTES
+                && header.readInt() == computeHeaderChecksum(payloadLength, payloadChecksum, fileName, fileOffset)
+                && payloadChecksum == computeChecksum(bytes, start + HEADER_BYTES, payloadLength);
+        return isIntact ? HEADER_BYTES + payloadLength : -1;
+    }
+
+    /** Decodes an intact record. Throws {@link MalformedBytesException} if another format version wrote it. */
+    static LogRecord readRecord(byte[] bytes, int start, int length) {
+        ByteReader reader = new ByteReader(bytes, start + HEADER_BYTES, length - HEADER_BYTES);
+        int version = reader.readByte();
+        if (version != FORMAT_VERSION) {
+            throw new MalformedBytesException(
+                    "Cannot read a log record with formatVersion=%d: expected %d".formatted(version, FORMAT_VERSION));
+        }
+        int type = reader.readByte();
+        return switch (type) {
+            case SEGMENTS_TYPE ->
+                new LogRecord.Segments(new SegmentBatch(
+                        readCheckpoint(reader),
+                        readCheckpoint(reader),
+                        reader.readSignedVarLong(),
+                        readList(reader, () -> readSegment(reader))));
+            case JOB_STATE_TYPE ->
+                new LogRecord.JobState(
+                        reader.readVarInt(),
+                        reader.readVarInt(),
+                        new JobProgress(readList(reader, () -> readCheckpoint(reader)), reader.readVarLong()));
+            case OUTBOXES_TYPE -> new LogRecord.Outboxes(readList(reader, () -> readRange(reader)));
+            default -> throw new MalformedBytesException("Cannot read a log record of unknown type=" + type);
+        };
+    }
+
+    private static void writeFields(ByteWriter writer, LogRecord record) {
+        if (record instanceof LogRecord.Segments segments) {
+            SegmentBatch batch = segments.batch();
+            writer.writeByte(SEGMENTS_TYPE);
+            writeCheckpoint(writer, batch.checkpoint());
+            writeCheckpoint(writer, batch.parent());
+            writer.writeSignedVarLong(batch.watermark());
+            writeList(writer, batch.segments(), segment -> writeSegment(writer, segment));
+        } else if (record instanceof LogRecord.JobState state) {
+            writer.writeByte(JOB_STATE_TYPE);
+            writer.writeVarLong(state.highestAttempt());
+            writer.writeVarLong(state.placementVersion());
+            writeList(writer, state.progress().commits(), commit -> writeCheckpoint(writer, commit));
+            writer.writeVarLong(state.progress().publishedEpoch());
+        } else {
+            writer.writeByte(OUTBOXES_TYPE);
+            writeList(writer, ((LogRecord.Outboxes) record).ranges(), range -> writeRange(writer, range));
+        }
+    }
+
+    private static void writeSegment(ByteWriter writer, Segment segment) {
+        writer.writeVarLong(segment.shard());
+        writer.writeSizedBytes(segment.entries(), 0, segment.entries().length);
+        writer.writeSizedBytes(segment.outbox(), 0, segment.outbox().length);
+    }
+
+    private static Segment readSegment(ByteReader reader) {
+        return new Segment(reader.readVarInt(), reader.readSizedBytes(), reader.readSizedBytes());
+    }
+
+    private static void writeRange(ByteWriter writer, OutboxRange range) {
+        writer.writeVarLong(range.shard());
+        writeCheckpoint(writer, range.position());
+        writer.writeVarLong(range.afterEpoch());
+        writer.writeVarLong(range.throughEpoch());
+        writeList(writer, range.outboxes(), outbox -> {
+            writer.writeVarLong(outbox.epoch());
+            writer.writeSizedBytes(outbox.bytes(), 0, outbox.bytes().length);
+        });
+    }
+
+    private static OutboxRange readRange(ByteReader reader) {
+        return new OutboxRange(
+                reader.readVarInt(),
+                readCheckpoint(reader),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                readList(reader, () -> new Outbox(reader.readVarLong(), reader.readSizedBytes())));
+    }
+
+    private static void writeCheckpoint(ByteWriter writer, CheckpointId checkpoint) {
+        writer.writeVarLong(checkpoint.attempt());
+        writer.writeVarLong(checkpoint.epoch());
+    }
+
+    private static CheckpointId readCheckpoint(ByteReader reader) {
+        return new CheckpointId(reader.readVarInt(), reader.readVarLong());
+    }
+
+    private static <T> void writeList(ByteWriter writer, List<T> elements, Consumer<T> elementWriter) {
+        writer.writeVarLong(elements.size());
+        elements.forEach(elementWriter);
+    }
+
+    private static <T> List<T> readList(ByteReader reader, Supplier<T> elementReader) {
+        List<T> elements = new ArrayList<>();
+        for (int count = reader.readVarInt(); count > 0; count--) {
+            elements.add(elementReader.get());
+        }
+        return elements;
+    }
+
+    private static int computeHeaderChecksum(int payloadLength, int payloadChecksum, String fileName, long fileOffset) {
+        ByteWriter fields = new ByteWriter();
+        fields.writeInt(payloadLength);
+        fields.writeInt(payloadChecksum);
+        fields.writeLong(fileOffset);
+        fields.writeUtf8(fileName);
+        return computeChecksum(fields.getArray(), 0, fields.getSize());
+    }
+
+    private static int computeChecksum(byte[] bytes, int offset, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, offset, length);
+        return (int) checksum.getValue();
+    }
+}

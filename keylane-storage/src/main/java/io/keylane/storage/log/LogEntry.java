@@ -1,0 +1,60 @@
+package io.keylane.storage.log;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import java.util.List;
+
+/** The location and summary of one record. The log loop sets the offset and length before the entry is durable. */
+public final class LogEntry {
+    private final long sequenceNumber;
+    private final String fileName;
+    private final CheckpointId checkpoint;
+    private final int[] shards;
+    private long offset;
+    private int length;
+
+    LogEntry(long sequenceNumber, String fileName, LogRecord record) {
+        this.sequenceNumber = sequenceNumber;
+        this.fileName = fileName;
+        List<Segment> segments = List.of();
+        CheckpointId batchCheckpoint = CheckpointId.INITIAL;
+        if (record instanceof LogRecord.Segments segmentsRecord) {
+            segments = segmentsRecord.batch().segments();
+            batchCheckpoint = segmentsRecord.batch().checkpoint();
+        }
+        checkpoint = batchCheckpoint;
+        shards = segments.stream().mapToInt(Segment::shard).toArray();
+    }
+
+    /** Returns a number that grows in log order, until the log is opened again. */
+    public long getSequenceNumber() {
+        return sequenceNumber;
+    }
+
+    /** Returns the checkpoint of the record's segments, or {@link CheckpointId#INITIAL} for other records. */
+    public CheckpointId getCheckpoint() {
+        return checkpoint;
+    }
+
+    /** Returns the shard of each segment. The caller must not modify the array. */
+    public int[] getShards() {
+        return shards;
+    }
+
+    public String getFileName() {
+        return fileName;
+    }
+
+    long getOffset() {
+        return offset;
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    void setLocation(long newOffset, int newLength) {
+        offset = newOffset;
+        length = newLength;
+    }
+}

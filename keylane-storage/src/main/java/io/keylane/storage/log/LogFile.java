@@ -1,0 +1,82 @@
+package io.keylane.storage.log;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RepairMessage.OutboxRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The in-memory index of one file of a job's log. */
+public final class LogFile {
+    private static final Pattern NAME_PATTERN = Pattern.compile("job-(\\d{1,10})-(\\d{12})\\.log");
+
+    private final int jobId;
+    private final long number;
+    private final String name;
+    private final List<LogEntry> entries = new ArrayList<>();
+    private CheckpointId maxCheckpoint = CheckpointId.INITIAL;
+    private long maxEpoch;
+    private long weightBytes;
+
+    LogFile(int jobId, long number) {
+        this.jobId = jobId;
+        this.number = number;
+        this.name = String.format(Locale.ROOT, "job-%d-%012d.log", jobId, number);
+    }
+
+    /** Returns null if {@code name} is not the name of a log file. */
+    static @Nullable LogFile parseName(String name) {
+        Matcher matcher = NAME_PATTERN.matcher(name);
+        return matcher.matches()
+                ? new LogFile(Integer.parseInt(matcher.group(1)), Long.parseLong(matcher.group(2)))
+                : null;
+    }
+
+    LogEntry addEntry(long sequenceNumber, LogRecord record) {
+        LogEntry entry = new LogEntry(sequenceNumber, name, record);
+        entries.add(entry);
+        weightBytes += record.getWeightBytes();
+        if (entry.getCheckpoint().isAfter(maxCheckpoint)) {
+            maxCheckpoint = entry.getCheckpoint();
+        }
+        maxEpoch = Math.max(maxEpoch, entry.getCheckpoint().epoch());
+        if (record instanceof LogRecord.Outboxes outboxes) {
+            for (OutboxRange range : outboxes.ranges()) {
+                maxEpoch = Math.max(maxEpoch, range.throughEpoch());
+            }
+        }
+        return entry;
+    }
+
+    int getJobId() {
+        return jobId;
+    }
+
+    long getNumber() {
+        return number;
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public List<LogEntry> getEntries() {
+        return entries;
+    }
+
+    public CheckpointId getMaxCheckpoint() {
+        return maxCheckpoint;
+    }
+
+    /** Returns the highest epoch of any segment or outbox. An aborted attempt can put it above the checkpoint's. */
+    public long getMaxEpoch() {
+        return maxEpoch;
+    }
+
+    public long getWeightBytes() {
+        return weightBytes;
+    }
+}

@@ -1,0 +1,80 @@
+package io.keylane.storage.log;
+
+import io.keylane.protocol.message.RepairMessage.OutboxRange;
+import io.keylane.protocol.message.RepairMessage.SegmentBatch;
+import io.keylane.protocol.message.StorageMessage.Outbox;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.storage.runtime.StorageContext;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads durable records, and caches the last one. Each method returns null if the record is corrupt or unreadable.
+ * Methods block. Not thread-safe.
+ */
+public final class LogReader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogReader.class);
+
+    private final StorageContext context;
+    private long cachedSequenceNumber = -1;
+    private @Nullable LogRecord cachedRecord;
+
+    public LogReader(StorageContext context) {
+        this.context = context;
+    }
+
+    public @Nullable SegmentBatch readBatch(LogEntry entry) {
+        return readRecord(entry) instanceof LogRecord.Segments segments ? segments.batch() : null;
+    }
+
+    public @Nullable Segment readSegment(LogEntry entry, int shard) {
+        SegmentBatch batch = readBatch(entry);
+        if (batch != null) {
+            for (Segment segment : batch.segments()) {
+                if (segment.shard() == shard) {
+                    return segment;
+                }
+            }
+        }
+        return null;
+    }
+
+    public @Nullable Outbox readOutbox(LogEntry entry, int shard, long epoch) {
+        if (readRecord(entry) instanceof LogRecord.Outboxes outboxes) {
+            return outboxes.ranges().stream()
+                    .filter(range -> range.shard() == shard)
+                    .map(OutboxRange::outboxes)
+                    .flatMap(List::stream)
+                    .filter(outbox -> outbox.epoch() == epoch)
+                    .findFirst()
+                    .orElse(null);
+        }
+        Segment segment = readSegment(entry, shard);
+        return segment == null ? null : new Outbox(epoch, segment.outbox());
+    }
+
+    private @Nullable LogRecord readRecord(LogEntry entry) {
+        if (entry.getSequenceNumber() != cachedSequenceNumber) {
+            cachedSequenceNumber = entry.getSequenceNumber();
+            cachedRecord = null;
+            try {
+                byte[] bytes = context.getDisk().readBytes(entry.getFileName(), entry.getOffset(), entry.getLength());
+                if (LogCodec.findRecordLength(bytes, 0, entry.getFileName(), entry.getOffset()) != bytes.length) {
+                    throw new IOException("Checksum mismatch");
+                }
+                cachedRecord = LogCodec.readRecord(bytes, 0, bytes.length);
+            } catch (IOException exception) {
+                context.getMetrics().corruptions.increment();
+                LOGGER.warn(
+                        "Cannot read {} at offset {}: {}",
+                        entry.getFileName(),
+                        entry.getOffset(),
+                        exception.toString());
+            }
+        }
+        return cachedRecord;
+    }
+}

@@ -1,0 +1,197 @@
+package io.keylane.storage.log;
+
+import io.keylane.storage.log.LogWriter.PendingRecord;
+import io.keylane.storage.runtime.StorageContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log of one job, with group commit: the records that arrive during one fsync share the next.
+ *
+ * <p>Records become durable in order. A group that fails is retried until it succeeds. Recovered files are never
+ * appended to.
+ *
+ * <p>Thread ownership: the main loop. Only {@link #addRecoveredFile} runs earlier, during recovery.
+ */
+public final class SegmentLog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLog.class);
+    private static final long MAX_GROUP_BYTES = 8 << 20;
+
+    private record Waiter(long sequenceNumber, Runnable action) {}
+
+    private final StorageContext context;
+    private final int jobId;
+    private final Supplier<LogRecord.JobState> stateSupplier;
+    private final LogWriter writer;
+    private final List<LogFile> files = new ArrayList<>();
+    private final ArrayDeque<PendingRecord> pendingRecords = new ArrayDeque<>();
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private long lastSequenceNumber;
+    private long durableSequenceNumber;
+    private long pendingBytes;
+    private long diskBytes;
+    private boolean isLastFileWritable;
+    private boolean isWriting;
+    private String failure = "";
+
+    /** {@code stateSupplier} provides the first record of each file. */
+    public SegmentLog(StorageContext context, int jobId, Supplier<LogRecord.JobState> stateSupplier) {
+        this.context = context;
+        this.jobId = jobId;
+        this.stateSupplier = stateSupplier;
+        this.writer = new LogWriter(context);
+    }
+
+    void addRecoveredFile(LogFile file) {
+        files.add(file);
+    }
+
+    /** Indexes a record of the last recovered file. */
+    LogEntry addRecoveredRecord(LogRecord record, long offset, int length) {
+        durableSequenceNumber = ++lastSequenceNumber;
+        LogEntry entry = getLastFile().addEntry(lastSequenceNumber, record);
+        entry.setLocation(offset, length);
+        diskBytes += length;
+        return entry;
+    }
+
+    public LogEntry appendRecord(LogRecord record) {
+        if (!isLastFileWritable
+                || getLastFile().getWeightBytes() >= context.getSettings().log().fileBytes()) {
+            files.add(new LogFile(jobId, files.isEmpty() ? 1 : getLastFile().getNumber() + 1));
+            isLastFileWritable = true;
+            enqueueRecord(stateSupplier.get());
+        }
+        LogEntry entry = enqueueRecord(record);
+        if (!isWriting) {
+            isWriting = true;
+            // The rest of the current action, and the messages that are already queued, can join the group.
+            context.runOnMainLoop(this::writeNextGroup);
+        }
+        return entry;
+    }
+
+    /** Runs {@code action} when all records so far are durable, which may be at once. */
+    public void runWhenDurable(Runnable action) {
+        if (durableSequenceNumber == lastSequenceNumber) {
+            action.run();
+        } else {
+            waiters.add(new Waiter(lastSequenceNumber, action));
+        }
+    }
+
+    public boolean isDurable(LogEntry entry) {
+        return entry.getSequenceNumber() <= durableSequenceNumber;
+    }
+
+    /** Returns the files from oldest to newest. */
+    public List<LogFile> getFiles() {
+        return files;
+    }
+
+    /** Returns the weight of the records that are not durable. */
+    public long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    public long getDiskBytes() {
+        return diskBytes;
+    }
+
+    /** Returns why the last write failed, or an empty string. */
+    public String getFailure() {
+        return failure;
+    }
+
+    /** Returns whether the oldest file is followed by a durable record, and so by a later copy of the job's state. */
+    public boolean hasDeletableFile() {
+        return files.stream()
+                .skip(1)
+                .anyMatch(file -> !file.getEntries().isEmpty()
+                        && isDurable(file.getEntries().get(0)));
+    }
+
+    /** Requires {@link #hasDeletableFile}. */
+    public void deleteOldestFile() {
+        LogFile file = files.remove(0);
+        diskBytes -= file.getEntries().stream().mapToLong(LogEntry::getLength).sum();
+        // The copy loop first finishes the reads that it was given.
+        context.runTask(
+                context.getCopyLoop(),
+                () -> context.runTask(context.getLogLoop(), () -> {
+                    try {
+                        context.getDisk().deleteFile(file.getName());
+                        context.getDisk().syncDirectory();
+                    } catch (IOException exception) {
+                        throw new UncheckedIOException("Cannot delete log file " + file.getName(), exception);
+                    }
+                }));
+    }
+
+    private LogFile getLastFile() {
+        return files.get(files.size() - 1);
+    }
+
+    private LogEntry enqueueRecord(LogRecord record) {
+        LogEntry entry = getLastFile().addEntry(++lastSequenceNumber, record);
+        PendingRecord pending = new PendingRecord(entry, record, record.getWeightBytes());
+        pendingRecords.add(pending);
+        pendingBytes += pending.weightBytes();
+        return entry;
+    }
+
+    private void writeNextGroup() {
+        String fileName = pendingRecords.element().entry().getFileName();
+        List<PendingRecord> group = new ArrayList<>();
+        long groupBytes = 0;
+        for (PendingRecord pending : pendingRecords) {
+            if (groupBytes >= MAX_GROUP_BYTES || !pending.entry().getFileName().equals(fileName)) {
+                break;
+            }
+            group.add(pending);
+            groupBytes += pending.weightBytes();
+        }
+        context.runTask(context.getLogLoop(), () -> {
+            try {
+                writer.writeRecords(group);
+                context.runOnMainLoop(() -> completeGroup(group.size()));
+            } catch (IOException exception) {
+                context.runOnMainLoop(() -> handleWriteFailure(fileName, exception));
+            }
+        });
+    }
+
+    private void handleWriteFailure(String fileName, IOException exception) {
+        if (failure.isEmpty()) {
+            LOGGER.error("Cannot write log file {}; job {} gets no acknowledgments", fileName, jobId, exception);
+        }
+        failure = "Cannot write log file %s: %s".formatted(fileName, exception.getMessage());
+        context.schedule(context.getSettings().diskRetryNanos(), this::writeNextGroup);
+    }
+
+    private void completeGroup(int recordCount) {
+        if (!failure.isEmpty()) {
+            LOGGER.info("The log of job {} is writable again", jobId);
+            failure = "";
+        }
+        for (int index = 0; index < recordCount; index++) {
+            PendingRecord pending = pendingRecords.remove();
+            pendingBytes -= pending.weightBytes();
+            diskBytes += pending.entry().getLength();
+            durableSequenceNumber = pending.entry().getSequenceNumber();
+        }
+        isWriting = !pendingRecords.isEmpty();
+        if (isWriting) {
+            writeNextGroup();
+        }
+        while (!waiters.isEmpty() && waiters.element().sequenceNumber <= durableSequenceNumber) {
+            waiters.remove().action.run();
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.keylane.storage.read;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.message.StorageMessage.ScanRequest;
+import io.keylane.protocol.message.StorageMessage.ScanResponse;
+import io.keylane.protocol.message.StorageMessage.Status;
+import io.keylane.storage.replica.JobReplica;
+import io.keylane.storage.replica.ShardReplica;
+import io.keylane.storage.runtime.StorageContext;
+import io.keylane.store.ScanRange;
+import io.keylane.store.ShardSnapshot;
+import io.keylane.store.StoreException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one page of a shard's current entries, or of a pinned snapshot. */
+final class ScanTask implements ReaderPool.Task {
+    /** What a queued scan counts against the budget, since its page size is not known yet. */
+    static final int QUEUED_BYTES = 4096;
+
+    private final StorageContext context;
+    private final ReadResponder responder;
+    private final JobReplica job;
+    private final ShardReplica shard;
+    private final @Nullable ShardSnapshot snapshot;
+    private final String senderName;
+    private final ScanRequest request;
+    private final long arrivalNanos;
+    private final long generation;
+    private final ByteWriter entries = new ByteWriter();
+    private boolean isLast;
+    private boolean isCorrupt;
+
+    ScanTask(
+            StorageContext context,
+            ReadResponder responder,
+            JobReplica job,
+            String senderName,
+            ScanRequest request,
+            long arrivalNanos) {
+        this.context = context;
+        this.responder = responder;
+        this.job = job;
+        this.shard = job.getShards().get(request.shard());
+        this.snapshot = request.isPinned() ? job.getPins().findSnapshot(request.floor(), request.shard()) : null;
+        this.senderName = senderName;
+        this.request = request;
+        this.arrivalNanos = arrivalNanos;
+        this.generation = shard.getGeneration();
+        responder.addQueuedBytes(QUEUED_BYTES);
+    }
+
+    @Override
+    public void readStore() {
+        ScanRange range = new ScanRange(
+                request.fromKey(),
+                request.toKey(),
+                Math.max(1, request.maxEntryCount()),
+                context.getSettings().reads().responseBytes());
+        try {
+            isLast = snapshot != null
+                    ? snapshot.scanEntries(range, entries)
+                    : context.getStore().scanEntries(shard.getStoreShard(), range, entries);
+        } catch (StoreException exception) {
+            context.recordCorruption(exception);
+            isCorrupt = true;
+        }
+    }
+
+    @Override
+    public void sendResults() {
+        responder.addQueuedBytes(-QUEUED_BYTES);
+        boolean isInvalidated = shard.getGeneration() != generation;
+        if (isCorrupt && snapshot != null) {
+            job.getPins().removeSnapshot(request.floor(), request.shard());
+        }
+        if (isCorrupt && !isInvalidated && shard.getState() == ShardReplica.State.LIVE && shard.isOwned()) {
+            job.markDamaged(shard);
+        }
+        if (isCorrupt || (isInvalidated && snapshot == null)) {
+            context.sendMessage(senderName, Refusals.createRefusal(request, Status.UNAVAILABLE));
+            return;
+        }
+        context.getMetrics().scannedPages.increment();
+        ScanResponse response =
+                new ScanResponse(request.client(), request.requestId(), Status.OK, entries.toByteArray(), isLast);
+        responder.sendPage(senderName, arrivalNanos, response, entries.getSize());
+    }
+}

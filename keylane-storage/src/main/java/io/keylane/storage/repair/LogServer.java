@@ -1,0 +1,183 @@
+package io.keylane.storage.repair;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RepairMessage.OutboxCopyRequest;
+import io.keylane.protocol.message.RepairMessage.OutboxCopyResponse;
+import io.keylane.protocol.message.RepairMessage.OutboxRange;
+import io.keylane.protocol.message.RepairMessage.SegmentBatch;
+import io.keylane.protocol.message.RepairMessage.SegmentRequest;
+import io.keylane.protocol.message.RepairMessage.SegmentResponse;
+import io.keylane.protocol.message.RepairMessage.ShardTip;
+import io.keylane.storage.log.LogEntry;
+import io.keylane.storage.log.LogFile;
+import io.keylane.storage.log.LogReader;
+import io.keylane.storage.log.LogRecord;
+import io.keylane.storage.replica.JobReplica;
+import io.keylane.storage.replica.LogTrimmer;
+import io.keylane.storage.replica.OutboxPage;
+import io.keylane.storage.replica.ShardReplica;
+import io.keylane.storage.runtime.StorageContext;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves segments and outboxes from one job's log. It serves whatever the log holds, also for a shard that lags or is
+ * damaged here, since that may be the only copy. The requester checks each segment against its own chain.
+ *
+ * <p>Thread ownership: the main loop, except {@link #readBatches}.
+ */
+public final class LogServer {
+    private record Selection(LogEntry entry, BitSet shards) {}
+
+    private final StorageContext context;
+    private final JobReplica job;
+    private final LogTrimmer trimmer;
+    private final int pageBytes;
+
+    public LogServer(StorageContext context, JobReplica job, LogTrimmer trimmer) {
+        this.context = context;
+        this.job = job;
+        this.trimmer = trimmer;
+        this.pageBytes = context.getSettings().repair().pageBytes();
+    }
+
+    public void handleSegmentRequest(String peer, SegmentRequest request) {
+        @Nullable CheckpointId[] tips = new CheckpointId[job.getShards().size()];
+        CheckpointId lowestTip = null;
+        BitSet snapshotShards = new BitSet();
+        for (ShardTip tip : request.tips()) {
+            ShardReplica shard = job.findShard(tip.shard());
+            if (shard == null) {
+                continue;
+            }
+            if (shard.getHistory().getSegmentFloorEpoch() <= tip.committedEpoch()) {
+                tips[tip.shard()] = tip.tip();
+                lowestTip = lowestTip == null || lowestTip.isAfter(tip.tip()) ? tip.tip() : lowestTip;
+            } else if (shard.getState() == ShardReplica.State.LIVE
+                    && shard.getApplied().epoch() > tip.committedEpoch()) {
+                snapshotShards.set(tip.shard());
+            }
+        }
+        List<Selection> selections = new ArrayList<>();
+        boolean isLast = lowestTip == null || selectRecords(tips, lowestTip, selections);
+        if (lowestTip != null && !isLast) {
+            trimmer.retainSegments("segments " + peer, lowestTip.epoch(), SnapshotServer.getLeaseNanos(context));
+        }
+        context.computeResult(context.getCopyLoop(), () -> readBatches(selections), batches -> {
+            if (batches.size() < selections.size()) {
+                discardCorruptRecord(selections.get(batches.size()).entry);
+            }
+            context.sendMessage(
+                    peer,
+                    new SegmentResponse(
+                            job.getJobId(),
+                            request.requestId(),
+                            job.getProgress().toMessage(),
+                            batches,
+                            isLast,
+                            snapshotShards.stream().toArray()));
+        });
+    }
+
+    public void handleOutboxRequest(String peer, OutboxCopyRequest request) {
+        List<OutboxPage> pages = new ArrayList<>();
+        List<CheckpointId> positions = new ArrayList<>();
+        long remainingBytes = job.getLog().getFailure().isEmpty() ? pageBytes : 0;
+        for (OutboxRange range : request.ranges()) {
+            ShardReplica shard = job.findShard(range.shard());
+            if (remainingBytes > 0 && shard != null && shard.getCommitted().epoch() >= range.throughEpoch()) {
+                long afterEpoch =
+                        Math.max(range.afterEpoch(), shard.getHistory().getOutboxFloorEpoch());
+                OutboxPage page = OutboxPage.selectNewest(shard, afterEpoch, range.throughEpoch(), remainingBytes);
+                remainingBytes -= page.getRecordBytes();
+                pages.add(page);
+                positions.add(range.position());
+            }
+        }
+        OutboxPage.readPages(context, job, pages, () -> {
+            List<OutboxRange> ranges = new ArrayList<>();
+            for (int index = 0; index < pages.size(); index++) {
+                OutboxPage page = pages.get(index);
+                if (!page.isCorrupt()) {
+                    ranges.add(new OutboxRange(
+                            page.getShardIndex(),
+                            positions.get(index),
+                            page.getAfterEpoch(),
+                            page.getThroughEpoch(),
+                            page.getOutboxes()));
+                }
+            }
+            context.sendMessage(
+                    peer,
+                    new OutboxCopyResponse(
+                            job.getJobId(),
+                            request.requestId(),
+                            job.getProgress().toMessage(),
+                            ranges));
+        });
+    }
+
+    /** Adds one page of the durable records after the tips, and returns whether these are all. */
+    private boolean selectRecords(@Nullable CheckpointId[] tips, CheckpointId lowestTip, List<Selection> selections) {
+        long selectedBytes = 0;
+        for (LogFile file : job.getLog().getFiles()) {
+            for (LogEntry entry :
+                    file.getMaxCheckpoint().isAfter(lowestTip) ? file.getEntries() : List.<LogEntry>of()) {
+                if (!entry.getCheckpoint().isAfter(lowestTip) || !job.getLog().isDurable(entry)) {
+                    continue;
+                }
+                BitSet shards = findNeededShards(entry, tips);
+                if (!shards.isEmpty()) {
+                    if (selectedBytes >= pageBytes) {
+                        return false;
+                    }
+                    selections.add(new Selection(entry, shards));
+                    selectedBytes += entry.getLength() + (long) shards.cardinality() * LogRecord.SEGMENT_OVERHEAD_BYTES;
+                }
+            }
+        }
+        return true;
+    }
+
+    private BitSet findNeededShards(LogEntry entry, @Nullable CheckpointId[] tips) {
+        BitSet shards = new BitSet();
+        CheckpointId checkpoint = entry.getCheckpoint();
+        for (int shard : entry.getShards()) {
+            CheckpointId tip = tips[shard];
+            if (tip != null
+                    && checkpoint.isAfter(tip)
+                    && job.getShards().get(shard).getHistory().isChainRecord(entry)) {
+                shards.set(shard);
+            }
+        }
+        return shards;
+    }
+
+    /** Runs on the copy loop. It stops at a corrupt record. */
+    private List<SegmentBatch> readBatches(List<Selection> selections) {
+        List<SegmentBatch> batches = new ArrayList<>();
+        LogReader reader = new LogReader(context);
+        for (Selection selection : selections) {
+            SegmentBatch batch = reader.readBatch(selection.entry);
+            if (batch == null) {
+                break;
+            }
+            batches.add(new SegmentBatch(
+                    batch.checkpoint(),
+                    batch.parent(),
+                    batch.watermark(),
+                    batch.segments().stream()
+                            .filter(segment -> selection.shards.get(segment.shard()))
+                            .toList()));
+        }
+        return batches;
+    }
+
+    private void discardCorruptRecord(LogEntry entry) {
+        for (int shard : entry.getShards()) {
+            job.getShards().get(shard).getHistory().discardCorruptSegment(entry);
+        }
+    }
+}

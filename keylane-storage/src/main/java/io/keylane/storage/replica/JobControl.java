@@ -1,0 +1,151 @@
+package io.keylane.storage.replica;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.Placement.ShardMove;
+import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
+import io.keylane.protocol.message.ControlMessage.StorageJobReport;
+import io.keylane.storage.runtime.StorageContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Follows the coordinator's placements and directives for one job, and reports. Thread ownership: the main loop. */
+public final class JobControl {
+    private record CommitSample(long nanos, CheckpointId commit) {}
+
+    private final StorageContext context;
+    private final JobReplica job;
+    private final ArrayDeque<CommitSample> commitSamples = new ArrayDeque<>();
+    private boolean hasPlacement;
+    private boolean hasDirective;
+
+    public JobControl(StorageContext context, JobReplica job) {
+        this.context = context;
+        this.job = job;
+    }
+
+    /** {@code isLatest} says that no directive with a higher term and sequence number has arrived. */
+    public void handleDirective(StorageJobDirective directive, boolean isLatest) {
+        if (isLatest) {
+            job.getPins().setCheckpoints(directive.pins());
+            job.getApplier().raiseDirectiveEpoch(directive.completed().epoch());
+        }
+        job.getProgress().raiseAttempt(directive.attempt());
+        job.getProgress().raisePublishedEpoch(directive.publishedEpoch());
+        job.learnCommit(directive.completed());
+        job.getApplier().applySegments();
+        if (!hasDirective) {
+            hasDirective = true;
+            setCatchUpTargets();
+        }
+    }
+
+    /**
+     * Returns whether the placement is new. The version is logged, because after a restart an older placement from a
+     * former leader would delete shards.
+     */
+    public boolean handlePlacement(Placement placement) {
+        if (placement.version() < job.getPlacementVersion() + (hasPlacement ? 1 : 0)) {
+            return false;
+        }
+        hasPlacement = true;
+        job.raisePlacementVersion(placement.version());
+        job.logState();
+        placement.nodes().forEach(context.getEnvironment().getTransport()::registerEndpoint);
+        List<List<String>> holders = listHolders(placement);
+        String nodeName = context.getEnvironment().getEndpoint().name();
+        for (int index = 0; index < holders.size(); index++) {
+            ShardReplica shard = job.getOrCreateShard(index);
+            List<String> names = holders.get(index);
+            shard.peers = names.remove(nodeName) ? List.copyOf(names) : List.of();
+            if (!shard.isOwned()) {
+                shard.catchUpTarget = null;
+                if (shard.state != ShardReplica.State.LIVE || shard.getTip().isAfter(CheckpointId.INITIAL)) {
+                    job.deleteShard(shard);
+                }
+            }
+        }
+        setCatchUpTargets();
+        job.getPins().pinCurrentPositions(job.getShards());
+        return true;
+    }
+
+    /** Records when each commit became known. Called periodically. */
+    public void sampleCommit() {
+        CheckpointId commit = job.getProgress().getHighestCommit();
+        if (commitSamples.isEmpty() || commit.isAfter(commitSamples.getFirst().commit)) {
+            commitSamples.addFirst(new CommitSample(context.getNanos(), commit));
+        }
+        CheckpointId oldestNeeded = findCommitOlderThan(Math.max(
+                context.getSettings().repair().lagNanos(),
+                context.getSettings().repair().delayNanos()));
+        while (oldestNeeded.isAfter(commitSamples.getLast().commit)) {
+            commitSamples.removeLast();
+        }
+    }
+
+    /** Returns the highest commit that has been known for {@code ageNanos}. */
+    public CheckpointId findCommitOlderThan(long ageNanos) {
+        long nowNanos = context.getNanos();
+        for (CommitSample sample : commitSamples) {
+            if (nowNanos - sample.nanos >= ageNanos) {
+                return sample.commit;
+            }
+        }
+        return CheckpointId.INITIAL;
+    }
+
+    /** Returns whether checkpoints have stopped completing, as they do when any shard has no quorum. */
+    public boolean isStalled() {
+        return findCommitOlderThan(context.getSettings().repair().lagNanos())
+                .equals(job.getProgress().getHighestCommit());
+    }
+
+    /** Without a placement, the report has version 0, so that the leader sends the current one. */
+    public StorageJobReport createReport() {
+        CheckpointId overdueCommit =
+                findCommitOlderThan(context.getSettings().repair().lagNanos());
+        boolean hasFailed = !job.getLog().getFailure().isEmpty();
+        int[] laggingShards = job.getShards().stream()
+                .filter(shard ->
+                        shard.isOwned() && (hasFailed || !job.isServing(shard) || shard.isBehind(overdueCommit)))
+                .mapToInt(ShardReplica::getIndex)
+                .toArray();
+        CheckpointId highestApplied = job.getShards().stream()
+                .map(ShardReplica::getApplied)
+                .max(Comparator.naturalOrder())
+                .orElse(CheckpointId.INITIAL);
+        return new StorageJobReport(
+                job.getJobId(),
+                hasPlacement ? job.getPlacementVersion() : 0,
+                job.getProgress().getHighestAttempt(),
+                highestApplied,
+                laggingShards);
+    }
+
+    private void setCatchUpTargets() {
+        for (ShardReplica shard : job.getShards()) {
+            if (hasDirective && shard.isOwned() && shard.catchUpTarget == null) {
+                shard.catchUpTarget = job.getProgress().getHighestCommit();
+            }
+        }
+    }
+
+    /** Returns the names of the replicas and the learner of each shard, in modifiable lists. */
+    private static List<List<String>> listHolders(Placement placement) {
+        List<List<String>> holders = IntStream.range(0, placement.getShardCount())
+                .<List<String>>mapToObj(shard -> new ArrayList<>())
+                .toList();
+        for (int index = 0; index < placement.replicas().length; index++) {
+            holders.get(index / Placement.REPLICA_COUNT)
+                    .add(placement.nodes().get(placement.replicas()[index]).name());
+        }
+        for (ShardMove move : placement.moves()) {
+            holders.get(move.shard()).add(placement.nodes().get(move.toNode()).name());
+        }
+        return holders;
+    }
+}

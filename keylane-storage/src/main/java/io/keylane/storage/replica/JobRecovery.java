@@ -1,0 +1,80 @@
+package io.keylane.storage.replica;
+
+import io.keylane.protocol.message.RepairMessage.OutboxRange;
+import io.keylane.protocol.message.RepairMessage.SegmentBatch;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.storage.log.LogEntry;
+import io.keylane.storage.log.LogRecord;
+import io.keylane.storage.log.LogRecovery;
+import io.keylane.storage.runtime.StorageContext;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.StateStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Rebuilds the chains of all jobs from the store's positions and the logs. Runs on the log loop. */
+public final class JobRecovery {
+    private JobRecovery() {}
+
+    /** Returns jobs whose appliers have not started. Segments stay in the log until they are applied. */
+    public static List<JobReplica> recoverJobs(StorageContext context) throws IOException {
+        SortedMap<Integer, JobReplica> jobs = new TreeMap<>();
+        StateStore store = context.getStore();
+        for (long storeShard : store.listShards()) {
+            JobReplica job =
+                    jobs.computeIfAbsent(ShardReplica.getJobId(storeShard), jobId -> new JobReplica(context, jobId));
+            ShardReplica shard = job.getOrCreateShard(ShardReplica.getIndex(storeShard));
+            job.setStoredPosition(shard, store.getPosition(storeShard).checkpoint());
+            shard.durable = store.getDurablePosition(storeShard).checkpoint();
+        }
+        LogRecovery logs = new LogRecovery(context);
+        logs.getJobIds().forEach(loggedId -> jobs.computeIfAbsent(loggedId, jobId -> new JobReplica(context, jobId)));
+        for (JobReplica job : jobs.values()) {
+            logs.replayLog(job.getJobId(), job.getLog(), (entry, record) -> replayRecord(job, entry, record));
+            // Only now, because replay must not know more than the node knew when it wrote a record.
+            job.getShards().stream().map(ShardReplica::getApplied).sorted().forEach(job::learnCommit);
+            job.getShards().forEach(shard -> shard.getHistory().resetUnlessContained(shard.committed));
+        }
+        return List.copyOf(jobs.values());
+    }
+
+    private static void replayRecord(JobReplica job, LogEntry entry, LogRecord record) {
+        if (record instanceof LogRecord.Segments segments) {
+            replaySegments(job, entry, segments.batch());
+        } else if (record instanceof LogRecord.JobState state) {
+            job.getProgress().raiseAttempt(state.highestAttempt());
+            job.raisePlacementVersion(state.placementVersion());
+            job.learnProgress(state.progress());
+        } else {
+            for (OutboxRange range : ((LogRecord.Outboxes) record).ranges()) {
+                replayOutboxes(job.getOrCreateShard(range.shard()), entry, range);
+            }
+        }
+    }
+
+    private static void replaySegments(JobReplica job, LogEntry entry, SegmentBatch batch) {
+        job.learnLineage(batch.checkpoint(), batch.parent());
+        ShardPosition position = new ShardPosition(batch.checkpoint(), batch.watermark());
+        for (Segment segment : batch.segments()) {
+            ShardReplica shard = job.getOrCreateShard(segment.shard());
+            if (batch.checkpoint().isAfter(shard.applied)) {
+                job.extendChain(segment, batch.parent(), position, entry, false);
+            } else {
+                shard.getHistory().addSegment(batch.checkpoint(), batch.parent(), entry, segment.outbox().length > 0);
+            }
+        }
+    }
+
+    private static void replayOutboxes(ShardReplica shard, LogEntry entry, OutboxRange range) {
+        ShardHistory history = shard.getHistory();
+        // The import that moved the shard to the range's position left no record.
+        if (range.position().isAfter(history.getTip()) && !range.position().isAfter(shard.applied)) {
+            history.resetTo(range.position());
+        }
+        if (!range.position().isAfter(history.getTip())) {
+            history.prependOutboxes(range, entry);
+        }
+    }
+}

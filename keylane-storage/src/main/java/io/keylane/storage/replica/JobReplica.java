@@ -1,0 +1,271 @@
+package io.keylane.storage.replica;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RepairMessage.JobProgress;
+import io.keylane.protocol.message.RepairMessage.OutboxRange;
+import io.keylane.protocol.message.RepairMessage.SegmentBatch;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.storage.log.LogEntry;
+import io.keylane.storage.log.LogRecord;
+import io.keylane.storage.log.SegmentLog;
+import io.keylane.storage.replica.ShardReplica.Link;
+import io.keylane.storage.replica.ShardReplica.State;
+import io.keylane.storage.runtime.StorageContext;
+import io.keylane.store.ShardPosition;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The segment chains of one job's shards on this node. Segments from workers, from peers and from log replay all pass
+ * through {@link #extendChain}, so all three reach the same decisions.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>A segment is logged only if it continues its shard's chain.
+ *   <li>A segment is applied only if it is a committed checkpoint or an ancestor of one, and durable in the log.
+ *   <li>What the node knew when it logged a segment is in the log before that segment.
+ * </ul>
+ *
+ * <p>Thread ownership: the log loop during recovery, then the main loop.
+ */
+public final class JobReplica {
+    private static final Logger LOGGER = LoggerFactory.getLogger(JobReplica.class);
+
+    private final StorageContext context;
+    private final int jobId;
+    private final KnownProgress progress = new KnownProgress();
+    private final List<ShardReplica> shards = new ArrayList<>();
+    private final SegmentLog log;
+    private final PinnedSnapshots pins;
+    private final SegmentApplier applier;
+    private int placementVersion;
+    private long generation;
+    private long durablePublishedEpoch = -1;
+    private LogRecord.@Nullable JobState loggedState;
+
+    public JobReplica(StorageContext context, int jobId) {
+        this.context = context;
+        this.jobId = jobId;
+        this.log = new SegmentLog(context, jobId, this::createState);
+        this.pins = new PinnedSnapshots(context, shards);
+        this.applier = new SegmentApplier(context, log, pins, this::markDamaged);
+    }
+
+    public int getJobId() {
+        return jobId;
+    }
+
+    public KnownProgress getProgress() {
+        return progress;
+    }
+
+    public SegmentLog getLog() {
+        return log;
+    }
+
+    public PinnedSnapshots getPins() {
+        return pins;
+    }
+
+    public SegmentApplier getApplier() {
+        return applier;
+    }
+
+    public List<ShardReplica> getShards() {
+        return shards;
+    }
+
+    public @Nullable ShardReplica findShard(int index) {
+        return index >= 0 && index < shards.size() ? shards.get(index) : null;
+    }
+
+    /** Returns a number that grows whenever the stored entries of any shard become invalid. */
+    public long getGeneration() {
+        return generation;
+    }
+
+    public boolean isServing(ShardReplica shard) {
+        return shard.isServing(progress.getPublishedEpoch());
+    }
+
+    /** Returns whether further segments would only queue up. The condition ends without them. */
+    public boolean isOverloaded() {
+        return !log.getFailure().isEmpty()
+                || log.getPendingBytes() + applier.getQueuedBytes()
+                        > context.getSettings().staging().backlogBytes();
+    }
+
+    /** {@code commit} is a committed checkpoint or an ancestor of one. */
+    public void learnCommit(CheckpointId commit) {
+        if (progress.isCommitted(commit)) {
+            return;
+        }
+        boolean isNewAttempt = commit.attempt() > progress.getHighestCommit().attempt();
+        progress.addCommit(commit);
+        for (ShardReplica shard : shards) {
+            commitStagedSegments(shard);
+            if (isNewAttempt && shard.getTip().attempt() < commit.attempt()) {
+                // Aborted, or else part of a chain that two other replicas acknowledged in the new attempt.
+                discardStagedSegments(shard);
+            }
+        }
+        applier.applySegments();
+    }
+
+    public void learnProgress(JobProgress learned) {
+        learned.commits().forEach(this::learnCommit);
+        progress.raisePublishedEpoch(learned.publishedEpoch());
+    }
+
+    /** A segment proves that its attempt exists, and the first one of an attempt that its parent is committed. */
+    void learnLineage(CheckpointId checkpoint, CheckpointId parent) {
+        progress.raiseAttempt(checkpoint.attempt());
+        if (parent.attempt() != checkpoint.attempt()) {
+            learnCommit(parent);
+        }
+    }
+
+    /** Logs those segments of {@code batch} that continue the chain of an owned shard, and returns them. */
+    public List<Segment> appendSegments(SegmentBatch batch) {
+        learnLineage(batch.checkpoint(), batch.parent());
+        List<Segment> segments = new ArrayList<>(batch.segments().size());
+        for (Segment segment : batch.segments()) {
+            ShardReplica shard = findShard(segment.shard());
+            if (shard != null && shard.isOwned() && shard.findLink(batch.checkpoint(), batch.parent()) == Link.NEXT) {
+                segments.add(segment);
+            }
+        }
+        if (!segments.isEmpty()) {
+            logState();
+            LogEntry entry = log.appendRecord(new LogRecord.Segments(
+                    new SegmentBatch(batch.checkpoint(), batch.parent(), batch.watermark(), segments)));
+            ShardPosition position = new ShardPosition(batch.checkpoint(), batch.watermark());
+            for (Segment segment : segments) {
+                extendChain(segment, batch.parent(), position, entry, true);
+            }
+            log.runWhenDurable(applier::applySegments);
+        }
+        return segments;
+    }
+
+    /** Stages a logged segment if it continues its shard's chain. */
+    void extendChain(Segment segment, CheckpointId parent, ShardPosition position, LogEntry entry, boolean isCached) {
+        ShardReplica shard = getOrCreateShard(segment.shard());
+        if (shard.findLink(position.checkpoint(), parent) != Link.NEXT) {
+            return;
+        }
+        if (!parent.equals(shard.getTip())) {
+            discardStagedSegments(shard);
+        }
+        byte[] entries = segment.entries();
+        boolean isInMemory = entries.length == 0 || (isCached && applier.tryReserveMemory(entries.length));
+        shard.staged.add(
+                new StagedSegment(shard, parent, position, entry, entries.length, isInMemory ? entries : null));
+        shard.getHistory().addSegment(position.checkpoint(), parent, entry, segment.outbox().length > 0);
+        commitStagedSegments(shard);
+    }
+
+    /** Logs outboxes from a peer. Each range must be adjacent to the history of its shard. */
+    public void appendOutboxes(List<OutboxRange> ranges) {
+        LogEntry entry = log.appendRecord(new LogRecord.Outboxes(ranges));
+        ranges.forEach(range -> shards.get(range.shard()).getHistory().prependOutboxes(range, entry));
+    }
+
+    /** Stops using the shard's stored entries. They stay on disk until a peer has provided a snapshot. */
+    public void markDamaged(ShardReplica shard) {
+        if (shard.state != State.DAMAGED) {
+            LOGGER.warn("Shard {} of job {} needs a snapshot at or after {}", shard.getIndex(), jobId, shard.committed);
+            invalidateEntries(shard, State.DAMAGED);
+        }
+    }
+
+    /** Precedes the deletion of the shard's stored entries. Its committed segments no longer hold the log. */
+    public void beginImport(ShardReplica shard) {
+        invalidateEntries(shard, State.IMPORTING);
+        shard.durable = shard.committed;
+    }
+
+    /** The store holds the shard durably at {@code checkpoint}, which is not before the committed position. */
+    public void finishImport(ShardReplica shard, CheckpointId checkpoint) {
+        while (!shard.staged.isEmpty() && !shard.staged.getFirst().parent().equals(checkpoint)) {
+            applier.releaseMemory(shard.staged.removeFirst());
+        }
+        setStoredPosition(shard, checkpoint);
+        shard.state = State.LIVE;
+        shard.catchUpTarget = progress.getHighestCommit();
+        shard.getHistory().resetUnlessContained(checkpoint);
+        commitStagedSegments(shard);
+    }
+
+    void deleteShard(ShardReplica shard) {
+        invalidateEntries(shard, State.LIVE);
+        discardStagedSegments(shard);
+        setStoredPosition(shard, CheckpointId.INITIAL);
+        shard.getHistory().resetTo(CheckpointId.INITIAL);
+        context.runTask(context.getApplyLoop(), () -> context.getStore().deleteShard(shard.getStoreShard()));
+    }
+
+    void setStoredPosition(ShardReplica shard, CheckpointId checkpoint) {
+        shard.committed = checkpoint;
+        shard.applied = checkpoint;
+        shard.durable = checkpoint;
+    }
+
+    ShardReplica getOrCreateShard(int index) {
+        while (shards.size() <= index) {
+            shards.add(new ShardReplica(jobId, shards.size()));
+        }
+        return shards.get(index);
+    }
+
+    int getPlacementVersion() {
+        return placementVersion;
+    }
+
+    void raisePlacementVersion(int version) {
+        placementVersion = Math.max(placementVersion, version);
+    }
+
+    /** Returns the published epoch that a restart would recover, or -1. */
+    long getDurablePublishedEpoch() {
+        return durablePublishedEpoch;
+    }
+
+    /** Logs the job's state if it has changed. */
+    void logState() {
+        LogRecord.JobState state = createState();
+        if (!state.equals(loggedState)) {
+            loggedState = state;
+            log.appendRecord(state);
+            log.runWhenDurable(() -> durablePublishedEpoch = state.progress().publishedEpoch());
+        }
+    }
+
+    private LogRecord.JobState createState() {
+        return new LogRecord.JobState(progress.getHighestAttempt(), placementVersion, progress.toMessage());
+    }
+
+    private void invalidateEntries(ShardReplica shard, State newState) {
+        shard.state = newState;
+        shard.generation = ++generation;
+    }
+
+    private void commitStagedSegments(ShardReplica shard) {
+        while (shard.state == State.LIVE
+                && !shard.staged.isEmpty()
+                && progress.isCommitted(shard.staged.getFirst().position().checkpoint())) {
+            StagedSegment segment = shard.staged.removeFirst();
+            shard.committed = segment.position().checkpoint();
+            applier.enqueueSegment(segment);
+        }
+    }
+
+    private void discardStagedSegments(ShardReplica shard) {
+        shard.staged.forEach(applier::releaseMemory);
+        shard.staged.clear();
+    }
+}

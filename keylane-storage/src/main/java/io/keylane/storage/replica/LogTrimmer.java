@@ -1,0 +1,131 @@
+package io.keylane.storage.replica;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.storage.log.LogFile;
+import io.keylane.storage.log.SegmentLog;
+import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.runtime.StorageSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Deletes the oldest files of one job's log. A file is needed until the store has flushed its segments and its output
+ * is published. Beyond that, files are kept for peers: up to {@code retainedBytes}, and further under a lease.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+public final class LogTrimmer {
+    /** Leases are ignored once the log is this many times its configured size. */
+    private static final int MAX_LEASED_SIZE_FACTOR = 8;
+
+    private record Lease(long afterEpoch, long expiryNanos) {}
+
+    private final StorageContext context;
+    private final JobReplica job;
+    private final SegmentLog log;
+    private final StorageSettings.Log settings;
+    private final Map<String, Lease> leases = new TreeMap<>();
+    private boolean isPolling;
+    private long deletedBytes;
+    private long nextFlushBytes;
+
+    public LogTrimmer(StorageContext context, JobReplica job) {
+        this.context = context;
+        this.job = job;
+        this.log = job.getLog();
+        this.settings = context.getSettings().log();
+    }
+
+    /** Keeps the segments after {@code afterEpoch} for a peer under repair, and ends the holder's earlier lease. */
+    public void retainSegments(String holder, long afterEpoch, long durationNanos) {
+        leases.put(holder, new Lease(afterEpoch, context.getNanos() + durationNanos));
+    }
+
+    /** Called periodically. */
+    public void trimLog() {
+        boolean isLarge = getWeightBytes() > Math.min(getRetainedBytes(), settings.flushBytes());
+        if (isPolling || !isLarge || log.getFiles().size() < 2) {
+            return;
+        }
+        isPolling = true;
+        long generation = job.getGeneration();
+        List<ShardReplica> unflushedShards = job.getShards().stream()
+                .filter(shard -> shard.state == ShardReplica.State.LIVE && shard.applied.isAfter(shard.durable))
+                .toList();
+        context.computeResult(context.getApplyLoop(), () -> readDurablePositions(unflushedShards), positions -> {
+            isPolling = false;
+            for (int index = 0; index < positions.size(); index++) {
+                if (unflushedShards.get(index).generation <= generation) {
+                    unflushedShards.get(index).durable = positions.get(index);
+                }
+            }
+            CheckpointId flushed = findFlushedCheckpoint();
+            deleteFiles(flushed);
+            requestFlushIfNeeded(flushed);
+        });
+    }
+
+    private List<CheckpointId> readDurablePositions(List<ShardReplica> shards) {
+        return shards.stream()
+                .map(shard -> context.getStore()
+                        .getDurablePosition(shard.getStoreShard())
+                        .checkpoint())
+                .toList();
+    }
+
+    /** Returns a checkpoint through which no shard needs its segments. */
+    private CheckpointId findFlushedCheckpoint() {
+        CheckpointId flushed = new CheckpointId(Integer.MAX_VALUE, Long.MAX_VALUE);
+        for (ShardReplica shard : job.getShards()) {
+            if (shard.getTip().isAfter(shard.durable) && flushed.isAfter(shard.durable)) {
+                flushed = shard.durable;
+            }
+        }
+        return flushed;
+    }
+
+    private void deleteFiles(CheckpointId flushed) {
+        long nowNanos = context.getNanos();
+        leases.values().removeIf(lease -> nowNanos - lease.expiryNanos >= 0);
+        long leasedEpoch =
+                leases.values().stream().mapToLong(Lease::afterEpoch).min().orElse(Long.MAX_VALUE);
+        long maxLeasedBytes = MAX_LEASED_SIZE_FACTOR * (settings.retainedBytes() + settings.flushBytes());
+        List<LogFile> files = log.getFiles();
+        while (log.hasDeletableFile()) {
+            LogFile file = files.get(0);
+            long remainingBytes = getWeightBytes() - file.getWeightBytes();
+            if (file.getMaxCheckpoint().isAfter(flushed)
+                    || file.getMaxEpoch() > job.getDurablePublishedEpoch()
+                    || remainingBytes < getRetainedBytes()
+                    || (file.getMaxEpoch() > leasedEpoch && remainingBytes < maxLeasedBytes)) {
+                return;
+            }
+            job.getShards().forEach(shard -> shard.getHistory().discardThrough(file.getMaxEpoch()));
+            deletedBytes += file.getWeightBytes();
+            log.deleteOldestFile();
+        }
+    }
+
+    /** A flush ends the store's memtable early, so there is at most one per {@code flushBytes / 2} of new records. */
+    private void requestFlushIfNeeded(CheckpointId flushed) {
+        long unflushedBytes = log.getFiles().stream()
+                .dropWhile(file -> !file.getMaxCheckpoint().isAfter(flushed))
+                .mapToLong(LogFile::getWeightBytes)
+                .sum();
+        long appendedBytes = deletedBytes + getWeightBytes();
+        if (unflushedBytes >= settings.flushBytes() && appendedBytes >= nextFlushBytes) {
+            nextFlushBytes = appendedBytes + settings.flushBytes() / 2;
+            context.runTask(context.getApplyLoop(), () -> context.getStore().requestFlush());
+        }
+    }
+
+    /** A disk that refuses writes may be full, so it keeps no tail for peers. */
+    private long getRetainedBytes() {
+        return log.getFailure().isEmpty() ? settings.retainedBytes() : 0;
+    }
+
+    private long getWeightBytes() {
+        return log.getFiles().stream().mapToLong(LogFile::getWeightBytes).sum();
+    }
+}

@@ -1,0 +1,189 @@
+package io.keylane.storage.replica;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.storage.log.LogReader;
+import io.keylane.storage.log.LogRecord;
+import io.keylane.storage.log.SegmentLog;
+import io.keylane.storage.runtime.StorageContext;
+import io.keylane.store.StoreException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Applies one job's committed segments to the store, in log order and one batch at a time.
+ *
+ * <p>A read floor can reveal a commit before the directive that pins it. So a shard moves past a checkpoint only after
+ * a directive has covered that checkpoint, or after {@code pinWaitNanos} without one.
+ *
+ * <p>Thread ownership: the main loop, except {@link #applyBatch}. Nothing is applied before {@link #start}.
+ */
+public final class SegmentApplier {
+    private static final long MAX_BATCH_BYTES = 8 << 20;
+
+    private record QueuedSegment(StagedSegment segment, long generation) {
+        boolean isCurrent() {
+            return segment.shard().generation == generation;
+        }
+    }
+
+    private record BatchResult(BitSet damagedShards, List<PinnedSnapshots.Opened> snapshots) {}
+
+    private final StorageContext context;
+    private final SegmentLog log;
+    private final PinnedSnapshots pins;
+    private final Consumer<ShardReplica> damageHandler;
+    private final AtomicLong nodeMemoryBytes;
+    private final PriorityQueue<QueuedSegment> queue = new PriorityQueue<>(
+            Comparator.comparingLong(queued -> queued.segment.logEntry().getSequenceNumber()));
+    private long queuedBytes;
+    private boolean isIdle;
+    private long directiveEpoch = -1;
+    private boolean isWaitingForDirective;
+    private long directiveDeadlineNanos;
+
+    SegmentApplier(StorageContext context, SegmentLog log, PinnedSnapshots pins, Consumer<ShardReplica> damageHandler) {
+        this.context = context;
+        this.log = log;
+        this.pins = pins;
+        this.damageHandler = damageHandler;
+        this.nodeMemoryBytes = context.getMetrics().stagedMemoryBytes;
+    }
+
+    public void start() {
+        isIdle = true;
+        applySegments();
+    }
+
+    /** Starts the next batch if possible. Must also be called periodically, to end the wait for a directive. */
+    public void applySegments() {
+        if (!isIdle) {
+            return;
+        }
+        List<QueuedSegment> batch = new ArrayList<>();
+        long batchBytes = 0;
+        while (batchBytes < MAX_BATCH_BYTES && !queue.isEmpty() && isReady(queue.element())) {
+            QueuedSegment queued = queue.remove();
+            if (queued.isCurrent()) {
+                batch.add(queued);
+                batchBytes += getWeightBytes(queued.segment);
+            } else {
+                releaseSegment(queued.segment);
+            }
+        }
+        if (!batch.isEmpty()) {
+            isIdle = false;
+            List<CheckpointId> pinned = pins.getCheckpoints();
+            context.computeResult(
+                    context.getApplyLoop(), () -> applyBatch(batch, pinned), result -> completeBatch(batch, result));
+        }
+    }
+
+    /** The pins of all checkpoints through {@code epoch} are known. */
+    void raiseDirectiveEpoch(long epoch) {
+        if (epoch > directiveEpoch) {
+            directiveEpoch = epoch;
+            isWaitingForDirective = false;
+        }
+    }
+
+    void enqueueSegment(StagedSegment segment) {
+        queue.add(new QueuedSegment(segment, segment.shard().generation));
+        queuedBytes += getWeightBytes(segment);
+    }
+
+    long getQueuedBytes() {
+        return queuedBytes;
+    }
+
+    boolean tryReserveMemory(int byteCount) {
+        boolean isAvailable = nodeMemoryBytes.get() + byteCount
+                <= context.getSettings().staging().memoryBytes();
+        if (isAvailable) {
+            nodeMemoryBytes.addAndGet(byteCount);
+        }
+        return isAvailable;
+    }
+
+    void releaseMemory(StagedSegment segment) {
+        nodeMemoryBytes.addAndGet(-segment.getMemoryBytes());
+    }
+
+    private boolean isReady(QueuedSegment queued) {
+        if (!log.isDurable(queued.segment.logEntry())) {
+            return false;
+        }
+        if (queued.segment.parent().epoch() <= directiveEpoch) {
+            return true;
+        }
+        if (!isWaitingForDirective) {
+            isWaitingForDirective = true;
+            directiveDeadlineNanos =
+                    context.getNanos() + context.getSettings().staging().pinWaitNanos();
+        }
+        return context.getNanos() - directiveDeadlineNanos >= 0;
+    }
+
+    /** Runs on the apply loop. */
+    private BatchResult applyBatch(List<QueuedSegment> batch, List<CheckpointId> pinned) {
+        BatchResult result = new BatchResult(new BitSet(), new ArrayList<>());
+        LogReader reader = new LogReader(context);
+        for (QueuedSegment queued : batch) {
+            StagedSegment segment = queued.segment;
+            ShardReplica shard = segment.shard();
+            if (result.damagedShards.get(shard.getIndex()) || !tryApplySegment(segment, reader)) {
+                result.damagedShards.set(shard.getIndex());
+            } else if (pinned.contains(segment.position().checkpoint())) {
+                result.snapshots.add(pins.openSnapshot(shard));
+            }
+        }
+        return result;
+    }
+
+    private boolean tryApplySegment(StagedSegment segment, LogReader reader) {
+        byte[] entries = segment.entries();
+        if (entries == null) {
+            Segment logged =
+                    reader.readSegment(segment.logEntry(), segment.shard().getIndex());
+            if (logged == null) {
+                return false;
+            }
+            entries = logged.entries();
+        }
+        try {
+            context.getStore().applySegment(segment.shard().getStoreShard(), segment.position(), entries);
+            return true;
+        } catch (StoreException exception) {
+            context.recordCorruption(exception);
+            return false;
+        }
+    }
+
+    private void completeBatch(List<QueuedSegment> batch, BatchResult result) {
+        for (QueuedSegment queued : batch) {
+            ShardReplica shard = queued.segment.shard();
+            releaseSegment(queued.segment);
+            if (queued.isCurrent() && result.damagedShards.get(shard.getIndex())) {
+                damageHandler.accept(shard);
+            } else if (queued.isCurrent()) {
+                shard.applied = queued.segment.position().checkpoint();
+            }
+        }
+        pins.addSnapshots(result.snapshots);
+        start();
+    }
+
+    private void releaseSegment(StagedSegment segment) {
+        queuedBytes -= getWeightBytes(segment);
+        releaseMemory(segment);
+    }
+
+    private static long getWeightBytes(StagedSegment segment) {
+        return (long) LogRecord.SEGMENT_OVERHEAD_BYTES + segment.entryBytes();
+    }
+}

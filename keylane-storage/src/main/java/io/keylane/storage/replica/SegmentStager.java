@@ -1,0 +1,202 @@
+package io.keylane.storage.replica;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.message.RepairMessage.SegmentBatch;
+import io.keylane.protocol.message.StorageMessage.Client;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.protocol.message.StorageMessage.StageRequest;
+import io.keylane.protocol.message.StorageMessage.StageResponse;
+import io.keylane.protocol.message.StorageMessage.Status;
+import io.keylane.storage.latency.ResponseScheduler;
+import io.keylane.storage.log.LogRecord;
+import io.keylane.storage.replica.ShardReplica.Link;
+import io.keylane.storage.runtime.StorageContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Handles the stage requests of one job. A segment is acknowledged once it and all its ancestors are durable. An
+ * orphan, whose parent is missing, waits in bounded memory until the parent arrives from the worker or from a peer.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+public final class SegmentStager {
+    /** An orphan expires after this many times {@code lagNanos}. Its worker resends it, or a peer provides it. */
+    private static final int ORPHAN_LIFETIME_FACTOR = 10;
+
+    private record PendingRequest(
+            String senderName, Client client, long requestId, long arrivalNanos, SegmentBatch batch) {
+        long getWeightBytes() {
+            return new LogRecord.Segments(batch).getWeightBytes();
+        }
+
+        PendingRequest withSegments(List<Segment> segments) {
+            SegmentBatch newBatch = new SegmentBatch(batch.checkpoint(), batch.parent(), batch.watermark(), segments);
+            return new PendingRequest(senderName, client, requestId, arrivalNanos, newBatch);
+        }
+    }
+
+    private final StorageContext context;
+    private final JobReplica job;
+    private final ResponseScheduler scheduler;
+    private final NavigableMap<CheckpointId, List<PendingRequest>> orphansByParent = new TreeMap<>();
+    private long orphanBytes;
+
+    public SegmentStager(StorageContext context, JobReplica job, ResponseScheduler scheduler) {
+        this.context = context;
+        this.job = job;
+        this.scheduler = scheduler;
+    }
+
+    public void handleRequest(String senderName, StageRequest request) {
+        long entryCount = validateRequest(request);
+        SegmentBatch batch =
+                new SegmentBatch(request.checkpoint(), request.parent(), request.watermark(), request.segments());
+        PendingRequest pending =
+                new PendingRequest(senderName, request.client(), request.requestId(), context.getNanos(), batch);
+        if (stageSegments(pending)) {
+            context.getMetrics().stagedEntries.increment((double) entryCount);
+            CheckpointId parent = request.checkpoint();
+            while (retryOrphans(parent)) {
+                parent = new CheckpointId(parent.attempt(), parent.epoch() + 1);
+            }
+        }
+    }
+
+    /** Stages the orphans whose parents repair has provided. */
+    public void retryAllOrphans() {
+        List.copyOf(orphansByParent.keySet()).forEach(this::retryOrphans);
+    }
+
+    /** Drops expired orphans, and returns the shards whose orphans have waited longer than the repair delay. */
+    public BitSet findStalledShards() {
+        long nowNanos = context.getNanos();
+        long lifetimeNanos =
+                ORPHAN_LIFETIME_FACTOR * context.getSettings().repair().lagNanos();
+        BitSet stalledShards = new BitSet();
+        for (CheckpointId parent : List.copyOf(orphansByParent.keySet())) {
+            for (PendingRequest orphan : removeOrphans(parent)) {
+                long ageNanos = nowNanos - orphan.arrivalNanos;
+                if (ageNanos < lifetimeNanos && !job.getProgress().isFenced(orphan.client.attempt())) {
+                    holdOrphan(orphan);
+                    if (ageNanos >= context.getSettings().repair().delayNanos()) {
+                        orphan.batch.segments().forEach(segment -> stalledShards.set(segment.shard()));
+                    }
+                }
+            }
+        }
+        return stalledShards;
+    }
+
+    /** Returns whether any segment was new. */
+    private boolean stageSegments(PendingRequest request) {
+        SegmentBatch batch = request.batch;
+        if (job.getProgress().isFenced(batch.checkpoint().attempt())) {
+            sendResponse(request, Status.FENCED, new int[0]);
+            return false;
+        }
+        if (job.isOverloaded()) {
+            sendResponse(request, Status.UNAVAILABLE, new int[0]);
+            return false;
+        }
+        List<Segment> appended = job.appendSegments(batch);
+        long appendedBytes = 0;
+        for (Segment segment : appended) {
+            appendedBytes += (long) segment.entries().length + segment.outbox().length;
+        }
+        context.getMetrics().stagedBytes.increment((double) appendedBytes);
+        acknowledgeOrHoldSegments(request);
+        return !appended.isEmpty();
+    }
+
+    private void acknowledgeOrHoldSegments(PendingRequest request) {
+        SegmentBatch batch = request.batch;
+        int[] ackShards = new int[batch.segments().size()];
+        int ackCount = 0;
+        List<Segment> orphans = new ArrayList<>();
+        for (Segment segment : batch.segments()) {
+            ShardReplica shard = job.findShard(segment.shard());
+            if (shard != null && shard.isOwned()) {
+                Link link = shard.findLink(batch.checkpoint(), batch.parent());
+                if (link == Link.GAP) {
+                    orphans.add(segment);
+                } else if (link == Link.DUPLICATE && job.isServing(shard)) {
+                    ackShards[ackCount++] = segment.shard();
+                }
+            }
+        }
+        if (!orphans.isEmpty()) {
+            holdOrphan(request.withSegments(orphans));
+        }
+        if (ackCount > 0) {
+            int[] durableShards = Arrays.copyOf(ackShards, ackCount);
+            job.getLog().runWhenDurable(() -> sendResponse(request, Status.OK, durableShards));
+        } else if (orphans.isEmpty()) {
+            sendResponse(request, Status.UNAVAILABLE, new int[0]);
+        }
+    }
+
+    private boolean retryOrphans(CheckpointId parent) {
+        boolean hasAppended = false;
+        for (PendingRequest orphan : removeOrphans(parent)) {
+            hasAppended |= stageSegments(orphan);
+        }
+        return hasAppended;
+    }
+
+    /** Evicts the oldest epochs first: peers have those, and the newest ones join the chain to the live stream. */
+    private void holdOrphan(PendingRequest orphan) {
+        orphansByParent
+                .computeIfAbsent(orphan.batch.parent(), parent -> new ArrayList<>())
+                .add(orphan);
+        orphanBytes += orphan.getWeightBytes();
+        while (orphanBytes > context.getSettings().staging().orphanBytes()) {
+            removeOrphans(orphansByParent.firstKey());
+        }
+    }
+
+    private List<PendingRequest> removeOrphans(CheckpointId parent) {
+        List<PendingRequest> orphans = orphansByParent.remove(parent);
+        if (orphans == null) {
+            return List.of();
+        }
+        orphans.forEach(orphan -> orphanBytes -= orphan.getWeightBytes());
+        return orphans;
+    }
+
+    private void sendResponse(PendingRequest request, Status status, int[] durableShards) {
+        String senderName = request.senderName;
+        StageResponse response =
+                new StageResponse(request.client, request.requestId, request.batch.checkpoint(), status, durableShards);
+        scheduler.runAfterDelay(request.arrivalNanos, () -> context.sendMessage(senderName, response));
+    }
+
+    /** Returns the entry count. A malformed segment must not reach the log, where each replay would fail on it. */
+    private static long validateRequest(StageRequest request) {
+        CheckpointId checkpoint = request.checkpoint();
+        CheckpointId parent = request.parent();
+        if (checkpoint.attempt() != request.client().attempt()
+                || checkpoint.epoch() != parent.epoch() + 1
+                || checkpoint.attempt() < parent.attempt()
+                || CheckpointId.INITIAL.isAfter(parent)
+                || parent.epoch() < 0) {
+            throw new MalformedBytesException("checkpoint=%s of attempt=%d cannot follow parent=%s"
+                    .formatted(checkpoint, request.client().attempt(), parent));
+        }
+        long entryCount = 0;
+        EntryCursor cursor = new EntryCursor();
+        for (Segment segment : request.segments()) {
+            for (ByteReader reader = new ByteReader(segment.entries()); reader.getRemainingBytes() > 0; entryCount++) {
+                cursor.readEntry(reader);
+            }
+        }
+        return entryCount;
+    }
+}

@@ -1,0 +1,114 @@
+package io.keylane.storage.replica;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RepairMessage.OutboxRange;
+import io.keylane.storage.log.LogEntry;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * The part of one shard's chain that the log provably holds: each segment after {@code segmentFloorEpoch} and each
+ * outbox after {@code outboxFloorEpoch}, up to {@code tip}. A segment that does not continue the chain raises both.
+ */
+public final class ShardHistory {
+    /** A non-empty outbox. */
+    public record OutboxLocation(long epoch, LogEntry entry) {}
+
+    private final ArrayDeque<OutboxLocation> outboxes = new ArrayDeque<>(1);
+    private CheckpointId tip = CheckpointId.INITIAL;
+    private CheckpointId attemptParent = CheckpointId.INITIAL;
+    private long segmentFloorEpoch;
+    private long outboxFloorEpoch;
+    private long firstSequenceNumber = Long.MAX_VALUE;
+
+    public CheckpointId getTip() {
+        return tip;
+    }
+
+    public long getSegmentFloorEpoch() {
+        return segmentFloorEpoch;
+    }
+
+    public long getOutboxFloorEpoch() {
+        return outboxFloorEpoch;
+    }
+
+    /** Returns false for the records of an earlier chain of the shard, and for those beyond a gap. */
+    public boolean isChainRecord(LogEntry entry) {
+        return entry.getSequenceNumber() >= firstSequenceNumber
+                && !entry.getCheckpoint().isAfter(tip);
+    }
+
+    /** Returns the outboxes in {@code (afterEpoch, throughEpoch]}, in ascending order. */
+    public List<OutboxLocation> findOutboxes(long afterEpoch, long throughEpoch) {
+        return outboxes.stream()
+                .filter(outbox -> outbox.epoch > afterEpoch && outbox.epoch <= throughEpoch)
+                .toList();
+    }
+
+    void addSegment(CheckpointId checkpoint, CheckpointId parent, LogEntry entry, boolean hasOutbox) {
+        resetUnlessContained(parent);
+        firstSequenceNumber = Math.min(firstSequenceNumber, entry.getSequenceNumber());
+        if (parent.attempt() != checkpoint.attempt()) {
+            attemptParent = parent;
+        }
+        while (!outboxes.isEmpty() && outboxes.getLast().epoch > parent.epoch()) {
+            outboxes.removeLast();
+        }
+        if (hasOutbox) {
+            outboxes.addLast(new OutboxLocation(checkpoint.epoch(), entry));
+        }
+        tip = checkpoint;
+    }
+
+    /** Returns whether {@code range} ends exactly where the known outboxes start. */
+    public boolean isAdjacent(OutboxRange range) {
+        return range.throughEpoch() == outboxFloorEpoch && range.afterEpoch() < outboxFloorEpoch;
+    }
+
+    void prependOutboxes(OutboxRange range, LogEntry entry) {
+        if (isAdjacent(range)) {
+            for (int index = range.outboxes().size() - 1; index >= 0; index--) {
+                outboxes.addFirst(new OutboxLocation(range.outboxes().get(index).epoch(), entry));
+            }
+            outboxFloorEpoch = range.afterEpoch();
+        }
+    }
+
+    /** Stops offering the chain up to an unreadable record. Outboxes are checked when they are read. */
+    public void discardCorruptSegment(LogEntry entry) {
+        if (isChainRecord(entry)) {
+            firstSequenceNumber = entry.getSequenceNumber() + 1;
+            segmentFloorEpoch =
+                    Math.max(segmentFloorEpoch, Math.min(entry.getCheckpoint().epoch(), tip.epoch()));
+        }
+    }
+
+    /** Forgets the segments and outboxes through {@code epoch}, because their records are trimmed or corrupt. */
+    void discardThrough(long epoch) {
+        segmentFloorEpoch = Math.max(segmentFloorEpoch, Math.min(epoch, tip.epoch()));
+        while (!outboxes.isEmpty() && outboxes.getFirst().epoch <= epoch) {
+            outboxFloorEpoch = Math.max(outboxFloorEpoch, outboxes.removeFirst().epoch);
+        }
+    }
+
+    /** Restarts the history at {@code checkpoint} if the logged chain does not lead to it. */
+    void resetUnlessContained(CheckpointId checkpoint) {
+        boolean isContained = checkpoint.equals(tip)
+                || (checkpoint.epoch() >= segmentFloorEpoch
+                        && (checkpoint.equals(attemptParent)
+                                || (checkpoint.attempt() == tip.attempt() && checkpoint.epoch() <= tip.epoch())));
+        if (!isContained) {
+            resetTo(checkpoint);
+        }
+    }
+
+    void resetTo(CheckpointId checkpoint) {
+        outboxes.clear();
+        firstSequenceNumber = Long.MAX_VALUE;
+        tip = checkpoint;
+        attemptParent = checkpoint;
+        segmentFloorEpoch = checkpoint.epoch();
+        outboxFloorEpoch = checkpoint.epoch();
+    }
+}

@@ -1,0 +1,135 @@
+package io.keylane.storage.replica;
+
+import io.keylane.protocol.CheckpointId;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The chain of one shard on this node: {@code durable <= applied <= committed <= tip}.
+ *
+ * <p>The staged segments lead from {@code committed} to the tip and belong to one attempt, because the first segment of
+ * an attempt commits its parent. Only {@link JobReplica} and its parts change a shard, on the main loop.
+ */
+public final class ShardReplica {
+    public enum State {
+        /** The store holds the shard at {@code applied}. An empty shard is live at the initial checkpoint. */
+        LIVE,
+        /** The stored entries are unusable. Only a snapshot at or after {@code committed} may replace them. */
+        DAMAGED,
+        IMPORTING
+    }
+
+    /** How a segment relates to the chain. */
+    public enum Link {
+        NEXT,
+        DUPLICATE,
+        /** An ancestor is missing. */
+        GAP,
+        /** The chain has reached a later attempt. */
+        OBSOLETE
+    }
+
+    private final int index;
+    private final long storeShard;
+    private final ShardHistory history = new ShardHistory();
+
+    final ArrayDeque<StagedSegment> staged = new ArrayDeque<>(4);
+    State state = State.LIVE;
+    CheckpointId committed = CheckpointId.INITIAL;
+    CheckpointId applied = CheckpointId.INITIAL;
+    CheckpointId durable = CheckpointId.INITIAL;
+    List<String> peers = List.of();
+    long generation;
+
+    /** What the shard must reach before it answers; null until the placement and a directive have arrived. */
+    @Nullable
+    CheckpointId catchUpTarget;
+
+    ShardReplica(int jobId, int index) {
+        this.index = index;
+        this.storeShard = (long) jobId << Integer.SIZE | index;
+    }
+
+    public static int getJobId(long storeShard) {
+        return (int) (storeShard >>> Integer.SIZE);
+    }
+
+    public static int getIndex(long storeShard) {
+        return (int) storeShard;
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    /** Returns the shard's number in the store, which all jobs share. */
+    public long getStoreShard() {
+        return storeShard;
+    }
+
+    public ShardHistory getHistory() {
+        return history;
+    }
+
+    public State getState() {
+        return state;
+    }
+
+    public CheckpointId getCommitted() {
+        return committed;
+    }
+
+    public CheckpointId getApplied() {
+        return applied;
+    }
+
+    public CheckpointId getTip() {
+        return staged.isEmpty() ? committed : staged.getLast().position().checkpoint();
+    }
+
+    /** Returns the other replicas and the learner; empty unless the placement gives the shard to this node. */
+    public List<String> getPeers() {
+        return peers;
+    }
+
+    public boolean isOwned() {
+        return !peers.isEmpty();
+    }
+
+    /** Returns the job's generation at which the stored entries last became invalid. */
+    public long getGeneration() {
+        return generation;
+    }
+
+    public Link findLink(CheckpointId checkpoint, CheckpointId parent) {
+        if (state != State.LIVE) {
+            return Link.GAP;
+        }
+        CheckpointId tip = getTip();
+        if (!checkpoint.isAfter(tip)) {
+            return checkpoint.attempt() == tip.attempt() ? Link.DUPLICATE : Link.OBSOLETE;
+        }
+        return parent.equals(tip) || parent.equals(committed) ? Link.NEXT : Link.GAP;
+    }
+
+    /** Returns whether the shard has caught up, unpublished outboxes included, and so may acknowledge and answer. */
+    public boolean isServing(long publishedEpoch) {
+        return state == State.LIVE
+                && catchUpTarget != null
+                && !catchUpTarget.isAfter(committed)
+                && history.getOutboxFloorEpoch() <= publishedEpoch;
+    }
+
+    public boolean isReadable(CheckpointId floor, long publishedEpoch) {
+        return isServing(publishedEpoch)
+                && !floor.isAfter(applied)
+                && catchUpTarget != null
+                && !catchUpTarget.isAfter(applied);
+    }
+
+    /** Returns whether the shard lacks a commit that it needs in order to catch up, or {@code overdueCommit}. */
+    public boolean isBehind(CheckpointId overdueCommit) {
+        return overdueCommit.isAfter(committed) || (catchUpTarget != null && catchUpTarget.isAfter(committed));
+    }
+}

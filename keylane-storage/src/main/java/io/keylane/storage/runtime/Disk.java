@@ -1,0 +1,31 @@
+package io.keylane.storage.runtime;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The directory of the segment logs. File contents survive a power loss only after {@link #syncFile}, and the creation
+ * or deletion of a file only after {@link #syncDirectory}. Methods block. Any thread may read; one thread does the rest.
+ */
+public interface Disk {
+    List<String> listFiles() throws IOException;
+
+    long getFileSize(String name) throws IOException;
+
+    /** Returns exactly {@code length} bytes. */
+    byte[] readBytes(String name, long offset, int length) throws IOException;
+
+    /** Appends the first {@code length} bytes, and creates the file if necessary. A failure may leave a part. */
+    void appendBytes(String name, byte[] bytes, int length) throws IOException;
+
+    /** Discards the bytes from {@code size} on, and creates the file if necessary. */
+    void truncateFile(String name, long size) throws IOException;
+
+    /** After a failure, the bytes since the last successful call may be lost even if a later call succeeds. */
+    void syncFile(String name) throws IOException;
+
+    /** Deletes the file if it exists. */
+    void deleteFile(String name) throws IOException;
+
+    void syncDirectory() throws IOException;
+}

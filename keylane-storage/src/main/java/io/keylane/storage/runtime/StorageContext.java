@@ -1,0 +1,213 @@
+package io.keylane.storage.runtime;
+
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.store.ShardSnapshot;
+import io.keylane.store.StateStore;
+import io.keylane.store.StoreException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One opening of the store and the logs, with the loops that use them. After {@link #close}, no task, callback or
+ * message of this context has any effect, so a node can replace it after a store failure.
+ *
+ * <p>The main loop owns all replica state and calls these methods, unless one says otherwise. Blocking work runs on the
+ * log loop (log writes), the apply loop (changes to the store), the copy loop (snapshots and log reads) and readers.
+ */
+public final class StorageContext {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StorageContext.class);
+
+    private final Environment environment;
+    private final StorageSettings settings;
+    private final StorageMetrics metrics;
+    private final Disk disk;
+    private final Consumer<RuntimeException> failureHandler;
+    private final List<EventLoop> loops = new ArrayList<>();
+    private final EventLoop logLoop;
+    private final EventLoop applyLoop;
+    private final EventLoop copyLoop;
+    private final Set<ShardSnapshot> openSnapshots = Collections.synchronizedSet(new LinkedHashSet<>());
+    private volatile @Nullable StateStore store;
+    private volatile boolean isClosed;
+
+    /** {@code failureHandler} runs on the main loop when a task fails with a store or I/O error. */
+    public StorageContext(
+            Environment environment,
+            StorageSettings settings,
+            StorageMetrics metrics,
+            Disk disk,
+            Consumer<RuntimeException> failureHandler) {
+        this.environment = environment;
+        this.settings = settings;
+        this.metrics = metrics;
+        this.disk = disk;
+        this.failureHandler = failureHandler;
+        this.logLoop = environment.createLoop("storage-log");
+        this.applyLoop = environment.createLoop("storage-apply");
+        this.copyLoop = environment.createLoop("storage-copy");
+        loops.addAll(List.of(logLoop, applyLoop, copyLoop));
+    }
+
+    public Environment getEnvironment() {
+        return environment;
+    }
+
+    public StorageSettings getSettings() {
+        return settings;
+    }
+
+    public StorageMetrics getMetrics() {
+        return metrics;
+    }
+
+    public Disk getDisk() {
+        return disk;
+    }
+
+    /** Called once, by a task. */
+    public void openStore(StoreProvider provider) {
+        store = provider.openStore();
+    }
+
+    public StateStore getStore() {
+        return Objects.requireNonNull(store, "The store is not open");
+    }
+
+    public EventLoop getLogLoop() {
+        return logLoop;
+    }
+
+    public EventLoop getApplyLoop() {
+        return applyLoop;
+    }
+
+    public EventLoop getCopyLoop() {
+        return copyLoop;
+    }
+
+    /** Returns a loop that ends with this context. */
+    public EventLoop createLoop(String name) {
+        EventLoop loop = environment.createLoop(name);
+        loops.add(loop);
+        return loop;
+    }
+
+    public long getNanos() {
+        return environment.getMainLoop().getNanos();
+    }
+
+    public void sendMessage(String nodeName, Message message) {
+        if (!isClosed) {
+            environment.getTransport().sendMessage(nodeName, message);
+        }
+    }
+
+    /** Runs {@code task} on {@code loop}. Any thread may call this. */
+    public void runTask(EventLoop loop, Runnable task) {
+        loop.execute(() -> {
+            try {
+                runUnlessClosed(task);
+            } catch (StoreException | UncheckedIOException exception) {
+                runOnMainLoop(() -> failureHandler.accept(exception));
+            }
+        });
+    }
+
+    /** Runs {@code task} on {@code loop}, and then {@code onDone} on the main loop. */
+    public void runTask(EventLoop loop, Runnable task, Runnable onDone) {
+        runTask(loop, () -> {
+            task.run();
+            runOnMainLoop(onDone);
+        });
+    }
+
+    /** Runs {@code task} on {@code loop}, and then {@code resultHandler} on the main loop. */
+    public <T> void computeResult(EventLoop loop, Supplier<T> task, Consumer<T> resultHandler) {
+        runTask(loop, () -> {
+            T result = task.get();
+            runOnMainLoop(() -> resultHandler.accept(result));
+        });
+    }
+
+    /** Any thread may call this. */
+    public void runOnMainLoop(Runnable action) {
+        environment.getMainLoop().execute(() -> runUnlessClosed(action));
+    }
+
+    public void schedule(long delayNanos, Runnable action) {
+        environment.getMainLoop().schedule(delayNanos, () -> runUnlessClosed(action));
+    }
+
+    /** Any thread may call this. */
+    public void runUnlessClosed(Runnable action) {
+        if (!isClosed) {
+            action.run();
+        }
+    }
+
+    /** Counts and logs damage that the caller confines to a shard; rethrows any other failure. Any thread may call. */
+    public void recordCorruption(StoreException exception) {
+        if (!exception.isCorruption()) {
+            throw exception;
+        }
+        metrics.corruptions.increment();
+        LOGGER.warn("The store found corrupt data: {}", exception.getMessage());
+    }
+
+    /** Opens a snapshot, on the apply loop. Only the copy loop may scan it. */
+    public ShardSnapshot openSnapshot(long storeShard) {
+        ShardSnapshot snapshot = getStore().openSnapshot(storeShard);
+        openSnapshots.add(snapshot);
+        return snapshot;
+    }
+
+    /** Closes a snapshot after the scans that were submitted before. */
+    public void closeSnapshot(ShardSnapshot snapshot) {
+        runTask(copyLoop, () -> {
+            if (openSnapshots.remove(snapshot)) {
+                snapshot.close();
+            }
+        });
+    }
+
+    /** Ends all loops. The last one closes the store and runs {@code onClosed}. */
+    public void close(Runnable onClosed) {
+        isClosed = true;
+        AtomicInteger runningLoopCount = new AtomicInteger(loops.size());
+        for (EventLoop loop : loops) {
+            loop.execute(() -> {
+                if (runningLoopCount.decrementAndGet() == 0) {
+                    closeStore();
+                    onClosed.run();
+                }
+            });
+            loop.shutDown();
+        }
+    }
+
+    private void closeStore() {
+        StateStore openStore = store;
+        if (openStore == null) {
+            return;
+        }
+        try {
+            openSnapshots.forEach(ShardSnapshot::close);
+            openStore.close();
+        } catch (StoreException exception) {
+            LOGGER.warn("Closing the store failed; the next opening replays the log", exception);
+        }
+    }
+}
