@@ -1,0 +1,81 @@
+package io.keylane.cli;
+
+import io.keylane.cli.admin.ClusterUnavailableException;
+import io.keylane.cli.command.CheckpointsCommand;
+import io.keylane.cli.command.ClusterCommand;
+import io.keylane.cli.command.DemoCommand;
+import io.keylane.cli.command.InitCommand;
+import io.keylane.cli.command.NodeCommand;
+import io.keylane.cli.command.StateCommand;
+import io.keylane.cli.command.StatusCommand;
+import io.keylane.node.StartupException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code keylane} command. It exits with 0 on success, 2 for a wrong command line and 1 for any other failure. */
+@Command(
+        name = "keylane",
+        description = "Runs and inspects Keylane clusters.",
+        subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            StatusCommand.class,
+            CheckpointsCommand.class,
+            StateCommand.class,
+            InitCommand.class,
+            NodeCommand.Coordinator.class,
+            NodeCommand.Storage.class,
+            NodeCommand.Worker.class
+        })
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Shows this help.")
+    boolean isHelpRequested;
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .setUsageHelpWidth(110)
+                // A key or a job argument may start with @.
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((exception, arguments) -> reportUsageError(exception))
+                .setExecutionExceptionHandler(
+                        (exception, commandLine, result) -> reportFailure(exception, commandLine));
+    }
+
+    private static int reportUsageError(ParameterException exception) {
+        CommandLine commandLine = exception.getCommandLine();
+        PrintWriter errors = commandLine.getErr();
+        errors.println("keylane: " + String.valueOf(exception.getMessage()).replaceFirst("^Error: ", ""));
+        UnmatchedArgumentException.printSuggestions(exception, errors);
+        errors.printf("See \"%s --help\".%n", commandLine.getCommandSpec().qualifiedName());
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    private static int reportFailure(Exception exception, CommandLine commandLine) {
+        PrintWriter errors = commandLine.getErr();
+        if (exception instanceof StartupException || exception instanceof ClusterUnavailableException) {
+            errors.println("keylane: " + exception.getMessage());
+        } else if (exception instanceof UncheckedIOException unchecked) {
+            errors.println("keylane: " + unchecked.getCause());
+        } else if (exception instanceof IOException) {
+            errors.println("keylane: " + exception);
+        } else {
+            exception.printStackTrace(errors);
+        }
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+}

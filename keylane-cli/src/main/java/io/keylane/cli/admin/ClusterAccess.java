@@ -1,0 +1,33 @@
+package io.keylane.cli.admin;
+
+import io.keylane.cli.process.Settings;
+import io.keylane.node.config.CommonSettings;
+import io.keylane.node.config.Configuration;
+import io.keylane.protocol.NodeEndpoint;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+
+/** The credentials and addresses with which a command reaches a cluster. */
+public record ClusterAccess(Path securityDirectory, boolean isTlsEnabled, List<NodeEndpoint> adminEndpoints) {
+    public static ClusterAccess fromConfiguration(Configuration configuration) {
+        List<NodeEndpoint> adminEndpoints = configuration
+                .get(Settings.ADMIN_ENDPOINTS)
+                .orElseGet(() -> configuration.get(CommonSettings.COORDINATORS).stream()
+                        .map(node -> new NodeEndpoint(node.name(), node.host(), node.port() + 1))
+                        .toList());
+        boolean isTlsEnabled = CommonSettings.isTlsEnabled(configuration)
+                || !adminEndpoints.stream().allMatch(ClusterAccess::isLoopback);
+        return new ClusterAccess(configuration.get(CommonSettings.SECURITY_DIRECTORY), isTlsEnabled, adminEndpoints);
+    }
+
+    private static boolean isLoopback(NodeEndpoint endpoint) {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(endpoint.host())).allMatch(InetAddress::isLoopbackAddress);
+        } catch (UnknownHostException exception) {
+            return false;
+        }
+    }
+}

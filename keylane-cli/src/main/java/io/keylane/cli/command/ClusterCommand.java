@@ -1,0 +1,69 @@
+package io.keylane.cli.command;
+
+import io.keylane.cli.local.LocalCluster;
+import io.keylane.cli.local.LocalNode;
+import io.keylane.cli.process.Installation;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "cluster", description = "Manages a cluster on this machine.", subcommands = ClusterStartCommand.class)
+public final class ClusterCommand {
+    static final class DirectoryOption {
+        @Option(names = "--dir", required = true, paramLabel = "DIRECTORY", description = "The local cluster.")
+        Path directory;
+
+        LocalCluster openCluster() {
+            return new LocalCluster(Installation.getCurrent(), directory);
+        }
+    }
+
+    @Command(name = "start-node", description = "Starts a dead node again, on whatever its data directory holds.")
+    void startNode(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "NAME", description = "A node, such as storage-0.") String nodeName) {
+        LocalNode node = directory.openCluster().startNode(nodeName);
+        System.out.printf("%s is running with pid %d.%n", node.name(), node.pid());
+    }
+
+    @Command(name = "set-latency", description = "Changes the injected storage latency.")
+    void setLatency(
+            @Mixin DirectoryOption directory,
+            @Option(names = "--node", paramLabel = "NAME", description = "Default: all storage nodes.") @Nullable
+                    String nodeName,
+            @Parameters(paramLabel = "SPEC", description = "As for cluster start --latency.") String latency) {
+        directory.openCluster().setLatency(nodeName, latency);
+    }
+
+    @Command(
+            name = "stop",
+            description = "Takes a last checkpoint and publishes its output. With --dir, then ends all nodes, even if"
+                    + " that failed.")
+    void stopCluster(
+            @Mixin ClusterTarget target,
+            @Option(
+                            names = "--timeout",
+                            paramLabel = "SECONDS",
+                            defaultValue = "30",
+                            description = "The wait for the last checkpoint. Default: ${DEFAULT-VALUE}.")
+                    int timeoutSeconds) {
+        Duration timeout = Duration.ofSeconds(timeoutSeconds);
+        LocalCluster cluster = target.findLocalCluster();
+        if (cluster == null) {
+            System.out.printf(
+                    "The job stopped at checkpoint %s.%n",
+                    target.createClient().stopJob(timeout).lastCheckpoint());
+            return;
+        }
+        LocalCluster.StopResult result = cluster.stopCluster(timeout);
+        if (result.lastCheckpoint() != null) {
+            System.out.printf("The cluster stopped at checkpoint %s.%n", result.lastCheckpoint());
+        } else {
+            System.err.printf("The cluster stopped without a last checkpoint: %s%n", result.reason());
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.keylane.cli.command;
+
+import io.keylane.api.JobGraph;
+import io.keylane.cli.admin.ClusterAccess;
+import io.keylane.cli.admin.ClusterClient;
+import io.keylane.cli.local.LocalCluster;
+import io.keylane.cli.process.Installation;
+import io.keylane.cli.process.Jobs;
+import io.keylane.cli.process.Settings;
+import io.keylane.node.config.Configuration;
+import io.keylane.worker.WorkerConfiguration;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Option;
+
+/** The options that select a job in a local cluster or in a deployment. */
+final class ClusterTarget {
+    static final class Location {
+        @Option(names = "--dir", required = true, paramLabel = "DIRECTORY", description = "A local cluster.")
+        @Nullable
+        Path directory;
+
+        @Option(names = "--config", required = true, paramLabel = "FILE", description = "A deployment's configuration.")
+        @Nullable
+        Path configurationFile;
+    }
+
+    @ArgGroup(multiplicity = "1")
+    Location location;
+
+    @Option(names = "--job", paramLabel = "NAME", description = "The job, if the cluster has several.")
+    @Nullable
+    String jobName;
+
+    /** Returns null for a deployment. */
+    @Nullable
+    LocalCluster findLocalCluster() {
+        return location.directory == null ? null : new LocalCluster(Installation.getCurrent(), location.directory);
+    }
+
+    ClusterClient createClient() {
+        LocalCluster cluster = findLocalCluster();
+        if (cluster != null) {
+            cluster.requireRunning();
+            return cluster.createClient(jobName);
+        }
+        return new ClusterClient(ClusterAccess.fromConfiguration(loadConfiguration()), jobName);
+    }
+
+    /** Returns the graph of the job that the configuration's workers run, and selects that job. */
+    JobGraph loadJob(List<String> classPaths) {
+        Configuration configuration = loadConfiguration();
+        String name = Objects.requireNonNullElseGet(jobName, () -> configuration.get(WorkerConfiguration.JOB));
+        jobName = name;
+        List<String> classPath = new ArrayList<>(Jobs.resolveClassPath(classPaths));
+        LocalCluster cluster = findLocalCluster();
+        if (cluster != null) {
+            classPath.addAll(cluster.readManifest().jobClassPath());
+        }
+        return Jobs.buildGraph(name, configuration.get(WorkerConfiguration.JOB_ARGUMENTS), classPath);
+    }
+
+    private Configuration loadConfiguration() {
+        LocalCluster cluster = findLocalCluster();
+        return cluster != null
+                ? cluster.loadConfiguration()
+                : Settings.loadConfiguration(Objects.requireNonNull(location.configurationFile), List.of());
+    }
+}

@@ -1,0 +1,73 @@
+package io.keylane.cli.command;
+
+import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.protocol.Failure;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "status", description = "Shows the condition of the job and its nodes.")
+public final class StatusCommand implements Callable<Integer> {
+    @Mixin
+    ClusterTarget target;
+
+    @Mixin
+    JsonOption output;
+
+    @Override
+    public Integer call() throws IOException {
+        output.printValue(target.createClient().getStatus(), StatusCommand::printStatus);
+        return 0;
+    }
+
+    private static void printStatus(StatusResponse status) {
+        printField("Job", "%s, %s, attempt %d".formatted(status.job(), status.jobState(), status.attempt()));
+        printField("Reason", status.reason());
+        printField("Leader", status.leader());
+        CheckpointSummary checkpoint = status.lastCheckpoint();
+        if (checkpoint != null) {
+            printField("Checkpoint", "%s, took %d ms".formatted(checkpoint.identifier(), checkpoint.durationMillis()));
+        }
+        printField(
+                "Shards",
+                "%d, %d under-replicated, %d moving"
+                        .formatted(
+                                status.keyGroupCount(), status.underReplicatedShardCount(), status.movingShardCount()));
+        Failure failure = status.failure();
+        if (failure != null) {
+            printField("Failure", failure.message());
+            printField("  operator", failure.operator());
+            if (failure.partition() >= 0) {
+                printField("  record", "partition %d, offset %d".formatted(failure.partition(), failure.offset()));
+            }
+        }
+        for (var worker : status.workers()) {
+            printField(
+                    worker.name(),
+                    "%s, %d tasks  %s"
+                            .formatted(formatLiveness(worker.isAlive()), worker.taskCount(), worker.waitReason()));
+        }
+        for (var node : status.storageNodes()) {
+            printField(
+                    node.name(),
+                    "%s, %d shards, %d lagging  %s"
+                            .formatted(
+                                    formatLiveness(node.isAlive()),
+                                    node.shardCount(),
+                                    node.laggingShardCount(),
+                                    node.diskFailure()));
+        }
+    }
+
+    private static String formatLiveness(boolean isAlive) {
+        return isAlive ? "alive" : "unreachable";
+    }
+
+    private static void printField(String label, String value) {
+        if (!value.isEmpty()) {
+            System.out.printf("%-12s %s%n", label, value.strip());
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** The fraud job under faults, with verified output. */
+@NullMarked
+package io.keylane.cli.demo;
+
+import org.jspecify.annotations.NullMarked;

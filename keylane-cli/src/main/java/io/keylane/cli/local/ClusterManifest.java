@@ -1,0 +1,33 @@
+package io.keylane.cli.local;
+
+import io.keylane.cli.process.Role;
+import io.keylane.node.StartupException;
+import java.util.List;
+
+/** The content of {@code cluster.json}. */
+public record ClusterManifest(int formatVersion, int basePort, List<String> jobClassPath, List<LocalNode> nodes) {
+    static final int FORMAT_VERSION = 1;
+
+    public List<LocalNode> findNodes(Role role) {
+        return nodes.stream().filter(node -> node.role() == role).toList();
+    }
+
+    public List<LocalNode> findLiveNodes() {
+        return nodes.stream().filter(node -> node.toProcess().isAlive()).toList();
+    }
+
+    public LocalNode findNode(String name) {
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new StartupException("The cluster has no node '%s'; its nodes are %s"
+                        .formatted(name, nodes.stream().map(LocalNode::name).toList())));
+    }
+
+    ClusterManifest withNode(LocalNode replacement) {
+        List<LocalNode> newNodes = nodes.stream()
+                .map(node -> node.name().equals(replacement.name()) ? replacement : node)
+                .toList();
+        return new ClusterManifest(formatVersion, basePort, jobClassPath, newNodes);
+    }
+}

@@ -1,0 +1,57 @@
+package io.keylane.cli.local;
+
+import io.keylane.cli.process.LoopbackPorts;
+import io.keylane.cli.process.ProcessIdentity;
+import io.keylane.cli.process.Role;
+import io.keylane.node.StartupException;
+import java.net.InetSocketAddress;
+import java.util.List;
+
+/**
+ * One node in {@code cluster.json}.
+ *
+ * @param pid the node's latest process, which may have ended; 0 before the first one
+ * @param startTime see {@link ProcessIdentity}
+ * @param ports the transport port and the admin port
+ * @param jvmOptions the options that follow the role's defaults
+ */
+public record LocalNode(
+        String name,
+        Role role,
+        long pid,
+        String startTime,
+        List<Integer> ports,
+        String dataDirectory,
+        String logFile,
+        List<String> jvmOptions) {
+
+    static final String HOST = "127.0.0.1";
+
+    public InetSocketAddress toAdminAddress() {
+        return InetSocketAddress.createUnresolved(HOST, getAdminPort());
+    }
+
+    public ProcessIdentity toProcess() {
+        return new ProcessIdentity(pid, startTime);
+    }
+
+    void requireFreePorts() {
+        for (int port : ports) {
+            if (!LoopbackPorts.isFree(port)) {
+                throw new StartupException("Port %d of %s is in use or not permitted".formatted(port, name));
+            }
+        }
+    }
+
+    LocalNode withProcess(ProcessIdentity process) {
+        return new LocalNode(name, role, process.pid(), process.startTime(), ports, dataDirectory, logFile, jvmOptions);
+    }
+
+    int getPort() {
+        return ports.get(0);
+    }
+
+    int getAdminPort() {
+        return ports.get(1);
+    }
+}

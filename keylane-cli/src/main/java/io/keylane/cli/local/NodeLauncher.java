@@ -1,0 +1,97 @@
+package io.keylane.cli.local;
+
+import io.keylane.cli.process.DetachedProcess;
+import io.keylane.cli.process.ExitAction;
+import io.keylane.cli.process.Installation;
+import io.keylane.cli.process.Polling;
+import io.keylane.cli.process.ProcessIdentity;
+import io.keylane.node.PrivateFiles;
+import io.keylane.node.StartupException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Creates and ends node processes. Each process that it creates is recorded in {@code cluster.json} or killed. */
+final class NodeLauncher {
+    static final Duration GRACEFUL_EXIT_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration FORCED_EXIT_TIMEOUT = Duration.ofSeconds(60);
+
+    private final Installation installation;
+    private final ClusterDirectory directory;
+
+    NodeLauncher(Installation installation, ClusterDirectory directory) {
+        this.installation = installation;
+        this.directory = directory;
+    }
+
+    /**
+     * Launches the nodes that {@code preparation} returns under the directory's lock, then passes them to
+     * {@code startupWait}. If that throws, or a signal ends this JVM first, they are killed.
+     */
+    List<LocalNode> launchNodes(
+            ClusterDirectory.FileOperation<List<LocalNode>> preparation, Consumer<List<LocalNode>> startupWait) {
+        List<LocalNode> launchedNodes = new ArrayList<>();
+        try (var rollback = new ExitAction(() -> directory.runLocked(() -> killNodes(launchedNodes)))) {
+            directory.runLocked(() -> {
+                for (LocalNode node : preparation.runOperation()) {
+                    if (!rollback.isPending()) {
+                        throw new StartupException("The start was interrupted");
+                    }
+                    launchedNodes.add(launchNode(node));
+                }
+                return launchedNodes;
+            });
+            startupWait.accept(launchedNodes);
+            rollback.cancelAction();
+        }
+        return launchedNodes;
+    }
+
+    /** Sends SIGTERM, and then SIGKILL to the nodes that remain, such as paused ones. */
+    static List<LocalNode> endNodes(List<LocalNode> nodes) {
+        nodes.forEach(node -> node.toProcess().requestExit());
+        Polling.waitUntil(GRACEFUL_EXIT_TIMEOUT, () -> nodes.stream()
+                .noneMatch(node -> node.toProcess().isAlive()));
+        return killNodes(nodes);
+    }
+
+    static List<LocalNode> killNodes(List<LocalNode> nodes) {
+        nodes.forEach(node -> node.toProcess().killProcess());
+        for (LocalNode node : nodes) {
+            if (!node.toProcess().waitForExit(FORCED_EXIT_TIMEOUT)) {
+                throw new StartupException(
+                        "%s with pid=%d did not end after SIGKILL".formatted(node.name(), node.pid()));
+            }
+        }
+        return nodes;
+    }
+
+    private LocalNode launchNode(LocalNode node) throws IOException {
+        Path logFile = directory.getLogFile(node.name());
+        PrivateFiles.createDirectory(logFile.resolveSibling(""));
+        // A killed JVM leaves the native libraries that it extracted.
+        Path temporaryDirectory = directory.getTemporaryDirectory(node.name());
+        ClusterDirectory.deleteRecursively(temporaryDirectory);
+        PrivateFiles.createDirectory(temporaryDirectory);
+        List<String> jvmOptions = new ArrayList<>(List.of(
+                "-Djava.io.tmpdir=" + temporaryDirectory,
+                "-XX:ErrorFile=" + logFile.resolveSibling(node.name() + "-crash-%p.log")));
+        jvmOptions.addAll(node.jvmOptions());
+
+        ClusterManifest manifest = directory.readManifest();
+        List<String> command =
+                installation.createNodeCommand(directory.describeNode(node), jvmOptions, manifest.jobClassPath());
+        Process process = DetachedProcess.startProcess(command, logFile);
+        LocalNode launchedNode = node.withProcess(ProcessIdentity.identifyProcess(process.pid()));
+        try {
+            directory.writeManifest(manifest.withNode(launchedNode));
+        } catch (IOException exception) {
+            process.destroyForcibly();
+            throw exception;
+        }
+        return launchedNode;
+    }
+}

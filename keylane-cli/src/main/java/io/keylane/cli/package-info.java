@@ -1,0 +1,5 @@
+/** The entry point of the {@code keylane} command. */
+@NullMarked
+package io.keylane.cli;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,51 @@
+package io.keylane.cli.process;
+
+import io.keylane.node.StartupException;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Starts processes in their own session, so that they outlive this process and ignore its terminal's signals. */
+public final class DetachedProcess {
+    private static final int MAX_TAIL_BYTES = 8192;
+
+    private DetachedProcess() {}
+
+    /** Appends both output streams to {@code logFile}. */
+    public static Process startProcess(List<String> command, Path logFile) {
+        // A child of the JVM leads no process group, so setsid executes the command under the same pid.
+        List<String> sessionCommand =
+                Stream.concat(Stream.of("setsid"), command.stream()).toList();
+        try {
+            return new ProcessBuilder(sessionCommand)
+                    .redirectInput(new File("/dev/null"))
+                    .redirectOutput(Redirect.appendTo(logFile.toFile()))
+                    .redirectErrorStream(true)
+                    .start();
+        } catch (IOException exception) {
+            throw new StartupException("Cannot start a process: " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Returns the last line of {@code logFile} that is not part of a stack trace, or an empty string. */
+    public static String readLastLine(Path logFile) {
+        try (var file = new RandomAccessFile(logFile.toFile(), "r")) {
+            long fileBytes = file.length();
+            byte[] tail = new byte[(int) Math.min(fileBytes, MAX_TAIL_BYTES)];
+            file.seek(fileBytes - tail.length);
+            file.readFully(tail);
+            return new String(tail, StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+                    .reduce("", (previous, line) -> line);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

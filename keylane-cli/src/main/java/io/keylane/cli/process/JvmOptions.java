@@ -1,0 +1,76 @@
+package io.keylane.cli.process;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.keylane.node.config.Configuration;
+import io.keylane.storage.StorageRole;
+import io.keylane.worker.WorkerConfiguration;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Derives the JVM options of a node from its role, its settings and the machine. */
+final class JvmOptions {
+    private static final long MEBIBYTE = 1 << 20;
+    private static final int FIRST_JDK_WITH_UNSAFE_WARNING = 24;
+    private static final int MAX_COLLECTOR_THREAD_COUNT = 4;
+    /** Eight local nodes then use at most a tenth of the memory for their young generations. */
+    private static final int MEMORY_PER_YOUNG_GENERATION = 48;
+
+    private JvmOptions() {}
+
+    /** Returns the options that every process needs. */
+    static List<String> getCommonOptions() {
+        List<String> options = new ArrayList<>(List.of(
+                "-XX:+ExitOnOutOfMemoryError",
+                // Avoids full collections while classes are loaded.
+                "-XX:MetaspaceSize=128m",
+                "--enable-native-access=ALL-UNNAMED"));
+        if (Runtime.version().feature() >= FIRST_JDK_WITH_UNSAFE_WARNING) {
+            options.add("--sun-misc-unsafe-memory-access=allow");
+        }
+        return options;
+    }
+
+    /** A collector or a maximum heap size in {@code userOptions} replaces the whole corresponding group of defaults. */
+    static List<String> selectOptions(NodeConfiguration node, List<String> userOptions) {
+        List<String> options = new ArrayList<>();
+        if (userOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+            options.addAll(selectCollector(node.role()));
+        }
+        if (userOptions.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
+            options.addAll(selectHeap(node.role(), node.loadConfiguration()));
+        }
+        options.addAll(userOptions);
+        return options;
+    }
+
+    private static List<String> selectCollector(Role role) {
+        if (role == Role.COORDINATOR) {
+            return List.of("-XX:+UseSerialGC");
+        }
+        int threadCount =
+                Math.min(MAX_COLLECTOR_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+        return List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=" + threadCount, "-XX:+UseTransparentHugePages");
+    }
+
+    private static List<String> selectHeap(Role role, Configuration configuration) {
+        return switch (role) {
+            case COORDINATOR -> List.of("-Xms128m", "-Xmx1g", "-Xmn48m");
+            // Beside the cache: staged segments, repair pages and responses.
+            case STORAGE -> sizeHeap(configuration.get(StorageRole.CACHE) + 768 * MEBIBYTE);
+            // Beside the cache: evicted entries until a full collection, pending records, segments and outboxes.
+            case WORKER ->
+                sizeHeap(3 * configuration.get(WorkerConfiguration.STATE_CACHE)
+                        + (2L + configuration.get(WorkerConfiguration.TASKS)) * 192 * MEBIBYTE);
+        };
+    }
+
+    /** A fixed size avoids a full collection at each expansion. Pages that are never used do not become resident. */
+    private static List<String> sizeHeap(long oldGenerationBytes) {
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long youngMebibytes = Math.max(64, Math.min(1024, memoryBytes / MEMORY_PER_YOUNG_GENERATION / MEBIBYTE));
+        long heapMebibytes = youngMebibytes + Math.min(oldGenerationBytes, memoryBytes / 4 * 3) / MEBIBYTE;
+        return List.of("-Xms" + heapMebibytes + "m", "-Xmx" + heapMebibytes + "m", "-Xmn" + youngMebibytes + "m");
+    }
+}

@@ -1,0 +1,46 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>distribution</id>
+  <formats>
+    <format>dir</format>
+  </formats>
+  <includeBaseDirectory>false</includeBaseDirectory>
+  <fileSets>
+    <fileSet>
+      <directory>src/main/bin</directory>
+      <outputDirectory>bin</outputDirectory>
+      <fileMode>0755</fileMode>
+    </fileSet>
+    <!-- The checker and the Kafka broker are never on a node's class path. -->
+    <fileSet>
+      <directory>../benchmarks/checker/target/dependency</directory>
+      <outputDirectory>checker/lib</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>../benchmarks/checker/workloads</directory>
+      <outputDirectory>checker/workloads</outputDirectory>
+    </fileSet>
+  </fileSets>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <excludes>
+        <exclude>io.keylane:keylane-example-*</exclude>
+        <exclude>io.keylane:fraud-checker</exclude>
+      </excludes>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>jobs</outputDirectory>
+      <includes>
+        <include>io.keylane:keylane-example-*</include>
+      </includes>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>checker/lib</outputDirectory>
+      <includes>
+        <include>io.keylane:fraud-checker</include>
+      </includes>
+    </dependencySet>
+  </dependencySets>
+</assembly>
