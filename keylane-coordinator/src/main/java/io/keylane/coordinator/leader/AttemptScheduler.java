@@ -160,7 +160,10 @@ final class AttemptScheduler {
 
     private boolean areWorkersReady(JobRecord job) {
         List<WorkerSession> admitted = workers.getAdmitted();
-        if (admitted.isEmpty() || admitted.size() != getRegistrations().size()) {
+        // An attempt on a suspected worker would probably need another one at once.
+        if (admitted.isEmpty()
+                || admitted.stream()
+                        .anyMatch(session -> session.registration == null || session.detector.isSuspected())) {
             return false;
         }
         if (admitted.stream().anyMatch(session -> isMember(job, session))) {

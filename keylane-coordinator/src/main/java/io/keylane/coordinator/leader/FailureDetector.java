@@ -26,6 +26,11 @@ final class FailureDetector {
         return context.clock.getNanos() < deadlineNanos;
     }
 
+    /** Returns whether a disconnect hint has arrived since the last message. */
+    boolean isSuspected() {
+        return deadlineNanos < lastHeardNanos + context.timeouts.silence().toNanos();
+    }
+
     long getLastHeardNanos() {
         return lastHeardNanos;
     }

@@ -113,11 +113,11 @@ final class StorageRegistry {
      */
     boolean hasQuorumReported(Placement placement) {
         return IntStream.range(0, Placement.REPLICA_COUNT)
-                        .filter(index -> findReport(placement
-                                        .nodes()
-                                        .get(placement.getReplica(0, index))
-                                        .name())
-                                != null)
+                        .mapToObj(index -> findReport(placement
+                                .nodes()
+                                .get(placement.getReplica(0, index))
+                                .name()))
+                        .filter(report -> report != null && report.diskFailure().isEmpty())
                         .count()
                 >= Placement.WRITE_QUORUM;
     }

@@ -1,0 +1,124 @@
+package io.keylane.coordinator;
+
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.coordinator.admin.StopResponse;
+import io.keylane.node.NodeProcess;
+import io.keylane.node.config.ConfigurationFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Measures three coordinator processes with two scripted workers and 32 partitions: CPU when idle and per checkpoint,
+ * and the time from SIGKILL of the leader to the next completed checkpoint.
+ *
+ * <p>Arguments: a new directory, the checkpoint interval, the seconds per measurement, then JVM options for the nodes.
+ */
+public final class CoordinatorBenchmark {
+    private static final int RUN_COUNT = 5;
+
+    private final LoopbackCluster cluster;
+    private final List<String> arguments;
+    private final Map<String, Process> processes = new TreeMap<>();
+
+    /** The entry point of a coordinator process. Its arguments are settings. */
+    public static final class Node {
+        private Node() {}
+
+        public static void main(String[] settings) {
+            CoordinatorRole role = new CoordinatorRole();
+            NodeProcess.run(role, ConfigurationFile.fromOverrides(List.of(settings), role.getSettings()));
+        }
+    }
+
+    private CoordinatorBenchmark(LoopbackCluster cluster, List<String> arguments) {
+        this.cluster = cluster;
+        this.arguments = arguments;
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        try (LoopbackCluster cluster = new LoopbackCluster(Path.of(arguments[0]), false)) {
+            CoordinatorBenchmark benchmark = new CoordinatorBenchmark(cluster, List.of(arguments));
+            try {
+                benchmark.runMeasurements();
+            } finally {
+                benchmark.processes.values().forEach(Process::destroyForcibly);
+            }
+        }
+    }
+
+    private void runMeasurements() throws Exception {
+        for (String name : ScriptedCluster.COORDINATOR_NAMES) {
+            startProcess(name);
+        }
+        cluster.startStorageNodes();
+        cluster.startWorker("worker-0", 32);
+        cluster.startWorker("worker-1", 32);
+        for (int run = 0; run < RUN_COUNT; run++) {
+            measureCpu(JobState.RUNNING);
+        }
+        cluster.postJson(waitForState(JobState.RUNNING).leader(), "/stop", Map.of(), StopResponse.class);
+        measureCpu(JobState.STOPPED);
+
+        cluster.stopNode("worker-1");
+        cluster.startWorker("worker-1", 32);
+        for (int run = 0; run < RUN_COUNT; run++) {
+            StatusResponse before = waitForState(JobState.RUNNING);
+            long killMillis = System.currentTimeMillis();
+            processes.get(before.leader()).destroyForcibly().waitFor();
+            StatusResponse after =
+                    cluster.waitForStatus(status -> status.lastCheckpoint().triggerEpochMillis() > killMillis + 50);
+            System.out.printf(
+                    "failover: %d ms, attempt %d -> %d%n",
+                    after.lastCheckpoint().completionEpochMillis() - killMillis, before.attempt(), after.attempt());
+            startProcess(before.leader());
+            Thread.sleep(TimeUnit.SECONDS.toMillis(Long.parseLong(arguments.get(2))) / 3);
+        }
+    }
+
+    private void measureCpu(JobState state) throws InterruptedException {
+        StatusResponse before = waitForState(state);
+        long startCpuMillis = getCpuMillis();
+        long seconds = Long.parseLong(arguments.get(2));
+        Thread.sleep(TimeUnit.SECONDS.toMillis(seconds));
+        double cpuMillis = (double) (getCpuMillis() - startCpuMillis);
+        StatusResponse after = waitForState(state);
+        long epochCount =
+                after.lastCheckpoint().epoch() - before.lastCheckpoint().epoch();
+        System.out.printf(
+                "%s: %.1f ms CPU/s, %d epochs, %.2f ms CPU/epoch, term %d, attempt %d%n",
+                state, cpuMillis / seconds, epochCount, cpuMillis / epochCount, after.term(), after.attempt());
+    }
+
+    private StatusResponse waitForState(JobState state) throws InterruptedException {
+        return cluster.waitForStatus(status -> status.jobState() == state);
+    }
+
+    private long getCpuMillis() {
+        return processes.values().stream()
+                .mapToLong(process ->
+                        process.info().totalCpuDuration().orElseThrow().toMillis())
+                .sum();
+    }
+
+    private void startProcess(String name) throws IOException {
+        List<String> command =
+                new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
+        command.addAll(arguments.subList(3, arguments.size()));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Node.class.getName()));
+        command.addAll(cluster.getSettings(name));
+        command.addAll(List.of("checkpoint.interval=" + arguments.get(1), "cluster.expected-workers=2"));
+        processes.put(
+                name,
+                new ProcessBuilder(command)
+                        .redirectErrorStream(true)
+                        .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                                Path.of(arguments.get(0), name + ".log").toFile()))
+                        .start());
+    }
+}

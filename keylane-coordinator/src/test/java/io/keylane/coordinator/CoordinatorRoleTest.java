@@ -1,0 +1,62 @@
+package io.keylane.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.coordinator.admin.CheckpointsResponse;
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.coordinator.admin.StopResponse;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.PinnedCheckpoint;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class CoordinatorRoleTest {
+    @Test
+    void servesAdminRoutesAcrossLeaderChangeWithTls(@TempDir Path directory) throws Exception {
+        try (LoopbackCluster cluster = new LoopbackCluster(directory, true)) {
+            ScriptedCluster.COORDINATOR_NAMES.forEach(name -> cluster.startNode(name, new CoordinatorRole()));
+            assertThat(cluster.waitForStatus(status -> true).reason()).isEqualTo("Waiting for a worker");
+            cluster.startStorageNodes();
+            cluster.startWorker("worker-0", 12);
+            StatusResponse first = cluster.waitForStatus(status -> status.jobState() == JobState.RUNNING
+                    && status.lastCheckpoint().epoch() > 10);
+            assertThat(first.keyGroupCount()).isEqualTo(1032);
+
+            cluster.stopNode(first.leader());
+            cluster.startNode(first.leader(), new CoordinatorRole());
+            StatusResponse second = cluster.waitForStatus(
+                    status -> status.term() > first.term() && status.jobState() == JobState.RUNNING);
+            String leader = second.leader();
+            assertThat(second.attempt()).isEqualTo(1);
+            assertThat(cluster.getJson(
+                                    leader,
+                                    "/checkpoints",
+                                    Map.of("after", "0-0", "limit", "1000"),
+                                    CheckpointsResponse.class)
+                            .checkpoints())
+                    .contains(first.lastCheckpoint());
+            assertThatThrownBy(() ->
+                            cluster.getJson(leader, "/checkpoints", Map.of("limit", "-1"), CheckpointsResponse.class))
+                    .hasMessageContaining("limit='-1'");
+
+            CheckpointId pin = cluster.postJson(leader, "/pins", Map.of(), PinnedCheckpoint.class)
+                    .checkpoint();
+            Map<String, String> pinParameters = Map.of("attempt", "1", "epoch", Long.toString(pin.epoch()));
+            cluster.postJson(leader, "/pins/renew", pinParameters, Map.class);
+            cluster.postJson(leader, "/pins/release", pinParameters, Map.class);
+            assertThatThrownBy(() -> cluster.postJson(leader, "/pins/renew", pinParameters, Map.class))
+                    .hasMessageContaining("is not pinned");
+
+            StopResponse stop = cluster.postJson(leader, "/stop", Map.of("job", "job"), StopResponse.class);
+            assertThat(cluster.waitForStatus(status -> status.jobState() == JobState.STOPPED)
+                            .lastCheckpoint()
+                            .identifier())
+                    .isEqualTo(stop.lastCheckpoint());
+            assertThat(cluster.failures).isEmpty();
+        }
+    }
+}

@@ -1,0 +1,198 @@
+package io.keylane.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.testing.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class MembershipTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(2, 3);
+    private final List<ScriptedWorker> workers = cluster.startWorkers();
+
+    @BeforeEach
+    void startJob() {
+        cluster.runUntilState(JobState.RUNNING, 1);
+        cluster.runForMillis(1000);
+    }
+
+    @Test
+    void replacesKilledWorkerAfterDisconnectTimeout() {
+        cluster.crashNode("worker-1");
+        cluster.runUntil(() -> workers.get(0).assignment.attempt() == 2, 600);
+        assertThat(workers.get(0).assignment.workers()).hasSize(1);
+        assertThat(workers.get(0).assignment.parent())
+                .isEqualTo(cluster.getJob().getCompleted());
+        assertThat(cluster.getCheckpoints()).last().matches(summary -> summary.declineReason()
+                .contains("'worker-1' was lost"));
+    }
+
+    @Test
+    void replacesPausedWorkerAndLetsItRejoin() {
+        SimulatedNode paused = cluster.simulation.findRunningNode("worker-1");
+        paused.setPaused(true);
+        cluster.runForMillis(2300);
+        assertThat(cluster.getJob().attempt().number()).isEqualTo(1);
+        cluster.runUntil(() -> cluster.getJob().attempt().number() == 2, 400);
+
+        paused.setPaused(false);
+        cluster.runUntilState(JobState.RUNNING, 3);
+        assertThat(cluster.getJob().attempt().workers()).hasSize(2);
+    }
+
+    @Test
+    void replacesIncarnationAtOnceAndIgnoresItsDelayedRegistration() {
+        ScriptedWorker successor = cluster.startWorker("worker-1");
+        cluster.runUntil(() -> successor.assignment != null, 50);
+        cluster.simulation
+                .getNetwork()
+                .deliverMessage(
+                        "worker-1", cluster.log.getLeaderName(), workers.get(1).createRegistration());
+        cluster.runForMillis(10_000);
+        assertThat(cluster.getJob().attempt().number()).isEqualTo(2);
+    }
+
+    @Test
+    void ignoresDisconnectThatReportsFollow() {
+        cluster.getLeader().handleDisconnect("worker-0");
+        cluster.runForMillis(5000);
+        assertThat(cluster.getJob().attempt().number()).isEqualTo(1);
+    }
+
+    @Test
+    void declaresNobodyDeadAfterOwnPause() {
+        // One worker's reports are lost while no coordinator runs; the other's are queued.
+        cluster.simulation.getNetwork().isolateNode("worker-1");
+        ScriptedCluster.COORDINATOR_NAMES.forEach(
+                name -> cluster.simulation.findRunningNode(name).setPaused(true));
+        cluster.runForMillis(30_000);
+        ScriptedCluster.COORDINATOR_NAMES.forEach(
+                name -> cluster.simulation.findRunningNode(name).setPaused(false));
+        cluster.runForMillis(1000);
+        cluster.simulation.getNetwork().healPartitions();
+        cluster.runForMillis(5000);
+        assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.RUNNING);
+        assertThat(cluster.getJob().attempt().number()).isEqualTo(1);
+    }
+
+    @Test
+    void continuesAttemptWhenAllWorkersReturn() {
+        cluster.simulation.getNetwork().partition(ScriptedCluster.WORKER_NAMES, ScriptedCluster.COORDINATOR_NAMES);
+        cluster.runForMillis(20_000);
+        assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.RESTARTING);
+        cluster.simulation.getNetwork().healPartitions();
+        cluster.runForMillis(5000);
+        assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.RUNNING);
+        assertThat(cluster.getJob().attempt().number()).isEqualTo(1);
+    }
+
+    @Test
+    void joinsSeveralWorkersInOneAttempt() {
+        cluster.startWorker("worker-2");
+        cluster.runForMillis(700);
+        cluster.startWorker("worker-3");
+        cluster.runForMillis(10_000);
+        assertThat(cluster.getJob().attempt().number()).isEqualTo(2);
+        assertThat(cluster.getJob().attempt().workers()).hasSize(4);
+    }
+
+    @Test
+    void refusesOtherGraphAndTooManyTasksWhileJobRuns() {
+        ScriptedWorker otherGraph = cluster.startWorker("worker-2");
+        otherGraph.graphFingerprint = "other";
+        ScriptedWorker tooLarge = cluster.startWorker("worker-3");
+        tooLarge.taskCount = 13;
+        cluster.runForMillis(10_000);
+        assertThat(otherGraph.refusal).contains("graphFingerprint='other'");
+        assertThat(tooLarge.refusal).contains("keyGroupCount=16");
+        assertThat(cluster.getJob().attempt().number()).isEqualTo(1);
+    }
+
+    @Test
+    void resumesWithNewGraphStatesAndTaskCount() {
+        List<ScriptedWorker> successors = cluster.startWorkers();
+        for (ScriptedWorker worker : successors) {
+            worker.graphFingerprint = "other";
+            worker.taskCount = 5;
+            worker.schemas = List.of(ScriptedWorker.createSchema("added", "long"));
+        }
+        cluster.runUntilState(JobState.RUNNING, 2);
+        assertThat(cluster.getJob().attempt().getTaskCount()).isEqualTo(10);
+        assertThat(successors.get(0).assignment.catalog().schemas())
+                .extracting(StateSchema::state)
+                .containsExactly("count", "added");
+        assertThat(successors.get(0).assignment.jobInstanceId())
+                .isEqualTo(workers.get(0).assignment.jobInstanceId());
+    }
+
+    @Test
+    void refusesChangedStateFormat() {
+        List<ScriptedWorker> successors = cluster.startWorkers();
+        successors.forEach(worker -> worker.schemas = List.of(ScriptedWorker.createSchema("count", "double")));
+        cluster.runForMillis(1000);
+        assertThat(successors.get(0).refusal).contains("operator='operator'", "state='count'", "'long'", "'double'");
+    }
+
+    @Test
+    void keepsCommittedStartOffsetsAndReadsNewPartitionFromItsBeginning() {
+        ScriptedWorker first = cluster.startWorker("worker-2");
+        first.jobName = "latest";
+        first.startPositions = ScriptedWorker.createPositions(1, "topic-id", 50);
+        first.isAcknowledging = false;
+        cluster.runUntil(() -> first.assignment != null, 20_000);
+        assertThat(first.assignment.jobId()).isEqualTo(2);
+
+        ScriptedWorker second = cluster.startWorker("worker-2");
+        second.jobName = "latest";
+        second.startPositions = ScriptedWorker.createPositions(2, "topic-id", 90);
+        cluster.runUntil(() -> second.assignment != null, 20_000);
+        assertThat(second.assignment.partitions())
+                .extracting(partition -> partition.position().offset())
+                .containsExactly(50L, 0L);
+        assertThat(cluster.getJob().attempt().number()).isEqualTo(1);
+        assertThatThrownBy(() -> cluster.getLeader().getStatus(null)).hasMessageContaining("[job, latest]");
+    }
+
+    @Test
+    void failsWhenInputIsReplaced() {
+        cluster.startWorker("worker-1").startPositions = ScriptedWorker.createPositions(4, "recreated", 0);
+        cluster.runUntilState(JobState.FAILED, 1);
+        assertThat(cluster.getStatus().reason()).contains("'recreated'", "'topic-id'");
+    }
+
+    @Test
+    void restartsWithExponentialBackoffThatResets() {
+        Failure failure = new Failure(false, "IllegalStateException: example", "operator", 3, 42);
+        for (int attempt = 1; attempt <= 9; attempt++) {
+            workers.get(0).failure = failure;
+            cluster.runUntilState(JobState.RESTARTING, attempt);
+            assertThat(cluster.getStatus().failure()).isEqualTo(failure);
+            cluster.runForMillis(Math.min(10_000, 100L << (attempt - 1)) - 5);
+            assertThat(cluster.getJob().attempt().number()).isEqualTo(attempt);
+            int nextAttempt = attempt + 1;
+            cluster.runUntil(() -> workers.get(0).assignment.attempt() == nextAttempt, 100);
+        }
+        cluster.runForMillis(31_000);
+        assertThat(cluster.getStatus().failure()).isNull();
+        workers.get(0).failure = failure;
+        cluster.runUntil(() -> cluster.getJob().attempt().number() == 11, 400);
+    }
+
+    @Test
+    void staysFailedUntilNewWorkerProcessRegisters() {
+        workers.get(0).failure = new Failure(true, "The offset is gone", "input", 0, 7);
+        cluster.runUntilState(JobState.FAILED, 1);
+        cluster.log.changeLeader();
+        cluster.runForMillis(60_000);
+        assertThat(cluster.getStatus().reason()).isEqualTo("The offset is gone");
+        assertThat(cluster.getLeader().stopJob(null)).isCompletedExceptionally();
+
+        cluster.startWorker("worker-0");
+        cluster.runUntilState(JobState.RUNNING, 2);
+    }
+}

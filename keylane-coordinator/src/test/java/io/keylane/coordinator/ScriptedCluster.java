@@ -1,0 +1,111 @@
+package io.keylane.coordinator;
+
+import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.coordinator.leader.Leader;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.testing.SimulatedLog;
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.protocol.testing.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/** Three simulated coordinators with default timeouts, and scripted storage nodes and workers. */
+final class ScriptedCluster {
+    static final List<String> COORDINATOR_NAMES = List.of("coordinator-0", "coordinator-1", "coordinator-2");
+    static final List<String> WORKER_NAMES = List.of("worker-0", "worker-1");
+
+    final SimulatedCluster simulation;
+    final List<ScriptedStorageNode> storageNodes = new ArrayList<>();
+    SimulatedLog log;
+
+    private final CoordinatorSettings settings;
+    private final Map<String, Coordinator> coordinators = new TreeMap<>();
+
+    ScriptedCluster(long seed, int storageNodeCount) {
+        simulation = new SimulatedCluster(seed);
+        settings = new CoordinatorSettings(
+                16,
+                WORKER_NAMES.size(),
+                storageNodeCount,
+                CoordinatorSettings.Checkpoints.DEFAULTS,
+                CoordinatorSettings.Timeouts.DEFAULTS);
+        startCoordinatorsWithEmptyLog();
+        for (int index = 0; index < storageNodeCount; index++) {
+            storageNodes.add(new ScriptedStorageNode(simulation.startNode("storage-" + index), COORDINATOR_NAMES));
+        }
+    }
+
+    void startCoordinatorsWithEmptyLog() {
+        log = new SimulatedLog(simulation, COORDINATOR_NAMES);
+        COORDINATOR_NAMES.forEach(this::startCoordinator);
+    }
+
+    void startCoordinator(String name) {
+        crashNode(name);
+        coordinators.put(name, log.startCoordinator(simulation.startNode(name), settings));
+    }
+
+    /** Starts a new process under {@code name}, after crashing the old one. */
+    ScriptedWorker startWorker(String name) {
+        crashNode(name);
+        return new ScriptedWorker(simulation.startNode(name), COORDINATOR_NAMES);
+    }
+
+    /** Replaces both workers. The new processes take longer to start than the disconnect hints take to arrive. */
+    List<ScriptedWorker> startWorkers() {
+        WORKER_NAMES.forEach(this::crashNode);
+        runForMillis(10);
+        return WORKER_NAMES.stream().map(this::startWorker).toList();
+    }
+
+    void crashNode(String name) {
+        SimulatedNode node = simulation.findRunningNode(name);
+        if (node != null) {
+            node.crash();
+        }
+    }
+
+    Coordinator getCoordinator(String name) {
+        return coordinators.get(name);
+    }
+
+    Leader getLeader() {
+        return coordinators.get(log.getLeaderName()).getLeader();
+    }
+
+    JobRecord getJob() {
+        return log.getCommittedState().findJob("job");
+    }
+
+    StatusResponse getStatus() {
+        return getLeader().getStatus("job");
+    }
+
+    List<CheckpointSummary> getCheckpoints() {
+        return getLeader().listCheckpoints("job", null, Integer.MAX_VALUE).checkpoints();
+    }
+
+    void runForMillis(long millis) {
+        simulation.runFor(Duration.ofMillis(millis));
+    }
+
+    void runUntil(BooleanSupplier condition, long timeoutMillis) {
+        simulation.runUntil(condition, Duration.ofMillis(timeoutMillis));
+    }
+
+    void runUntilState(JobState state, int attempt) {
+        runUntil(
+                () -> getJob() != null
+                        && getJob().attempt().number() == attempt
+                        && coordinators.get(log.getLeaderName()).isLeader()
+                        && getStatus().attempt() == attempt
+                        && getStatus().jobState() == state,
+                20_000);
+    }
+}

@@ -1,0 +1,69 @@
+package io.keylane.coordinator;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.ControlMessage.StorageDirective;
+import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
+import io.keylane.protocol.message.ControlMessage.StorageJobReport;
+import io.keylane.protocol.message.ControlMessage.StorageReport;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.MessageHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** Speaks the storage node's side of the control protocol. */
+final class ScriptedStorageNode implements MessageHandler {
+    private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    final Map<Integer, StorageJobDirective> directives = new TreeMap<>();
+    int[] laggingShards = {};
+    String diskFailure = "";
+
+    private final Environment environment;
+    private final List<String> coordinatorNames;
+    private final Map<Integer, Integer> placementVersions = new TreeMap<>();
+
+    ScriptedStorageNode(Environment environment, List<String> coordinatorNames) {
+        this.environment = environment;
+        this.coordinatorNames = coordinatorNames;
+        environment.getTransport().setHandler(this);
+        environment.getMainLoop().execute(this::sendReports);
+    }
+
+    @Override
+    public void handleMessage(String senderName, Message message) {
+        if (message instanceof PlacementUpdate update) {
+            placementVersions.merge(update.jobId(), update.placement().version(), Math::max);
+        } else if (message instanceof StorageDirective directive) {
+            directive
+                    .jobs()
+                    .forEach(job -> directives.merge(
+                            job.jobId(),
+                            job,
+                            (known, received) -> known.attempt() > received.attempt()
+                                            || known.completed().isAfter(received.completed())
+                                    ? known
+                                    : received));
+        }
+    }
+
+    private void sendReports() {
+        List<StorageJobReport> jobs = new ArrayList<>();
+        placementVersions.forEach((jobId, version) -> {
+            StorageJobDirective job = directives.get(jobId);
+            jobs.add(new StorageJobReport(
+                    jobId,
+                    version,
+                    job == null ? 0 : job.attempt(),
+                    job == null ? CheckpointId.INITIAL : job.completed(),
+                    laggingShards));
+        });
+        StorageReport report = new StorageReport(environment.getEndpoint(), "", 1, jobs, 0, diskFailure);
+        coordinatorNames.forEach(name -> environment.getTransport().sendMessage(name, report));
+        environment.getMainLoop().schedule(REPORT_INTERVAL_NANOS, this::sendReports);
+    }
+}

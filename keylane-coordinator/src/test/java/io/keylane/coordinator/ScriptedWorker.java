@@ -1,0 +1,175 @@
+package io.keylane.coordinator;
+
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import io.keylane.protocol.message.ControlMessage.AssignedWorker;
+import io.keylane.protocol.message.ControlMessage.Assignment;
+import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
+import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.ControlMessage.RegistrationRefusal;
+import io.keylane.protocol.message.ControlMessage.RegistrationRequest;
+import io.keylane.protocol.message.ControlMessage.WorkerDirective;
+import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
+import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.MessageHandler;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Speaks the worker's side of the control protocol. Partition p is at offset 10 x epoch + p at each barrier. */
+final class ScriptedWorker implements MessageHandler {
+    static final String SOURCE = "input";
+    private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    final Environment environment;
+    final long incarnation;
+    String jobName = "job";
+    String graphFingerprint = "graph";
+    int taskCount = 2;
+    List<StateSchema> schemas = List.of(createSchema("count", "long"));
+    List<SourcePosition> startPositions = createPositions(4, "topic-id", 0);
+
+    boolean isAcknowledging = true;
+    boolean isTakeoverComplete = true;
+    boolean isPublishing = true;
+    boolean acceptsPlacements = true;
+    boolean needsCheckpoint;
+    Failure failure;
+
+    Assignment assignment;
+    WorkerDirective directive;
+    String refusal;
+    long triggeredEpoch;
+    long completedEpoch;
+
+    private final List<String> coordinatorNames;
+    private final List<EpochAcknowledgment> acknowledgments = new ArrayList<>();
+    private long acknowledgedEpoch;
+    private long publishedEpoch;
+    private int placementVersion;
+
+    ScriptedWorker(Environment environment, List<String> coordinatorNames) {
+        this.environment = environment;
+        this.coordinatorNames = coordinatorNames;
+        this.incarnation = environment.createRandom().nextLong();
+        environment.getTransport().setHandler(this);
+        environment.getMainLoop().execute(this::handleTick);
+    }
+
+    static StateSchema createSchema(String state, String valueFormat) {
+        return new StateSchema("operator", state, StateSchema.Kind.VALUE, "string", "", valueFormat);
+    }
+
+    static List<SourcePosition> createPositions(int partitionCount, String identity, long offset) {
+        return IntStream.range(0, partitionCount)
+                .mapToObj(partition -> new SourcePosition(SOURCE, partition, identity, offset, Long.MIN_VALUE))
+                .toList();
+    }
+
+    String getName() {
+        return environment.getEndpoint().name();
+    }
+
+    WorkerRegistration createRegistration() {
+        return new WorkerRegistration(
+                environment.getEndpoint(), incarnation, taskCount, jobName, graphFingerprint, schemas, startPositions);
+    }
+
+    @Override
+    public void handleMessage(String senderName, Message message) {
+        if (message instanceof RegistrationRequest) {
+            environment.getTransport().sendMessage(senderName, createRegistration());
+        } else if (message instanceof RegistrationRefusal received && received.incarnation() == incarnation) {
+            refusal = received.reason();
+        } else if (message instanceof PlacementUpdate update && acceptsPlacements) {
+            placementVersion = Math.max(placementVersion, update.placement().version());
+        } else if (message instanceof Assignment received
+                && received.attempt() > getAttempt()
+                && findTasks(received) != null) {
+            assignment = received;
+            triggeredEpoch = completedEpoch =
+                    acknowledgedEpoch = publishedEpoch = received.parent().epoch();
+            placementVersion = received.placement().version();
+            acknowledgments.clear();
+            failure = null;
+            broadcastMessage(createReport());
+        } else if (message instanceof WorkerDirective received) {
+            directive = received;
+            if (assignment != null && received.attempt() == getAttempt()) {
+                boolean isNew = received.triggeredEpoch() > triggeredEpoch
+                        || received.completed().epoch() > completedEpoch;
+                triggeredEpoch = Math.max(triggeredEpoch, received.triggeredEpoch());
+                completedEpoch = Math.max(completedEpoch, received.completed().epoch());
+                if (isNew) {
+                    environment.getTransport().sendMessage(senderName, createReport());
+                }
+            }
+        }
+    }
+
+    private int getAttempt() {
+        return assignment == null ? 0 : assignment.attempt();
+    }
+
+    private int[] findTasks(Assignment received) {
+        return received.workers().stream()
+                .filter(worker -> worker.incarnation() == incarnation)
+                .map(AssignedWorker::tasks)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void handleTick() {
+        if (refusal == null) {
+            broadcastMessage(directive == null ? createRegistration() : createReport());
+            environment.getMainLoop().schedule(REPORT_INTERVAL_NANOS, this::handleTick);
+        }
+    }
+
+    private void broadcastMessage(Message message) {
+        coordinatorNames.forEach(name -> environment.getTransport().sendMessage(name, message));
+    }
+
+    private WorkerReport createReport() {
+        while (isAcknowledging && acknowledgedEpoch < triggeredEpoch) {
+            acknowledgments.add(createAcknowledgment(++acknowledgedEpoch));
+        }
+        acknowledgments.removeIf(acknowledgment -> acknowledgment.epoch() <= completedEpoch);
+        if (isPublishing) {
+            publishedEpoch = completedEpoch;
+        }
+        return new WorkerReport(
+                jobName,
+                incarnation,
+                getAttempt(),
+                placementVersion,
+                triggeredEpoch,
+                List.copyOf(acknowledgments),
+                isTakeoverComplete,
+                publishedEpoch,
+                needsCheckpoint,
+                isAcknowledging ? "" : "storage is slow",
+                failure);
+    }
+
+    private EpochAcknowledgment createAcknowledgment(long epoch) {
+        int[] tasks = findTasks(assignment);
+        List<SourcePosition> positions = assignment.partitions().stream()
+                .filter(partition -> Arrays.stream(tasks).anyMatch(task -> task == partition.task()))
+                .map(AssignedPartition::position)
+                .map(start -> new SourcePosition(
+                        start.source(), start.partition(), start.identity(), 10 * epoch + start.partition(), epoch))
+                .toList();
+        return new EpochAcknowledgment(
+                epoch,
+                placementVersion,
+                positions,
+                Arrays.stream(tasks).mapToLong(task -> 1000 * epoch + task).toArray());
+    }
+}

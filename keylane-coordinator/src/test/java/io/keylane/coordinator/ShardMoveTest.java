@@ -1,0 +1,100 @@
+package io.keylane.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.Placement.ShardMove;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class ShardMoveTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(3, 5);
+    private final List<ScriptedWorker> workers = cluster.startWorkers();
+
+    @BeforeEach
+    void startJob() {
+        cluster.runUntilState(JobState.RUNNING, 1);
+        cluster.runForMillis(500);
+        assertThat(cluster.getStatus().underReplicatedShardCount()).isZero();
+    }
+
+    @Test
+    void movesShardsOnlyAfterCatchUpAndJointCheckpoint() {
+        startMovesWithLaggingLearners();
+        cluster.runForMillis(5000);
+        assertThat(getMoves()).isNotEmpty().noneMatch(ShardMove::isJoint);
+
+        workers.get(0).acceptsPlacements = false;
+        finishRepairs();
+        cluster.runForMillis(5000);
+        assertThat(getMoves()).isNotEmpty().allMatch(ShardMove::isJoint);
+        assertThat(cluster.getStatus().underReplicatedShardCount())
+                .isEqualTo(getMoves().size());
+
+        workers.get(0).acceptsPlacements = true;
+        cluster.runForMillis(2000);
+        assertMovedOff(0);
+        assertThat(cluster.getJob().attempt().number()).isEqualTo(1);
+    }
+
+    @Test
+    void replacesDeadLearner() {
+        startMovesWithLaggingLearners();
+        int learner = getMoves().get(0).toNode();
+        cluster.crashNode("storage-" + learner);
+        cluster.runForMillis(2000);
+        assertThat(getMoves()).isNotEmpty().noneMatch(move -> move.toNode() == learner);
+        finishRepairs();
+        cluster.runForMillis(40_000);
+        assertMovedOff(0, learner);
+    }
+
+    @Test
+    void cancelsLearnersWhenNodeReturns() {
+        startMovesWithLaggingLearners();
+        int[] replicas = cluster.getJob().placement().replicas();
+        cluster.simulation.findRunningNode("storage-0").setPaused(false);
+        cluster.runForMillis(2000);
+        assertThat(getMoves()).isEmpty();
+        assertThat(cluster.getJob().placement().replicas()).isEqualTo(replicas);
+    }
+
+    @Test
+    void movesShardsOffFailedDisk() {
+        cluster.storageNodes.get(2).diskFailure = "No space left on device";
+        cluster.runForMillis(35_000);
+        assertMovedOff(2);
+    }
+
+    private void startMovesWithLaggingLearners() {
+        cluster.simulation.findRunningNode("storage-0").setPaused(true);
+        cluster.storageNodes.forEach(
+                node -> node.laggingShards = IntStream.range(0, 16).toArray());
+        cluster.runForMillis(29_000);
+        assertThat(getMoves()).isEmpty();
+        cluster.runUntil(() -> !getMoves().isEmpty(), 2000);
+    }
+
+    private void finishRepairs() {
+        cluster.storageNodes.forEach(node -> node.laggingShards = new int[0]);
+    }
+
+    private List<ShardMove> getMoves() {
+        return cluster.getJob().placement().moves();
+    }
+
+    private void assertMovedOff(int... nodes) {
+        int[] replicas = cluster.getJob().placement().replicas();
+        assertThat(getMoves()).isEmpty();
+        assertThat(replicas).doesNotContain(nodes);
+        for (int offset = 0; offset < replicas.length; offset += Placement.REPLICA_COUNT) {
+            assertThat(Arrays.copyOfRange(replicas, offset, offset + Placement.REPLICA_COUNT))
+                    .doesNotHaveDuplicates();
+        }
+        assertThat(cluster.getStatus().underReplicatedShardCount()).isZero();
+    }
+}

@@ -1,0 +1,83 @@
+package io.keylane.coordinator.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class PlanningTest {
+    @ParameterizedTest
+    @CsvSource({"1,1024", "32,1024", "12,1032", "500,1500", "2000,2000"})
+    void choosesMultipleOfPartitionCount(int partitionCount, int expectedCount) {
+        assertThat(TaskAssigner.chooseKeyGroupCount(createPositions(partitionCount)))
+                .isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1024,32,4,1024",
+        "1032,12,6,1032",
+        "1500,500,500,1500",
+        "1024,32,6,970",
+        "1024,4,8,512",
+        "1024,32,1000,32",
+        "7,32,7,0"
+    })
+    void balancesAndAlignsKeyGroups(int keyGroupCount, int partitionCount, int taskCount, int minAlignedCount) {
+        List<SourcePosition> positions = createPositions(partitionCount);
+        int[] owners = TaskAssigner.assignKeyGroups(keyGroupCount, positions, taskCount);
+        int[] readers = TaskAssigner.assignPartitions(positions, taskCount).stream()
+                .mapToInt(AssignedPartition::task)
+                .toArray();
+        assertBalanced(Arrays.stream(owners), taskCount, 1);
+        assertBalanced(Arrays.stream(readers), taskCount, 1);
+        assertThat(Arrays.stream(owners).distinct()).hasSize(taskCount);
+        assertThat(IntStream.range(0, keyGroupCount)
+                        .filter(keyGroup -> owners[keyGroup] == readers[keyGroup % partitionCount])
+                        .count())
+                .isGreaterThanOrEqualTo(minAlignedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,1", "4,1", "5,5", "6,3", "9,3", "20,4"})
+    void balancesReplicasAcrossZones(int nodeCount, int zoneCount) {
+        List<StorageNodeView> nodes = IntStream.range(0, nodeCount)
+                .mapToObj(index -> new StorageNodeView(
+                        new NodeEndpoint("storage-" + index, "", 0),
+                        "zone-" + index % zoneCount,
+                        StorageNodeView.Health.AVAILABLE,
+                        0,
+                        Set.of()))
+                .toList();
+        Placement placement = PlacementPlanner.createPlacement(1024, nodes);
+        assertBalanced(Arrays.stream(placement.replicas()), nodeCount, 1);
+        assertBalanced(IntStream.range(0, 1024).map(shard -> placement.getReplica(shard, 0)), nodeCount, 2);
+        for (int offset = 0; offset < placement.replicas().length; offset += Placement.REPLICA_COUNT) {
+            int[] shardNodes = Arrays.copyOfRange(placement.replicas(), offset, offset + Placement.REPLICA_COUNT);
+            assertThat(shardNodes).doesNotHaveDuplicates();
+            assertThat(Arrays.stream(shardNodes).map(node -> node % zoneCount).distinct())
+                    .hasSize(Math.min(zoneCount, Placement.REPLICA_COUNT));
+        }
+    }
+
+    private static void assertBalanced(IntStream values, int valueCount, int maxDifference) {
+        int[] counts = new int[valueCount];
+        values.forEach(value -> counts[value]++);
+        Arrays.sort(counts);
+        assertThat(counts[valueCount - 1] - counts[0]).isLessThanOrEqualTo(maxDifference);
+    }
+
+    private static List<SourcePosition> createPositions(int partitionCount) {
+        return IntStream.range(0, partitionCount)
+                .mapToObj(partition -> new SourcePosition("input", partition, "", 0, 0))
+                .toList();
+    }
+}

@@ -1,0 +1,31 @@
+package io.keylane.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Test;
+
+final class RestartGuardTest {
+    private final RestartGuard guard = new RestartGuard(List.of("a", "b"));
+
+    @Test
+    void permitsOnlyLeaderOfHighestTermAfterBothAnswers() {
+        guard.recordLogEnd("a", new RestartGuard.LogEnd(3, 3, 10));
+        assertThat(guard.permitsLeader(3)).isFalse();
+        guard.recordLogEnd("b", new RestartGuard.LogEnd(4, 3, 8));
+        assertThat(guard.permitsLeader(3)).isFalse();
+        assertThat(guard.permitsLeader(4)).isTrue();
+    }
+
+    @Test
+    void requiresEntriesThatLeaderMayHaveCountedBeforeRestart() {
+        guard.recordLogEnd("a", new RestartGuard.LogEnd(3, 3, 10));
+        guard.recordLogEnd("b", new RestartGuard.LogEnd(3, 3, 8));
+        guard.recordMatch(3, TermIndex.valueOf(3, 9));
+        guard.recordMatch(4, TermIndex.valueOf(3, 10));
+        assertThat(guard.isVerified()).isFalse();
+        guard.recordMatch(3, TermIndex.valueOf(3, 10));
+        assertThat(guard.isVerified()).isTrue();
+    }
+}

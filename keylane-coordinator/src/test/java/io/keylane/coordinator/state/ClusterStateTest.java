@@ -1,0 +1,105 @@
+package io.keylane.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.coordinator.state.Change.CompleteCheckpoint;
+import io.keylane.coordinator.state.Change.CreateJob;
+import io.keylane.coordinator.state.Change.StartAttempt;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.message.ControlMessage.AssignedWorker;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class ClusterStateTest {
+    private static final NodeEndpoint NODE = new NodeEndpoint("node", "", 0);
+    private static final CreateJob CREATION =
+            new CreateJob("instance", new Placement(1, List.of(NODE), new int[6], List.of()));
+
+    private final ClusterState state = new ClusterState();
+
+    @BeforeEach
+    void startJob() {
+        assertThat(state.applyCommand(new Command("job", 0, CREATION))).isTrue();
+        assertThat(applyChange(createStart(1))).isTrue();
+    }
+
+    @Test
+    void ignoresStaleAndRepeatedCommands() {
+        Command command = new Command("job", getJob().revision(), createCompletion(1, 1, 1, 0));
+        Command competitor = new Command("job", getJob().revision(), createStart(2));
+        assertThat(state.applyCommand(command)).isTrue();
+        byte[] snapshot = state.toBytes();
+        assertThat(List.of(command, competitor, new Command("job", 0, CREATION)))
+                .noneMatch(state::applyCommand);
+        assertThat(state.toBytes()).isEqualTo(snapshot);
+    }
+
+    @Test
+    void refusesCheckpointsThatGoBackwards() {
+        assertThat(applyChange(createCompletion(1, 5, 3, 0))).isTrue();
+        assertThat(applyChange(createCompletion(1, 5, 3, 0))).isFalse();
+        assertThat(applyChange(createCompletion(1, 6, 2, 0))).isFalse();
+        assertThat(applyChange(createStart(2))).isTrue();
+        assertThat(applyChange(createCompletion(1, 6, 3, 0))).isFalse();
+    }
+
+    @Test
+    void neverLowersKeyGroupWatermarks() {
+        applyChange(createCompletion(1, 1, 1, 500));
+        applyChange(createStart(2));
+        applyChange(createCompletion(2, 2, 1, 100));
+        assertThat(getJob().recoveryPoint().keyGroupWatermarks()).containsExactly(500, 500);
+    }
+
+    @Test
+    void restoresBoundedHistoryFromSnapshot() {
+        for (int epoch = 1; epoch <= 5000; epoch++) {
+            applyChange(createCompletion(1, epoch, 1, 0));
+        }
+        ClusterState restored = ClusterState.fromBytes(state.toBytes());
+        assertThat(restored.findJob("job")).usingRecursiveComparison().isEqualTo(getJob());
+        assertThat(restored.getHistory("job").listCheckpoints(null, Integer.MAX_VALUE))
+                .hasSize(CheckpointHistory.MAX_CHECKPOINT_COUNT)
+                .endsWith(state.getHistory("job").findLastCompleted());
+    }
+
+    @Test
+    void refusesUnknownFormatVersion() {
+        byte[] snapshot = state.toBytes();
+        snapshot[0] = 9;
+        assertThatThrownBy(() -> ClusterState.fromBytes(snapshot)).hasMessageContaining("formatVersion=9");
+    }
+
+    private JobRecord getJob() {
+        return state.findJob("job");
+    }
+
+    private boolean applyChange(Change change) {
+        return state.applyCommand(Command.fromBytes(new Command("job", getJob().revision(), change).toBytes()));
+    }
+
+    private static StartAttempt createStart(int number) {
+        Attempt attempt = new Attempt(
+                number, "graph", List.of(new AssignedWorker(NODE, 1, new int[1])), new int[2], List.of(), 1);
+        return new StartAttempt(attempt, new StateCatalog(List.of()), List.of());
+    }
+
+    private static CompleteCheckpoint createCompletion(int attempt, long epoch, int placementVersion, long watermark) {
+        return new CompleteCheckpoint(
+                new CheckpointId(attempt, epoch),
+                List.of(new SourcePosition("input", 0, "", epoch, 0)),
+                new long[] {watermark},
+                placementVersion,
+                0,
+                false,
+                0,
+                0,
+                0);
+    }
+}
