@@ -8,6 +8,7 @@ import java.util.List;
 /** Accumulates the score batches of all consumer threads. */
 final class Measurements {
     final Timeline timeline;
+    final PartitionGaps partitionGaps;
     final LatencyHistograms latencies = new LatencyHistograms(3);
 
     /** Excludes the events scheduled in the first and last 10% of the phase. */
@@ -22,6 +23,7 @@ final class Measurements {
     Measurements(Manifest manifest, long startEpochMicros) {
         this.manifest = manifest;
         this.timeline = new Timeline(startEpochMicros);
+        this.partitionGaps = new PartitionGaps(manifest.scoreStartOffsets().size());
         this.lastProgressEpochMicros = startEpochMicros;
     }
 
@@ -31,6 +33,7 @@ final class Measurements {
             return;
         }
         eventCount += batch.getEventCount();
+        partitionGaps.addArrival(batch.partition(), batch.epochMicros());
         arrivals.add(new ProgressCurve.Arrival(batch.epochMicros(), batch.getEventCount()));
         Timeline.Row row = timeline.getRow(batch.epochMicros());
         row.eventCount += batch.getEventCount();

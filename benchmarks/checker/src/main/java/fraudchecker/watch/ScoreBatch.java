@@ -2,8 +2,8 @@ package fraudchecker.watch;
 
 import it.unimi.dsi.fastutil.longs.LongList;
 
-/** The indexes of the phase's events whose scores one poll returned at {@code epochMicros}. */
-record ScoreBatch(long epochMicros, LongList hotCardIndexes, LongList otherCardIndexes) {
+/** The indexes of the phase's events whose scores one poll returned from a partition at {@code epochMicros}. */
+record ScoreBatch(int partition, long epochMicros, LongList hotCardIndexes, LongList otherCardIndexes) {
     int getEventCount() {
         return hotCardIndexes.size() + otherCardIndexes.size();
     }

@@ -35,10 +35,15 @@ record ScoreConsumer(Topics topics, Manifest manifest, Measurements measurements
     }
 
     private void addRecords(ConsumerRecords<byte[], byte[]> records, long epochMicros) {
-        ScoreBatch batch = new ScoreBatch(epochMicros, new LongArrayList(), new LongArrayList(records.count()));
         for (TopicPartition partition : records.partitions()) {
+            var partitionRecords = records.records(partition);
+            ScoreBatch batch = new ScoreBatch(
+                    partition.partition(),
+                    epochMicros,
+                    new LongArrayList(),
+                    new LongArrayList(partitionRecords.size()));
             Range range = ranges[partition.partition()];
-            for (var record : records.records(partition)) {
+            for (var record : partitionRecords) {
                 range = range.addRecord(record);
                 long eventIndex = EventIndexParser.parseEventIndex(record.value());
                 if (eventIndex >= manifest.startIndex() && eventIndex < manifest.endIndex()) {
@@ -47,7 +52,7 @@ record ScoreConsumer(Topics topics, Manifest manifest, Measurements measurements
                 }
             }
             ranges[partition.partition()] = range;
+            measurements.addBatch(batch);
         }
-        measurements.addBatch(batch);
     }
 }

@@ -2,6 +2,7 @@ package fraudchecker.watch;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ public record WatchReport(
         @Nullable Double firstOutputSeconds,
         @Nullable Double lastOutputSeconds,
         @Nullable Long longestGapMs,
+        @Nullable Long longestPartitionGapMs,
+        @Nullable List<Long> partitionGapsMs,
         @Nullable Latencies latencyMs,
         @Nullable SteadyState steadyState) {
 

@@ -9,6 +9,7 @@ import fraudchecker.util.Tasks;
 import fraudchecker.watch.Observation.Range;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.apache.kafka.common.IsolationLevel;
@@ -93,8 +94,14 @@ public final class Watcher {
                     null,
                     null,
                     null,
+                    null,
+                    null,
                     null);
         }
+        if (!complete) {
+            measurements.partitionGaps.closeOpenGaps(Clocks.getEpochMicros());
+        }
+        List<Long> partitionGapsMs = measurements.partitionGaps.getLongestGapsMs();
         boolean hasSchedule = manifest.rate() > 0;
         ProgressCurve curve = new ProgressCurve(measurements.arrivals);
         ProgressCurve.Interval total = curve.getTotalInterval();
@@ -108,6 +115,8 @@ public final class Watcher {
                 Clocks.convertToSeconds(total.startEpochMicros() - startEpochMicros),
                 Clocks.convertToSeconds(total.endEpochMicros() - startEpochMicros),
                 Math.max(curve.getLongestGapMicros(), complete ? 0 : getIdleMicros(measurements)) / 1000,
+                Collections.max(partitionGapsMs),
+                partitionGapsMs,
                 hasSchedule ? measurements.latencies.summarizeLatencies() : null,
                 steady == null
                         ? null
