@@ -10,6 +10,7 @@ import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RaftMessage;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.util.List;
 
@@ -58,6 +59,9 @@ public final class CoordinatorRole implements NodeRole {
                 coordinator.handleDisconnect(nodeName);
             }
         });
+        Gauge.builder("keylane.coordinator.verified", () -> log.isVerified() ? 1 : 0)
+                .description("1 once this coordinator has caught up after its start, so that its vote counts")
+                .register(context.getMeterRegistry());
         new AdminRoutes(context, coordinator, log).addRoutes();
         log.open();
         return log;

@@ -1,5 +1,7 @@
 package io.keylane.coordinator;
 
+import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StopResponse;
@@ -68,16 +70,27 @@ public final class CoordinatorBenchmark {
         cluster.stopNode("worker-1");
         cluster.startWorker("worker-1", 32);
         for (int run = 0; run < RUN_COUNT; run++) {
+            do {
+                Thread.sleep(2000);
+            } while (!ScriptedCluster.COORDINATOR_NAMES.stream().allMatch(cluster::isVerified));
             StatusResponse before = waitForState(JobState.RUNNING);
             long killMillis = System.currentTimeMillis();
             processes.get(before.leader()).destroyForcibly().waitFor();
             StatusResponse after =
                     cluster.waitForStatus(status -> status.lastCheckpoint().triggerEpochMillis() > killMillis + 50);
+            Map<String, String> parameters =
+                    Map.of("after", before.lastCheckpoint().identifier());
+            CheckpointSummary first = cluster
+                    .getJson(after.leader(), "/checkpoints", parameters, CheckpointsResponse.class)
+                    .checkpoints()
+                    .stream()
+                    .filter(checkpoint -> checkpoint.triggerEpochMillis() > killMillis + 50)
+                    .findFirst()
+                    .orElseThrow();
             System.out.printf(
                     "failover: %d ms, attempt %d -> %d%n",
-                    after.lastCheckpoint().completionEpochMillis() - killMillis, before.attempt(), after.attempt());
+                    first.completionEpochMillis() - killMillis, before.attempt(), after.attempt());
             startProcess(before.leader());
-            Thread.sleep(TimeUnit.SECONDS.toMillis(Long.parseLong(arguments.get(2))) / 3);
         }
     }
 

@@ -26,6 +26,8 @@ final class CoordinatorRoleTest {
                     && status.lastCheckpoint().epoch() > 10);
             assertThat(first.keyGroupCount()).isEqualTo(1032);
 
+            cluster.waitForStatus(
+                    status -> ScriptedCluster.COORDINATOR_NAMES.stream().allMatch(cluster::isVerified));
             cluster.stopNode(first.leader());
             cluster.startNode(first.leader(), new CoordinatorRole());
             StatusResponse second = cluster.waitForStatus(

@@ -118,6 +118,16 @@ final class LoopbackCluster implements AutoCloseable {
         throw new AssertionError("No status met the condition; the last result was " + lastResult);
     }
 
+    boolean isVerified(String name) {
+        try {
+            return client.sendRequest("GET", getAdminAddress(name), "/metrics", Map.of())
+                    .lines()
+                    .anyMatch(line -> line.matches("keylane_coordinator_verified.* 1(\\.0)?"));
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     @Override
     public void close() {
         nodes.values().parallelStream().forEach(NodeProcess::close);

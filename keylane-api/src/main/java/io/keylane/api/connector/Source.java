@@ -7,7 +7,10 @@ import java.util.List;
  * any other exception restarts it from the last checkpoint.
  */
 public interface Source<T> {
-    /** Returns each partition at the offset where a new job starts to read it. May block. */
+    /**
+     * Returns each partition at the offset where a new job starts to read it. May block. A partition that first appears
+     * after the job has started is read from offset 0.
+     */
     List<PartitionOffset> discoverPartitions();
 
     /**

@@ -120,6 +120,11 @@ final class RaftChannel implements AutoCloseable {
         }
     }
 
+    /** Runs {@code action} on the serving thread, or drops it if that thread is overloaded or the channel is closed. */
+    void executeAction(Runnable action) {
+        executor.execute(action);
+    }
+
     @Override
     public void close() {
         service = null;

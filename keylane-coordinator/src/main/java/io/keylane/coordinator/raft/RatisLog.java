@@ -11,12 +11,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -117,13 +117,20 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 .setMessage(Message.valueOf(ByteString.copyFrom(command)))
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
+        channel.executeAction(() -> submitRequest(currentServer, request));
+    }
+
+    /** Takes the server's lock, which Ratis also holds during an fsync, so the main loop must not call it. */
+    private static void submitRequest(RaftServer server, RaftClientRequest request) {
         try {
-            var unused = currentServer.submitClientRequestAsync(request).whenComplete((reply, error) -> {
+            // The server's own method hands the request to a further thread and waits for it.
+            var division = (RaftClientAsynchronousProtocol) server.getDivision(GROUP_ID);
+            var unused = division.submitClientRequestAsync(request).whenComplete((reply, error) -> {
                 if (error != null || !reply.isSuccess()) {
                     LOG.info("A proposal failed: {}", String.valueOf(error != null ? error : reply.getException()));
                 }
             });
-        } catch (IOException | RejectedExecutionException e) {
+        } catch (IOException e) {
             LOG.info("A proposal failed: {}", e.toString());
         }
     }
