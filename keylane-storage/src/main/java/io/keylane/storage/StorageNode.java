@@ -96,7 +96,7 @@ public final class StorageNode implements MessageHandler {
     }
 
     /** Returns a future that completes, on another loop, when the store is closed. */
-    public CompletableFuture<?> stop() {
+    public CompletableFuture<Boolean> stop() {
         isStopped = true;
         closeDisk();
         return contextClosed;

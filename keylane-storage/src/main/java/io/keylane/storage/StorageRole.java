@@ -81,8 +81,8 @@ public final class StorageRole implements NodeRole {
             return Map.of("latency", profile.toString());
         });
         return () -> {
-            CompletableFuture.supplyAsync(node::stop, mainLoop)
-                    .thenCompose(storeClosed -> storeClosed)
+            CompletableFuture.completedFuture(node)
+                    .thenComposeAsync(StorageNode::stop, mainLoop)
                     .get(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
             disk.close();
         };

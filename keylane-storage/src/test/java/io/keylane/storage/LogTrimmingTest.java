@@ -1,0 +1,66 @@
+package io.keylane.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.storage.testing.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class LogTrimmingTest {
+    private static final int MAX_TRIMMED_FILE_COUNT = 8;
+
+    private final StorageCluster cluster = new StorageCluster(4, StorageCluster.SMALL_SETTINGS);
+    private final ModelJob job = new ModelJob(cluster, 1, 4);
+    private final SimulatedDisk disk = cluster.disks.get("a");
+
+    @Test
+    void boundsLogOfIdleJob() {
+        job.maxWriteCount = 0;
+        job.runEpochs(500);
+
+        assertThat(disk.listFiles()).hasSizeLessThanOrEqualTo(MAX_TRIMMED_FILE_COUNT);
+    }
+
+    @Test
+    void keepsLogUntilStoreHasFlushed() {
+        disk.getStore().setFlushSuspended(true);
+        job.runEpochs(100);
+        assertThat(disk.listFiles()).hasSizeGreaterThan(MAX_TRIMMED_FILE_COUNT);
+        restartWithoutPeers();
+        job.verifyNode("a");
+
+        List.of("b", "c").forEach(cluster::restartNode);
+        disk.getStore().setFlushSuspended(false);
+        job.runEpochs(50);
+        assertThat(disk.listFiles()).hasSizeLessThanOrEqualTo(MAX_TRIMMED_FILE_COUNT);
+    }
+
+    @Test
+    void keepsLogUntilOutputIsPublished() {
+        job.runEpochs(50);
+        job.isPublishing = false;
+        job.runEpochs(100);
+        restartWithoutPeers();
+
+        job.verifyNode("a");
+    }
+
+    @Test
+    void spillsStagedSegmentsBeyondMemoryBudget() {
+        for (int index = 0; index < 50; index++) {
+            job.stageEpoch();
+            cluster.runFor(10);
+        }
+        assertThat(cluster.getGauge("a", "staged.memory.bytes"))
+                .isBetween(1.0, (double) StorageCluster.SMALL_SETTINGS.staging().memoryBytes());
+
+        job.runEpochs(1);
+        job.verifyNode("a");
+        assertThat(cluster.getGauge("a", "staged.memory.bytes")).isZero();
+    }
+
+    private void restartWithoutPeers() {
+        StorageCluster.REPLICAS.forEach(cluster::cutPower);
+        cluster.restartNode("a");
+    }
+}

@@ -1,0 +1,226 @@
+package io.keylane.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.protocol.Placement.ShardMove;
+import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.RepairMessage;
+import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.storage.testing.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class RepairTest {
+    private static final int SHARD_COUNT = 4;
+    private static final long FIRST_STORE_SHARD = 1L << 32;
+
+    private StorageCluster cluster;
+    private ModelJob job;
+
+    private void startJob(StorageSettings settings, int shardCount) {
+        cluster = new StorageCluster(3, settings);
+        job = new ModelJob(cluster, 1, shardCount);
+    }
+
+    @Test
+    void catchesUpFromPeerLogAfterOutage() {
+        startJob(StorageSettings.DEFAULT, SHARD_COUNT);
+        job.isPublishing = false;
+        job.runEpochs(5);
+        cluster.cutPower("c");
+        job.runEpochs(10);
+        job.stageEpoch();
+        cluster.runFor(20);
+        job.startNewAttempt();
+        job.runEpochs(10);
+        cluster.restartNode("c");
+
+        job.verifyNode("c");
+        assertThat(cluster.getCount("c", "imported.shards")).isZero();
+    }
+
+    @Test
+    void copiesSnapshotsAndUnpublishedOutboxesToEmptyDisk() {
+        startJob(StorageCluster.SMALL_SETTINGS, SHARD_COUNT);
+        job.runEpochs(100);
+        job.isPublishing = false;
+        job.runEpochs(30);
+        cluster.replaceDisk("c", new SimulatedDisk());
+        cluster.waitUntilHealthy();
+        assertThat(cluster.getCount("c", "imported.shards")).isEqualTo(SHARD_COUNT);
+
+        cluster.cutPower("a");
+        cluster.cutPower("b");
+        cluster.restartNode("c");
+        job.verifyNode("c");
+    }
+
+    @Test
+    void recoversCommitThatSurvivesOnlyAsStagedOnOnePeer() {
+        startJob(StorageSettings.DEFAULT, SHARD_COUNT);
+        job.runEpochs(3);
+        SimulatedDisk oldDisk = cluster.disks.get("b").copyDurableState();
+        cluster.uninformedNodes.add("a");
+        cluster.cutPower("c");
+        job.runEpochs(1);
+        cluster.replaceDisk("b", oldDisk);
+        cluster.restartNode("c");
+
+        job.verifyNode("b");
+        job.verifyNode("c");
+    }
+
+    @Test
+    void fetchesUncommittedParentThatWorkerDoesNotResend() {
+        startJob(StorageSettings.DEFAULT, SHARD_COUNT);
+        cluster.cutPower("c");
+        job.stageEpoch();
+        cluster.runFor(20);
+        cluster.replaceDisk("b", new SimulatedDisk());
+
+        job.runEpochs(1);
+        job.verifyNode("b");
+    }
+
+    @Test
+    void convergesUnderLoadWithThrottledSnapshots() {
+        StorageSettings.Repair repair = StorageCluster.SMALL_SETTINGS.repair();
+        startJob(
+                StorageCluster.SMALL_SETTINGS.withRepair(new StorageSettings.Repair(
+                        repair.delayNanos(), repair.lagNanos(), repair.timeoutNanos(), repair.pageBytes(), 500)),
+                SHARD_COUNT);
+        job.runEpochs(100);
+        cluster.replaceDisk("c", new SimulatedDisk());
+
+        job.runEpochs(50);
+        assertThat(cluster.isHealthy("c")).isFalse();
+        job.runEpochs(250);
+        assertThat(cluster.isHealthy("c")).isTrue();
+        assertThat(cluster.getCount("c", "imported.shards")).isEqualTo(SHARD_COUNT);
+        job.verifyNode("c");
+    }
+
+    @Test
+    void ignoresThrottleWithoutQuorum() {
+        StorageSettings.Repair repair = StorageCluster.SMALL_SETTINGS.repair();
+        startJob(
+                StorageCluster.SMALL_SETTINGS.withRepair(new StorageSettings.Repair(
+                        repair.delayNanos(), repair.lagNanos(), repair.timeoutNanos(), repair.pageBytes(), 1)),
+                SHARD_COUNT);
+        job.runEpochs(100);
+        cluster.cutPower("a");
+        cluster.replaceDisk("c", new SimulatedDisk());
+
+        job.stageEpoch();
+        assertThat(job.tryCommit(Duration.ofSeconds(5))).isTrue();
+    }
+
+    @Test
+    void batchesRepairOfManyShards() {
+        startJob(StorageSettings.DEFAULT.withLog(new StorageSettings.Log(1 << 20, 1 << 20, 1 << 20)), 1024);
+        job.runEpochs(20);
+        cluster.runFor(500);
+        AtomicInteger messageCount = new AtomicInteger();
+        cluster.simulation.getNetwork().addInterceptor((sender, receiver, message) -> {
+            messageCount.addAndGet(message instanceof RepairMessage ? 1 : 0);
+            return message;
+        });
+        cluster.replaceDisk("c", new SimulatedDisk());
+        cluster.waitUntilHealthy();
+
+        assertThat(cluster.getCount("c", "imported.shards")).isEqualTo(1024);
+        assertThat(messageCount.get()).isLessThan(40);
+        job.verifyNode("c");
+    }
+
+    @Test
+    void replacesOnlyCorruptShardAndOnlyWhenPeerAnswers() {
+        startJob(StorageSettings.DEFAULT, SHARD_COUNT);
+        job.runEpochs(10);
+        cluster.simulation.getNetwork().partition(List.of("c"), List.of("a", "b"));
+        int entryCount = cluster.disks.get("c").getStore().getEntryCount();
+        cluster.disks.get("c").getStore().corruptShard(FIRST_STORE_SHARD + 1);
+        job.probe.readKey("c", job.state.completed, 1, "key-0");
+        cluster.runFor(3000);
+        assertThat(cluster.reports.get("c").jobs().get(0).laggingShards()).containsExactly(1);
+        assertThat(cluster.disks.get("c").getStore().getEntryCount()).isEqualTo(entryCount);
+
+        cluster.simulation.getNetwork().healPartitions();
+        job.verifyNode("c");
+        assertThat(cluster.getCount("c", "imported.shards")).isEqualTo(1);
+    }
+
+    @Test
+    void quarantinesUnreadableStore() {
+        startJob(StorageCluster.SMALL_SETTINGS, SHARD_COUNT);
+        job.runEpochs(60);
+        cluster.disks.get("c").corruptWholeStore();
+        cluster.restartNode("c");
+
+        job.verifyNode("c");
+        assertThat(cluster.disks.get("c").getQuarantineCount()).isEqualTo(1);
+    }
+
+    @Test
+    void repairsGapAfterMidLogCorruption() {
+        startJob(StorageSettings.DEFAULT, SHARD_COUNT);
+        job.isPublishing = false;
+        job.runEpochs(20);
+        SimulatedDisk disk = cluster.disks.get("c");
+        for (int offset = 1000; offset < 1300; offset++) {
+            disk.corruptByte(disk.listFiles().get(0), offset);
+        }
+        cluster.restartNode("c");
+
+        job.verifyNode("c");
+        assertThat(cluster.getCount("c", "corruptions")).isEqualTo(1);
+    }
+
+    @Test
+    void resumesAfterFullDiskAndFailedStore() {
+        startJob(StorageCluster.SMALL_SETTINGS, SHARD_COUNT);
+        job.runEpochs(10);
+        cluster.disks.get("b").setFull(true);
+        cluster.disks.get("c").getStore().setFailing(true);
+        job.verifyAnswers("c");
+        job.stageEpoch();
+        assertThat(job.tryCommit(Duration.ofMillis(500))).isFalse();
+        assertThat(cluster.reports.get("b").diskFailure()).contains("No space left");
+        assertThat(cluster.reports.get("c").diskFailure()).isNotEmpty();
+
+        cluster.disks.get("b").setFull(false);
+        cluster.disks.get("c").getStore().setFailing(false);
+        job.runEpochs(5);
+        StorageCluster.REPLICAS.forEach(job::verifyNode);
+    }
+
+    @Test
+    void movesShardsToLearnerAndIgnoresStalePlacementAfterRestart() {
+        startJob(StorageCluster.SMALL_SETTINGS, SHARD_COUNT);
+        job.runEpochs(60);
+        PlacementUpdate staleUpdate = new PlacementUpdate(1, job.state.placement);
+        List<ShardMove> moves = IntStream.range(0, SHARD_COUNT)
+                .mapToObj(shard -> new ShardMove(shard, 2, 3, false))
+                .toList();
+        job.state.placement = StorageCluster.createPlacement(2, SHARD_COUNT, List.of(0, 1, 2), moves);
+        job.receivers = StorageCluster.NODES;
+        job.runEpochs(40);
+        assertThat(cluster.isHealthy("d")).isTrue();
+        job.state.placement = StorageCluster.createPlacement(3, SHARD_COUNT, List.of(0, 1, 3), List.of());
+        job.receivers = List.of("a", "b", "d");
+        job.runEpochs(10);
+        assertThat(cluster.disks.get("c").getStore().getEntryCount()).isZero();
+
+        List.of("a", "b").forEach(cluster::cutPower);
+        cluster.uninformedNodes.add("d");
+        cluster.restartNode("d");
+        cluster.runFor(100);
+        cluster.simulation.getNetwork().deliverMessage("coordinator", "d", staleUpdate);
+        cluster.runFor(100);
+        cluster.uninformedNodes.clear();
+        job.verifyNode("d");
+    }
+}

@@ -1,0 +1,182 @@
+package io.keylane.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.state.State;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.StorageMessage.Client;
+import io.keylane.protocol.message.StorageMessage.OutboxRequest;
+import io.keylane.protocol.message.StorageMessage.OutboxResponse;
+import io.keylane.protocol.message.StorageMessage.ReadRequest;
+import io.keylane.protocol.message.StorageMessage.ReadResponse;
+import io.keylane.protocol.message.StorageMessage.ScanRequest;
+import io.keylane.protocol.message.StorageMessage.ScanResponse;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.protocol.message.StorageMessage.StageRequest;
+import io.keylane.protocol.message.StorageMessage.StageResponse;
+import io.keylane.protocol.message.StorageMessage.Status;
+import io.keylane.protocol.testing.SimulatedNode;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Sends single requests of one job to chosen nodes, with strings as keys and values. It never retries. */
+final class StorageProbe {
+    /** {@code value} is null if the key is absent or the status is not OK. */
+    record ReadResult(Status status, String value, long arrivalNanos) {}
+
+    private record Staging(String nodeName, CheckpointId checkpoint) {}
+
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofMillis(200);
+
+    final Map<Long, ReadResult> readResults = new HashMap<>();
+    final Map<Long, StorageMessage> responses = new HashMap<>();
+    int attempt = 1;
+    int readResponseCount;
+
+    private final StorageCluster cluster;
+    private final int jobId;
+    private final SimulatedNode process;
+    private final Map<Staging, BitSet> acknowledgedShards = new HashMap<>();
+
+    /** Above 32 bits, as the ids of a task can be. */
+    private long nextId = 1L << 40;
+
+    StorageProbe(StorageCluster cluster, int jobId) {
+        this.cluster = cluster;
+        this.jobId = jobId;
+        this.process = cluster.simulation.startNode("worker-" + jobId);
+        process.getTransport().setHandler(this::handleResponse);
+    }
+
+    /** An empty value is a delete. */
+    static Segment createSegment(int shard, Map<String, String> writes, String outbox) {
+        ByteWriter entries = new ByteWriter();
+        writes.forEach((key, value) -> {
+            Entries.writeKey(entries, key.getBytes(UTF_8), 0, key.length());
+            if (value.isEmpty()) {
+                Entries.writeAbsentCell(entries);
+            } else {
+                Entries.writeCell(entries, value.getBytes(UTF_8), 0, value.length(), State.NO_EXPIRY);
+            }
+        });
+        return new Segment(shard, entries.toByteArray(), outbox.getBytes(UTF_8));
+    }
+
+    /** Returns the request id. */
+    long sendSegments(String nodeName, CheckpointId checkpoint, CheckpointId parent, List<Segment> segments) {
+        Client client = new Client(jobId, checkpoint.attempt(), 0);
+        process.getTransport()
+                .sendMessage(nodeName, new StageRequest(client, ++nextId, checkpoint, parent, 0, segments));
+        return nextId;
+    }
+
+    BitSet getAcknowledgedShards(String nodeName, CheckpointId checkpoint) {
+        return acknowledgedShards.computeIfAbsent(new Staging(nodeName, checkpoint), staging -> new BitSet());
+    }
+
+    /** Returns the first read id; the others follow it. */
+    long sendReads(String nodeName, CheckpointId floor, int shard, List<String> keys) {
+        long firstId = nextId + 1;
+        ByteWriter reads = new ByteWriter();
+        for (String key : keys) {
+            reads.writeVarLong(++nextId);
+            reads.writeVarLong(shard);
+            reads.writeString(key);
+        }
+        process.getTransport().sendMessage(nodeName, new ReadRequest(getClient(), floor, reads.toByteArray()));
+        return firstId;
+    }
+
+    /** No response counts as UNAVAILABLE. */
+    ReadResult readKey(String nodeName, CheckpointId floor, int shard, String key) {
+        long readId = sendReads(nodeName, floor, shard, List.of(key));
+        cluster.simulation.tryRunUntil(() -> readResults.containsKey(readId), RESPONSE_TIMEOUT);
+        return readResults.getOrDefault(readId, new ReadResult(Status.UNAVAILABLE, null, 0));
+    }
+
+    /** Returns null if a page is refused or unanswered. */
+    SortedMap<String, String> scanShard(String nodeName, CheckpointId floor, boolean isPinned, int shard) {
+        SortedMap<String, String> entries = new TreeMap<>();
+        while (true) {
+            byte[] fromKey = (entries.isEmpty() ? "" : entries.lastKey() + "\0").getBytes(UTF_8);
+            ScanRequest request =
+                    new ScanRequest(getClient(), ++nextId, shard, floor, isPinned, fromKey, new byte[0], 20);
+            if (!(exchangeMessages(nodeName, request) instanceof ScanResponse page && page.status() == Status.OK)) {
+                return null;
+            }
+            EntryCursor cursor = new EntryCursor();
+            for (ByteReader reader = new ByteReader(page.entries()); reader.getRemainingBytes() > 0; ) {
+                cursor.readEntry(reader);
+                entries.put(
+                        new String(page.entries(), cursor.getKeyOffset(), cursor.getKeyLength(), UTF_8),
+                        getValue(cursor, page.entries()));
+            }
+            if (page.isLast()) {
+                return entries;
+            }
+        }
+    }
+
+    /** Returns the outboxes by epoch, or null if a page is refused or unanswered. */
+    SortedMap<Long, String> readOutboxes(String nodeName, int shard, long afterEpoch, CheckpointId through) {
+        SortedMap<Long, String> outboxes = new TreeMap<>();
+        for (long epoch = afterEpoch; epoch < through.epoch(); ) {
+            OutboxRequest request = new OutboxRequest(getClient(), ++nextId, shard, epoch, through);
+            if (!(exchangeMessages(nodeName, request) instanceof OutboxResponse page && page.status() == Status.OK)) {
+                return null;
+            }
+            page.outboxes().forEach(outbox -> outboxes.put(outbox.epoch(), new String(outbox.bytes(), UTF_8)));
+            epoch = page.throughEpoch();
+        }
+        return outboxes;
+    }
+
+    private StorageMessage exchangeMessages(String nodeName, StorageMessage request) {
+        process.getTransport().sendMessage(nodeName, request);
+        cluster.simulation.tryRunUntil(() -> responses.containsKey(nextId), RESPONSE_TIMEOUT);
+        return responses.remove(nextId);
+    }
+
+    private Client getClient() {
+        return new Client(jobId, attempt, 0);
+    }
+
+    private static String getValue(EntryCursor cursor, byte[] bytes) {
+        return cursor.isPresent() ? new String(bytes, cursor.getValueOffset(), cursor.getValueLength(), UTF_8) : null;
+    }
+
+    private void handleResponse(String nodeName, Message message) {
+        if (message instanceof StageResponse response) {
+            responses.put(response.requestId(), response);
+            for (int shard : response.durableShards()) {
+                getAcknowledgedShards(nodeName, response.checkpoint()).set(shard);
+            }
+        } else if (message instanceof ScanResponse response) {
+            responses.put(response.requestId(), response);
+        } else if (message instanceof OutboxResponse response) {
+            responses.put(response.requestId(), response);
+        } else if (message instanceof ReadResponse response) {
+            readResponseCount++;
+            for (ByteReader reader = new ByteReader(response.results()); reader.getRemainingBytes() > 0; ) {
+                long readId = reader.readVarLong();
+                EntryCursor cursor = new EntryCursor();
+                if (response.status() == Status.OK) {
+                    cursor.readCell(reader);
+                }
+                String value = getValue(cursor, response.results());
+                readResults.put(readId, new ReadResult(response.status(), value, cluster.simulation.getNanos()));
+            }
+        }
+    }
+}
