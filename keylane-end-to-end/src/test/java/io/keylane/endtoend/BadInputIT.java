@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** Each mistake gives a short error that names its cause, and leaves no process. */
 class BadInputIT extends FraudClusterFixture {
     @Test
-    void refusesWrongOptionsBeforeStartingNodes() throws IOException {
+    void refusesWrongOptions() throws IOException {
         Checker.Workload workload = describeWorkload("smoke");
         startCluster(workload, "--wokers", "2").requireFailure("--wokers");
         startCluster(workload, "--workers", "0").requireFailure("--workers=0");
@@ -28,6 +28,7 @@ class BadInputIT extends FraudClusterFixture {
         Keylane.runCommand("cluster", "start", getTarget(), "--job", "frod").requireFailure("frod", "fraud");
         Keylane.runCommand("cluster", "start", getTarget(), "--job", "fraud").requireFailure("bootstrap-servers");
         Keylane.runCommand("status", getTarget()).requireFailure("cluster.json");
+        startCluster(workload, "--worker-jvm-option=-Xmisspelt").requireFailure("worker-0", "-Xmisspelt");
         requireNoProcesses();
     }
 

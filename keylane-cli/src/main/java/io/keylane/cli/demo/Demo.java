@@ -53,6 +53,10 @@ public final class Demo {
             try {
                 hasFailed = !runSteps();
             } catch (IOException | RuntimeException exception) {
+                // After a signal, the steps fail because the cleanup has killed their processes.
+                if (!cleanup.isPending()) {
+                    return false;
+                }
                 hasFailed = true;
                 throw exception;
             }
@@ -145,11 +149,9 @@ public final class Demo {
     }
 
     private void cleanUp() {
-        // After a signal, the main thread fails once its processes are gone; that is no failure of the demo.
-        boolean keepsFiles = hasFailed;
         checker.close();
         cluster.killCluster();
-        if (keepsFiles) {
+        if (hasFailed) {
             System.err.println("The logs are in " + directory);
             return;
         }

@@ -116,6 +116,9 @@ public final class ClusterDirectory {
 
     /** Runs {@code operation} while no other process, and no other thread with this instance, changes the files. */
     synchronized <T> T runLocked(FileOperation<T> operation) {
+        if (Files.isRegularFile(root)) {
+            throw new StartupException("--dir=%s is a file, expected a directory".formatted(root));
+        }
         try {
             PrivateFiles.createDirectory(root);
             try (FileChannel channel = FileChannel.open(

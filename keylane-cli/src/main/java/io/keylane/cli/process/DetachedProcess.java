@@ -9,11 +9,15 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Starts processes in their own session, so that they outlive this process and ignore its terminal's signals. */
 public final class DetachedProcess {
     private static final int MAX_TAIL_BYTES = 8192;
+    /** A blank line, a stack frame, or what the Java launcher prints after the cause of its failure. */
+    private static final Pattern UNINFORMATIVE_LINE =
+            Pattern.compile(" *|\\t.*|Error: (Could not create the Java|A fatal exception).*");
 
     private DetachedProcess() {}
 
@@ -33,7 +37,7 @@ public final class DetachedProcess {
         }
     }
 
-    /** Returns the last line of {@code logFile} that is not part of a stack trace, or an empty string. */
+    /** Returns the last line of {@code logFile} that can name a cause, or an empty string. */
     public static String readLastLine(Path logFile) {
         try (var file = new RandomAccessFile(logFile.toFile(), "r")) {
             long fileBytes = file.length();
@@ -42,7 +46,7 @@ public final class DetachedProcess {
             file.readFully(tail);
             return new String(tail, StandardCharsets.UTF_8)
                     .lines()
-                    .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+                    .filter(line -> !UNINFORMATIVE_LINE.matcher(line).matches())
                     .reduce("", (previous, line) -> line);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
