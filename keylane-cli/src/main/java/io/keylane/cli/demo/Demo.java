@@ -26,7 +26,7 @@ public final class Demo {
     private static final int EVENTS_PER_SECOND = 5_000;
     private static final int EVENTS_PER_STEP = 20_000;
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
-    /** Ten JVMs that start together on 2 cores would spend most of the demo in the optimizing compiler. */
+    /** Small heaps, and no optimizing compiler: with it, the demo took twice as long on 2 cores. */
     private static final List<String> NODE_JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1", "-Xmx768m", "-Xmn64m");
 
     private final ProgressDisplay display = new ProgressDisplay();
