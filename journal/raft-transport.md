@@ -51,6 +51,11 @@ loops, which wake for each node's report, on followers too.
 Not built: sending reports to followers less often, and sending entries to the second follower in batches, which would
 make commit latency depend on one fixed follower.
 
-From SIGKILL of the leader to the next completed checkpoint, at a load average of 75: 1885, 784, 1282, 2352 and 1115 ms,
-each without a new attempt. With all processes on 2 cores beside 8 busy loops, the leader changed twice in the first 3 s
-after the first election, and then not for the remaining 100 s. No worker was declared dead.
+## Failover
+
+From SIGKILL of the leader to the next completed checkpoint, in two runs at a load average of 55 to 75: 1885, 784, 1282,
+2352, 1115 ms and 1307, 1166, 949, 775, 1045 ms. None caused a new attempt. In the two slowest, the term rose by 2: the
+first election failed, probably on a split vote.
+
+With all processes on 2 cores beside 8 busy loops, the leader changed twice in the first 3 s after the first election,
+and then not for the remaining 100 s. No worker was declared dead. One failover there took at most 3.8 s.
