@@ -22,6 +22,7 @@
     <module>keylane-simulation</module>
     <module>examples/fraud</module>
     <module>benchmarks/checker</module>
+    <module>keylane-chaos</module>
     <module>keylane-distribution</module>
     <module>keylane-end-to-end</module>
   </modules>

@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>io.keylane</groupId>
+      <artifactId>keylane-chaos</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
       <artifactId>keylane-cli</artifactId>
     </dependency>
     <dependency>

@@ -28,6 +28,7 @@
       <excludes>
         <exclude>io.keylane:keylane-example-*</exclude>
         <exclude>io.keylane:fraud-checker</exclude>
+        <exclude>io.keylane:keylane-chaos</exclude>
       </excludes>
     </dependencySet>
     <dependencySet>
@@ -40,6 +41,12 @@
       <outputDirectory>checker/lib</outputDirectory>
       <includes>
         <include>io.keylane:fraud-checker</include>
+      </includes>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>tools</outputDirectory>
+      <includes>
+        <include>io.keylane:keylane-chaos</include>
       </includes>
     </dependencySet>
   </dependencySets>

@@ -16,11 +16,21 @@ public final class PartitionScanner {
     /** Passes each committed record with an offset below {@code endOffset} to {@code handler}, in offset order. */
     public static void scanPartition(
             Topics topics, TopicPartition partition, long endOffset, Consumer<ConsumerRecord<byte[], byte[]>> handler) {
+        scanRange(topics, partition, 0, endOffset, handler);
+    }
+
+    /** Like {@link #scanPartition}, from {@code startOffset}. */
+    public static void scanRange(
+            Topics topics,
+            TopicPartition partition,
+            long startOffset,
+            long endOffset,
+            Consumer<ConsumerRecord<byte[], byte[]>> handler) {
         try (var consumer = Clients.createConsumer(topics)) {
             consumer.assign(List.of(partition));
-            consumer.seek(partition, 0);
+            consumer.seek(partition, startOffset);
             long progressNanos = System.nanoTime();
-            for (long position = 0; position < endOffset; position = consumer.position(partition)) {
+            for (long position = startOffset; position < endOffset; position = consumer.position(partition)) {
                 for (var record : consumer.poll(POLL_TIMEOUT)) {
                     if (record.offset() < endOffset) {
                         handler.accept(record);

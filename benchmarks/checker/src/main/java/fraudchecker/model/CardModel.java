@@ -85,6 +85,13 @@ public final class CardModel {
                 card.digest);
     }
 
+    void visitState(StateVisitor visitor) {
+        cards.values().forEach(card -> visitor.visitCard(card.describeCard()));
+        openHoldsByEventId.values().forEach(visitor::visitHold);
+        transactionsByEventId.forEach((eventId, transaction) -> visitor.visitTransaction(
+                transaction.card.cardId, eventId, transaction.refundable, transaction.settledAt));
+    }
+
     public Collection<Hold> getOpenHolds() {
         return openHoldsByEventId.values();
     }

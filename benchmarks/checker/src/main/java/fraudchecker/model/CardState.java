@@ -1,6 +1,9 @@
 package fraudchecker.model;
 
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The scalar state and the rolling features of one card. */
@@ -50,6 +53,32 @@ final class CardState {
 
     long getAmount24h() {
         return sumBucketsAfter(amountBuckets, clock / AMOUNT_BUCKET_MS - AMOUNT_BUCKETS);
+    }
+
+    StateVisitor.Card describeCard() {
+        return new StateVisitor.Card(
+                cardId,
+                sequence,
+                digest,
+                clock,
+                balance,
+                settledCount,
+                settledAmount,
+                Objects.requireNonNull(previousCountry),
+                previousEventTime,
+                indexBucketsByAge(countBuckets, clock / COUNT_BUCKET_MS, COUNT_BUCKETS),
+                indexBucketsByAge(amountBuckets, clock / AMOUNT_BUCKET_MS, AMOUNT_BUCKETS));
+    }
+
+    private static SortedMap<Long, Long> indexBucketsByAge(long[] buckets, long clockBucketNumber, long bucketCount) {
+        SortedMap<Long, Long> sumsByAge = new TreeMap<>();
+        for (int index = 0; index < buckets.length; index += 2) {
+            long age = clockBucketNumber - buckets[index];
+            if (age < bucketCount) {
+                sumsByAge.put(age, buckets[index + 1]);
+            }
+        }
+        return sumsByAge;
     }
 
     /** Buckets are never evicted, so that the model does not share the eviction errors of an implementation. */

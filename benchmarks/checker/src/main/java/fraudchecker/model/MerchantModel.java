@@ -57,6 +57,15 @@ public final class MerchantModel {
         }
     }
 
+    void visitState(StateVisitor visitor) {
+        for (Merchant merchant : merchants.values()) {
+            for (Object2LongMap.Entry<String> entry : merchant.seenAtByCardId().object2LongEntrySet()) {
+                visitor.visitSeenCard(merchant.merchantId(), entry.getKey(), entry.getLongValue());
+            }
+        }
+        windows.values().forEach(visitor::visitWindow);
+    }
+
     public Collection<MerchantWindow> getWindows() {
         return windows.values();
     }

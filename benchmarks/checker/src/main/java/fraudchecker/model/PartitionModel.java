@@ -41,6 +41,12 @@ public final class PartitionModel {
         watermark = Math.max(watermark, payment.eventTime() - parameters.maxOutOfOrdernessMs() - 1);
     }
 
+    /** The state is determined only if no event was late. */
+    public void visitState(StateVisitor visitor) {
+        cardModel.visitState(visitor);
+        merchantModel.visitState(visitor);
+    }
+
     public CardModel getCardModel() {
         return cardModel;
     }

@@ -5,7 +5,7 @@ import fraudchecker.workload.Identifiers;
 import java.util.Arrays;
 
 /** Extracts the event index from a score without a JSON parser, whose cost would add to the measured latency. */
-final class EventIndexParser {
+public final class EventIndexParser {
     static final long NO_INDEX = -1;
 
     private static final byte[] FIELD_NAME = Utf8.encodeText("\"event_id\"");
@@ -14,7 +14,7 @@ final class EventIndexParser {
     private EventIndexParser() {}
 
     /** Returns NO_INDEX unless the event_id in {@code json} is that of a generated event. */
-    static long parseEventIndex(byte[] json) {
+    public static long parseEventIndex(byte[] json) {
         if (json == null) {
             return NO_INDEX;
         }

@@ -11,13 +11,13 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.TopicPartition;
 
-final class ManifestReader {
+public final class ManifestReader {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
     private ManifestReader() {}
 
     /** Waits until {@code produce} has started {@code phase}. MEASURED and ALL match each other. */
-    static Manifest waitForManifest(TopicAdmin admin, Topics topics, Phase phase, Duration timeout)
+    public static Manifest waitForManifest(TopicAdmin admin, Topics topics, Phase phase, Duration timeout)
             throws ExecutionException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (!admin.hasTopic(topics.getManifests()) && System.nanoTime() < deadlineNanos) {

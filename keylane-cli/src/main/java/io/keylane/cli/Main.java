@@ -12,6 +12,7 @@ import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -47,8 +48,9 @@ public final class Main {
     }
 
     static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
-                .setUsageHelpWidth(110)
+        CommandLine root = new CommandLine(new Main());
+        ServiceLoader.load(Subcommand.class).forEach(root::addSubcommand);
+        return root.setUsageHelpWidth(110)
                 // A key or a job argument may start with @.
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((exception, arguments) -> reportUsageError(exception))

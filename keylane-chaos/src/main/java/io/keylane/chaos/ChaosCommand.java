@@ -1,0 +1,208 @@
+package io.keylane.chaos;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.keylane.chaos.fault.FaultType;
+import io.keylane.chaos.fault.GapScenario;
+import io.keylane.chaos.fault.RandomScenario;
+import io.keylane.chaos.fault.Scenario;
+import io.keylane.cli.Subcommand;
+import io.keylane.cli.local.ClusterDirectory;
+import io.keylane.cli.process.Installation;
+import io.keylane.cli.process.Settings;
+import io.keylane.node.StartupException;
+import io.keylane.node.admin.AdminJson;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "chaos", description = "Runs the fraud job under seeded faults and checks each guarantee from outside.")
+public final class ChaosCommand implements Subcommand {
+    private static final long GAP_EVENTS_PER_SECOND = 20_000;
+    private static final long CHAOS_EVENTS_PER_SECOND = 5_000;
+    private static final long MAX_EVENT_COUNT = 1_000_000_000;
+
+    /** Small budgets make evictions, backpressure, log trimming, snapshot repair and shard moves frequent. */
+    private static final Map<String, String> CHAOS_SETTINGS = Map.of(
+            "storage.cache", "64MiB",
+            "storage.log-flush-size", "32MiB",
+            "storage.log-retention-size", "32MiB",
+            "worker.state-cache", "8MiB",
+            "worker.pending-record-buffer", "2MiB",
+            "worker.epoch-buffer", "2MiB",
+            "worker.output-buffer", "8MiB",
+            "coordinator.shard-move-delay", "8s");
+
+    /** Nodes restart every few seconds, so the optimizing compiler would only take CPU time. */
+    private static final List<String> CHAOS_JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1", "-Xmx384m", "-Xmn64m");
+
+    private static final long CHAOS_MAX_RESIDENT_MEBIBYTES = 1024;
+    private static final long DEFAULT_MAX_RESIDENT_MEBIBYTES = 4096;
+
+    @Option(
+            names = "--seed",
+            paramLabel = "N",
+            description = "Determines the payments and the faults. Default: a random one.")
+    long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+    @Option(
+            names = "--seconds",
+            paramLabel = "N",
+            description = "The time in which faults start. Default: ${DEFAULT-VALUE}.")
+    int seconds = 180;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "Payments per second. Default: 5000, or 20000 with --measure-gaps.")
+    @Nullable
+    Long eventsPerSecond;
+
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "TYPE",
+            description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
+    List<FaultType> faultTypes = List.of(FaultType.values());
+
+    @Option(
+            names = "--max-fault-seconds",
+            paramLabel = "N",
+            description = "The longest duration of a fault. Default: ${DEFAULT-VALUE}.")
+    int maxFaultSeconds = 12;
+
+    @Option(
+            names = "--storage-nodes",
+            paramLabel = "N",
+            description = "Each one beyond 3 may be lost for good. Default: ${DEFAULT-VALUE}.")
+    int storageNodeCount = 3;
+
+    @Option(names = "--workers", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int workerCount = 2;
+
+    @Option(names = "--tls", description = "Uses mutual TLS on all connections between nodes.")
+    boolean isTlsEnabled;
+
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a setting of all nodes.")
+    Map<String, String> settingOverrides = new HashMap<>();
+
+    @Option(
+            names = "--measure-gaps",
+            paramLabel = "REPETITIONS",
+            description = "Instead of random faults, measures the output gap of single faults, with default settings.")
+    int gapRepetitionCount;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIRECTORY",
+            description =
+                    "An empty directory for all files, which are kept. Default: a temporary one, kept only after a failure.")
+    @Nullable
+    Path directoryPath;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "Where the search for 100 free ports starts. Default: ${DEFAULT-VALUE}.")
+    int firstPort = 7000;
+
+    @Option(names = "--json", description = "Prints the report as JSON.")
+    boolean isJson;
+
+    @Override
+    public Integer call() throws Exception {
+        requireRange("--seconds", seconds, 1, 86_400);
+        requireRange("--max-fault-seconds", maxFaultSeconds, 1, 3600);
+        requireRange("--measure-gaps", gapRepetitionCount, 0, 100);
+        requireRange("--storage-nodes", storageNodeCount, 3, 16);
+        requireRange("--workers", workerCount, 1, 16);
+        if (gapRepetitionCount == 0) {
+            Duration duration = Duration.ofSeconds(seconds);
+            Scenario scenario = new RandomScenario(seed, duration, faultTypes, Duration.ofSeconds(maxFaultSeconds));
+            return runPlan(createChaosPlan(duration), scenario, List.of());
+        }
+        GapScenario scenario = new GapScenario(seed, gapRepetitionCount, faultTypes);
+        return runPlan(createGapPlan(scenario.getMaxDuration()), scenario, scenario.getMeasurements());
+    }
+
+    private RunPlan createChaosPlan(Duration duration) {
+        return new RunPlan(
+                seed,
+                "chaos",
+                Objects.requireNonNullElse(eventsPerSecond, CHAOS_EVENTS_PER_SECOND),
+                duration,
+                false,
+                true,
+                storageNodeCount,
+                workerCount,
+                createSettings(CHAOS_SETTINGS),
+                CHAOS_JVM_OPTIONS,
+                CHAOS_MAX_RESIDENT_MEBIBYTES);
+    }
+
+    private RunPlan createGapPlan(Duration duration) {
+        return new RunPlan(
+                seed,
+                "faults",
+                Objects.requireNonNullElse(eventsPerSecond, GAP_EVENTS_PER_SECOND),
+                duration,
+                true,
+                false,
+                storageNodeCount,
+                workerCount,
+                createSettings(Map.of()),
+                List.of(),
+                DEFAULT_MAX_RESIDENT_MEBIBYTES);
+    }
+
+    private Map<String, String> createSettings(Map<String, String> baseSettings) {
+        Map<String, String> settings = new HashMap<>(baseSettings);
+        settings.put("cluster.fault-injection", "true");
+        settings.put("cluster.tls", Boolean.toString(isTlsEnabled));
+        settings.putAll(settingOverrides);
+        Settings.validateSettings(settings);
+        return settings;
+    }
+
+    private int runPlan(RunPlan plan, Scenario scenario, List<GapScenario.Measurement> measurements) throws Exception {
+        requireRange(
+                "--rate",
+                plan.eventsPerSecond(),
+                100,
+                MAX_EVENT_COUNT / plan.inputDuration().toSeconds());
+        RunDirectory directory = RunDirectory.createDirectory(directoryPath);
+        ChaosReport report = new ChaosRun(Installation.getCurrent(), plan, directory, firstPort).runScenario(scenario);
+        printReport(report, measurements);
+        boolean hasPassed = report.passed() && measurements.stream().allMatch(GapScenario.Measurement::meetsTarget);
+        if (hasPassed && directoryPath == null) {
+            ClusterDirectory.deleteRecursively(directory.root());
+        } else {
+            System.err.println("The files of the run are in " + directory.root());
+        }
+        return hasPassed ? 0 : 1;
+    }
+
+    private void printReport(ChaosReport report, List<GapScenario.Measurement> measurements) {
+        if (isJson) {
+            ObjectNode json = AdminJson.MAPPER.valueToTree(report);
+            System.out.println(json.<ObjectNode>set("gaps", AdminJson.MAPPER.valueToTree(measurements)));
+            return;
+        }
+        report.printSummary(System.out);
+        if (!measurements.isEmpty()) {
+            ChaosReport.printGapTable(measurements, System.out);
+        }
+    }
+
+    private static void requireRange(String option, long value, long minimum, long maximum) {
+        if (value < minimum || value > maximum) {
+            throw new StartupException("%s=%d must be between %d and %d".formatted(option, value, minimum, maximum));
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.keylane.chaos;
+
+import io.keylane.chaos.cluster.SystemUnderTest;
+import io.keylane.cli.local.ClusterSpec;
+import io.keylane.cli.process.Role;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The load and the cluster of one run.
+ *
+ * @param inputDuration the time for which payments are sent, unless the scenario ends earlier and {@code stopsInput}
+ * @param exportsDuringFaults whether state is exported throughout the run, and not only at its end
+ */
+record RunPlan(
+        long seed,
+        String workloadName,
+        long eventsPerSecond,
+        Duration inputDuration,
+        boolean stopsInput,
+        boolean exportsDuringFaults,
+        int storageNodeCount,
+        int workerCount,
+        Map<String, String> settings,
+        List<String> jvmOptions,
+        long maxResidentMebibytes) {
+    private static final int TASKS_PER_WORKER = 2;
+
+    Map<String, String> getWorkloadOverrides() {
+        return Map.of(
+                "seed",
+                Long.toString(seed),
+                "events",
+                Long.toString(eventsPerSecond * inputDuration.toSeconds()),
+                "event_time_rate",
+                Long.toString(eventsPerSecond));
+    }
+
+    ClusterSpec createClusterSpec(List<String> jobArguments, int basePort) {
+        Map<Role, List<String>> optionsByRole =
+                Arrays.stream(Role.values()).collect(Collectors.toMap(role -> role, role -> jvmOptions));
+        return new ClusterSpec(
+                "fraud",
+                jobArguments,
+                List.of(),
+                workerCount,
+                TASKS_PER_WORKER,
+                storageNodeCount,
+                basePort,
+                SystemUnderTest.NORMAL_LATENCY,
+                settings,
+                optionsByRole);
+    }
+}

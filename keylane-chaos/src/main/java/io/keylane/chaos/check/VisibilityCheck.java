@@ -1,0 +1,44 @@
+package io.keylane.chaos.check;
+
+import io.keylane.coordinator.admin.CheckpointSummary;
+import java.util.List;
+
+/** Relates the scores of one input partition to the first checkpoint that covers their offsets. */
+public final class VisibilityCheck {
+    private final List<CheckpointSummary> completed;
+    private final int partition;
+    private final Violations violations;
+    private int checkpointIndex;
+
+    /** {@code completed} holds all completed checkpoints, in order. */
+    public VisibilityCheck(List<CheckpointSummary> completed, int partition, Violations violations) {
+        this.completed = completed;
+        this.partition = partition;
+        this.violations = violations;
+    }
+
+    /** Offsets must ascend. Both times come from the clock of one host. */
+    public void checkScore(long offset, long visibleEpochMillis) {
+        while (checkpointIndex < completed.size()
+                && CheckpointLedger.getOffset(completed.get(checkpointIndex), partition) <= offset) {
+            checkpointIndex++;
+        }
+        if (checkpointIndex == completed.size()) {
+            addViolation(offset, "is visible, but no completed checkpoint covers it");
+            return;
+        }
+        CheckpointSummary checkpoint = completed.get(checkpointIndex);
+        if (visibleEpochMillis < checkpoint.completionEpochMillis()) {
+            addViolation(
+                    offset,
+                    "was visible %d ms before checkpoint %s completed"
+                            .formatted(
+                                    checkpoint.completionEpochMillis() - visibleEpochMillis, checkpoint.identifier()));
+        }
+    }
+
+    private void addViolation(long offset, String description) {
+        violations.addViolation(
+                Promise.P3, "the score of partition=%d offset=%d %s".formatted(partition, offset, description));
+    }
+}

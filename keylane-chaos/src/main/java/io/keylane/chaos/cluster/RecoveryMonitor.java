@@ -1,0 +1,98 @@
+package io.keylane.chaos.cluster;
+
+import io.keylane.chaos.check.Promise;
+import io.keylane.chaos.check.Violations;
+import io.keylane.cli.admin.ClusterUnavailableException;
+import io.keylane.cli.local.LocalNode;
+import io.keylane.cli.process.Polling;
+import io.keylane.cli.process.Role;
+import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.StatusResponse;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Waits until the cluster has recovered from all faults by itself, so that it tolerates the next lost disk. */
+public final class RecoveryMonitor {
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+    /** The status may rest on reports from before the fault until these are older than the failure timeout. */
+    private static final Duration MIN_OBSERVATION_TIME = Duration.ofSeconds(3);
+
+    /** The job has caught up when its visible output is at most this far behind the schedule of the input. */
+    private static final Duration MAX_OUTPUT_LAG = Duration.ofSeconds(2);
+
+    private static final String VERIFIED_METRIC = "keylane_coordinator_verified 1.0";
+
+    /** The output of the job. */
+    public interface Output {
+        /** Returns whether the scores of the events that were sent up to {@code epochMillis} are visible. */
+        boolean hasCaughtUp(long epochMillis);
+    }
+
+    private final SystemUnderTest system;
+    private final Output output;
+    private final Violations violations;
+
+    public RecoveryMonitor(SystemUnderTest system, Output output, Violations violations) {
+        this.system = system;
+        this.output = output;
+        this.violations = violations;
+    }
+
+    /** Returns the status of the healthy cluster, or null after it has reported a violation. */
+    public @Nullable StatusResponse waitForRecovery() {
+        long startEpochMillis = System.currentTimeMillis();
+        Polling.sleepFor(MIN_OBSERVATION_TIME);
+        while (violations.isEmpty()) {
+            String defect;
+            try {
+                StatusResponse status = system.getClient().getStatus();
+                defect = findDefect(status, startEpochMillis);
+                if (defect == null) {
+                    return status;
+                }
+            } catch (ClusterUnavailableException exception) {
+                defect = exception.getMessage();
+            }
+            if (System.currentTimeMillis() - startEpochMillis > TIMEOUT.toMillis()) {
+                violations.addViolation(
+                        Promise.P5,
+                        "no recovery %d s after the last fault ended: %s".formatted(TIMEOUT.toSeconds(), defect));
+            }
+            Polling.sleepFor(Duration.ofMillis(200));
+        }
+        return null;
+    }
+
+    private @Nullable String findDefect(StatusResponse status, long startEpochMillis) {
+        CheckpointSummary checkpoint = status.lastCheckpoint();
+        long activeWorkerCount = status.workers().stream()
+                .filter(worker -> worker.isAlive() && worker.taskCount() > 0)
+                .count();
+        long liveStorageNodeCount = status.storageNodes().stream()
+                .filter(node -> node.isAlive() && node.diskFailure().isEmpty())
+                .count();
+        if (status.jobState() != JobState.RUNNING
+                || checkpoint == null
+                || checkpoint.triggerEpochMillis() < startEpochMillis
+                || status.underReplicatedShardCount() > 0
+                || status.movingShardCount() > 0
+                || activeWorkerCount != system.getNodeNames(Role.WORKER).size()
+                || liveStorageNodeCount != system.getNodeNames(Role.STORAGE).size()) {
+            return status.toString();
+        }
+        for (LocalNode node : system.getNodes()) {
+            if (node.role() == Role.COORDINATOR
+                    && !system.getClient()
+                            .callNode("GET", node.toAdminAddress(), "/metrics", Map.of())
+                            .contains(VERIFIED_METRIC)) {
+                return node.name() + " has not caught up";
+            }
+        }
+        return output.hasCaughtUp(System.currentTimeMillis() - MAX_OUTPUT_LAG.toMillis())
+                ? null
+                : "the output lags by more than %d s".formatted(MAX_OUTPUT_LAG.toSeconds());
+    }
+}

@@ -1,0 +1,124 @@
+package io.keylane.chaos.fault;
+
+import fraudchecker.util.Tasks;
+import io.keylane.chaos.cluster.EventLog;
+import io.keylane.chaos.cluster.SystemUnderTest;
+import io.keylane.cli.process.Polling;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+
+/** Injects faults and ends them again. Thread-safe for faults on disjoint nodes. */
+public final class FaultInjector {
+    /** A time in which two of the three replicas of each shard were down. */
+    public record QuorumLoss(long startEpochMillis, long endEpochMillis) {}
+
+    private static final List<String> SPIKE_LATENCIES = List.of("fixed:50ms", "fixed:400ms", "uniform:1ms-2000ms");
+
+    private final SystemUnderTest system;
+    private final EventLog log;
+    private final Map<FaultType, Integer> faultCounts = new EnumMap<>(FaultType.class);
+    private final List<QuorumLoss> quorumLosses = new ArrayList<>();
+
+    public FaultInjector(SystemUnderTest system, EventLog log) {
+        this.system = system;
+        this.log = log;
+    }
+
+    public synchronized Map<FaultType, Integer> getFaultCounts() {
+        return new EnumMap<>(faultCounts);
+    }
+
+    public synchronized List<QuorumLoss> getQuorumLosses() {
+        return List.copyOf(quorumLosses);
+    }
+
+    /** Runs each fault on its own thread, and returns when all have ended. */
+    void runEpisode(List<Fault> faults) throws Exception {
+        runConcurrently(faults.stream()
+                .<Callable<Void>>map(fault -> () -> runFault(fault))
+                .toList());
+    }
+
+    private Void runFault(Fault fault) throws Exception {
+        Polling.sleepFor(fault.delay());
+        log.logEvent("Start: " + fault);
+        synchronized (this) {
+            faultCounts.merge(fault.type(), 1, Integer::sum);
+        }
+        switch (fault.type()) {
+            case KILL, WIPE, REWIND, CORRUPTION, QUORUM_LOSS, CLUSTER_CRASH -> restartNodes(fault);
+            case PAUSE -> pauseNode(fault);
+            case PARTITION -> partitionNode(fault, fault.peerNames(), fault.peerNames());
+            case INBOUND_PARTITION -> partitionNode(fault, List.of(), fault.peerNames());
+            case OUTBOUND_PARTITION -> partitionNode(fault, fault.peerNames(), List.of());
+            case LATENCY_SPIKE -> raiseLatency(fault);
+            case BROKER_RESTART -> system.restartBroker(fault.duration());
+            case STORAGE_NODE_LOSS -> {
+                system.killNodes(fault.nodeNames());
+                system.wipeDisk(fault.nodeNames().get(0));
+                system.abandonNode(fault.nodeNames().get(0));
+            }
+        }
+        log.logEvent("End:   %s %s".formatted(fault.type(), fault.nodeNames()));
+        return null;
+    }
+
+    private void restartNodes(Fault fault) throws Exception {
+        String nodeName = fault.nodeNames().get(0);
+        Random random = new Random(fault.seed());
+        // An existing image is from an earlier episode, so the node returns much further behind.
+        if (fault.type() == FaultType.REWIND && !system.hasDiskImage(nodeName)) {
+            system.captureDiskImage(nodeName);
+            Polling.sleepFor(Duration.ofMillis(random.nextInt(500, 3000)));
+        }
+        system.killNodes(fault.nodeNames());
+        long killEpochMillis = System.currentTimeMillis();
+        switch (fault.type()) {
+            case WIPE -> system.wipeDisk(nodeName);
+            case REWIND -> system.restoreDiskImage(nodeName);
+            case CORRUPTION ->
+                log.logEvent("Corrupted on %s: %s".formatted(nodeName, system.corruptDisk(nodeName, random)));
+            default -> {}
+        }
+        Polling.sleepFor(fault.duration());
+        if (fault.type() == FaultType.QUORUM_LOSS && system.hasAllShardsOnEachNode()) {
+            synchronized (this) {
+                quorumLosses.add(new QuorumLoss(killEpochMillis, System.currentTimeMillis()));
+            }
+        }
+        runConcurrently(fault.nodeNames().stream()
+                .map(name -> Executors.<Void>callable(() -> system.startNode(name), null))
+                .toList());
+    }
+
+    private void pauseNode(Fault fault) throws IOException {
+        system.pauseNode(fault.nodeNames().get(0));
+        Polling.sleepFor(fault.duration());
+        system.resumeNode(fault.nodeNames().get(0));
+    }
+
+    private void partitionNode(Fault fault, List<String> dropTo, List<String> dropFrom) {
+        system.setPartition(fault.nodeNames().get(0), dropTo, dropFrom);
+        Polling.sleepFor(fault.duration());
+        system.setPartition(fault.nodeNames().get(0), List.of(), List.of());
+    }
+
+    private void raiseLatency(Fault fault) {
+        String latency = SPIKE_LATENCIES.get(Math.floorMod(fault.seed(), SPIKE_LATENCIES.size()));
+        log.logEvent("Latency of %s: %s".formatted(fault.nodeNames(), latency));
+        fault.nodeNames().forEach(name -> system.setLatency(name, latency));
+        Polling.sleepFor(fault.duration());
+        fault.nodeNames().forEach(name -> system.setLatency(name, SystemUnderTest.NORMAL_LATENCY));
+    }
+
+    private static void runConcurrently(List<Callable<Void>> tasks) throws Exception {
+        Tasks.runInParallel(tasks.size(), tasks);
+    }
+}

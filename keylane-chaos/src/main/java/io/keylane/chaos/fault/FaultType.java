@@ -1,0 +1,40 @@
+package io.keylane.chaos.fault;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** The kinds of fault. Each one except {@link #STORAGE_NODE_LOSS} ends after its duration. */
+public enum FaultType {
+    KILL,
+    PAUSE,
+    PARTITION,
+    /** The node receives nothing from its peers, but they receive its messages. */
+    INBOUND_PARTITION,
+    OUTBOUND_PARTITION,
+    WIPE,
+    /** The node restarts on an older copy of its data directory. */
+    REWIND,
+    CORRUPTION,
+    LATENCY_SPIKE,
+    BROKER_RESTART,
+    /** Two storage nodes are killed. */
+    QUORUM_LOSS,
+    /** All nodes are killed. */
+    CLUSTER_CRASH,
+    /** A storage node and its disk never return. It needs a spare node. */
+    STORAGE_NODE_LOSS;
+
+    boolean destroysData() {
+        return this == WIPE || this == REWIND || this == CORRUPTION || this == STORAGE_NODE_LOSS;
+    }
+
+    boolean isPartition() {
+        return this == PARTITION || this == INBOUND_PARTITION || this == OUTBOUND_PARTITION;
+    }
+
+    @Override
+    @JsonValue
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

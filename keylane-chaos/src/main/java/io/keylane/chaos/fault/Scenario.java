@@ -1,0 +1,16 @@
+package io.keylane.chaos.fault;
+
+import io.keylane.chaos.check.OutputGaps;
+import io.keylane.chaos.cluster.EventLog;
+import io.keylane.chaos.cluster.RecoveryMonitor;
+import io.keylane.chaos.cluster.SystemUnderTest;
+
+/** A sequence of faults. */
+public interface Scenario {
+    /** What a scenario acts on. */
+    record Context(
+            SystemUnderTest system, FaultInjector injector, RecoveryMonitor recovery, OutputGaps gaps, EventLog log) {}
+
+    /** Returns when the cluster has recovered from the last fault, or after a violation. */
+    void runFaults(Context context) throws Exception;
+}

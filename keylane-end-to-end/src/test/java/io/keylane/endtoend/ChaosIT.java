@@ -1,0 +1,42 @@
+package io.keylane.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ChaosIT {
+    @TempDir
+    Path directory;
+
+    @Test
+    void keepsAllPromisesUnderRandomFaults() {
+        JsonNode report = Keylane.runCommand(
+                        "chaos",
+                        "--seed=1",
+                        "--seconds=60",
+                        "--rate=1000",
+                        "--max-fault-seconds=5",
+                        "--json",
+                        "--dir",
+                        directory,
+                        "--base-port",
+                        Keylane.findFreePorts())
+                .parseJson();
+
+        assertThat(report.path("passed").asBoolean()).isTrue();
+        assertThat(report.path("fault_counts")).isNotEmpty();
+        assertThat(report.path("verified_record_count").asLong()).isGreaterThan(60_000);
+        assertThat(report.path("timed_score_count").asLong()).isGreaterThan(59_000);
+        assertThat(report.path("compared_entry_count").asLong()).isPositive();
+        assertThat(Keylane.findProcesses(directory)).isEmpty();
+    }
+
+    @Test
+    void refusesInvalidOptionsBeforeStartingProcesses() {
+        Keylane.runCommand("chaos", "--storage-nodes=2").requireFailure("--storage-nodes=2");
+        Keylane.runCommand("chaos", "--set", "checkpoint.intervall=1s").requireFailure("checkpoint.interval");
+    }
+}
