@@ -36,6 +36,7 @@ Each of these bugs was planted by itself. `RandomFaultTest` ran with 30 seeds.
 | Ignore the read floor | 4 | 30 |
 | Compare epochs without attempts | 2 | 15 |
 | Repeat a failed fsync without truncating | 1 | 2 |
+| Trim unpublished output | 2 | 28 |
 
 The random test misses the first one: the simulated fsync takes no longer than any other action, so a power loss rarely
 falls between it and the acknowledgment.

@@ -1,6 +1,7 @@
 package io.keylane.store;
 
 import io.keylane.api.serialization.ByteWriter;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -33,6 +34,11 @@ public interface StateStore extends AutoCloseable {
 
     /** Deletes the shard's entries, and durably resets its position to {@link ShardPosition#INITIAL}. */
     void deleteShard(long shard);
+
+    /** Deletes several shards. A store should override this so that they share one flush. */
+    default void deleteShards(List<Long> shards) {
+        shards.forEach(this::deleteShard);
+    }
 
     /**
      * Adds entries to a shard at {@link ShardPosition#INITIAL}. If the process ends before {@link #finishImport}

@@ -20,7 +20,7 @@ import java.util.TreeMap;
 
 /**
  * Writes snapshot pages to the store. A shard's entries are deleted only when the first page of a snapshot that covers
- * its committed position has arrived. All shards that end in one response share one flush.
+ * its committed position has arrived. All shards that end in one response share their flushes.
  *
  * <p>Thread ownership: the main loop, except {@link #importPages}.
  */
@@ -101,13 +101,17 @@ final class SnapshotImporter {
     /** Runs on the apply loop. */
     private void importPages(List<AcceptedPage> pages) {
         StateStore store = context.getStore();
+        List<Long> replacedShards = pages.stream()
+                .filter(AcceptedPage::needsDeletion)
+                .map(accepted -> accepted.repair.shard.getStoreShard())
+                .toList();
+        if (!replacedShards.isEmpty()) {
+            store.deleteShards(replacedShards);
+        }
         Map<Long, ShardPosition> finishedPositions = new TreeMap<>();
         for (AcceptedPage accepted : pages) {
             long storeShard = accepted.repair.shard.getStoreShard();
             SnapshotPage page = accepted.page;
-            if (accepted.needsDeletion) {
-                store.deleteShard(storeShard);
-            }
             store.importEntries(storeShard, page.entries());
             if (page.isLast()) {
                 finishedPositions.put(storeShard, new ShardPosition(page.checkpoint(), page.watermark()));

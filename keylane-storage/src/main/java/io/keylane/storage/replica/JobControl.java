@@ -57,6 +57,7 @@ public final class JobControl {
         placement.nodes().forEach(context.getEnvironment().getTransport()::registerEndpoint);
         List<List<String>> holders = listHolders(placement);
         String nodeName = context.getEnvironment().getEndpoint().name();
+        List<ShardReplica> removedShards = new ArrayList<>();
         for (int index = 0; index < holders.size(); index++) {
             ShardReplica shard = job.getOrCreateShard(index);
             List<String> names = holders.get(index);
@@ -64,9 +65,12 @@ public final class JobControl {
             if (!shard.isOwned()) {
                 shard.catchUpTarget = null;
                 if (shard.state != ShardReplica.State.LIVE || shard.getTip().isAfter(CheckpointId.INITIAL)) {
-                    job.deleteShard(shard);
+                    removedShards.add(shard);
                 }
             }
+        }
+        if (!removedShards.isEmpty()) {
+            job.deleteShards(removedShards);
         }
         setCatchUpTargets();
         job.getPins().pinCurrentPositions(job.getShards());

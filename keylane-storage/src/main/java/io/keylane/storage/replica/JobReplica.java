@@ -201,12 +201,16 @@ public final class JobReplica {
         commitStagedSegments(shard);
     }
 
-    void deleteShard(ShardReplica shard) {
-        invalidateEntries(shard, State.LIVE);
-        discardStagedSegments(shard);
-        setStoredPosition(shard, CheckpointId.INITIAL);
-        shard.getHistory().resetTo(CheckpointId.INITIAL);
-        context.runTask(context.getApplyLoop(), () -> context.getStore().deleteShard(shard.getStoreShard()));
+    void deleteShards(List<ShardReplica> deletedShards) {
+        for (ShardReplica shard : deletedShards) {
+            invalidateEntries(shard, State.LIVE);
+            discardStagedSegments(shard);
+            setStoredPosition(shard, CheckpointId.INITIAL);
+            shard.getHistory().resetTo(CheckpointId.INITIAL);
+        }
+        List<Long> storeShards =
+                deletedShards.stream().map(ShardReplica::getStoreShard).toList();
+        context.runTask(context.getApplyLoop(), () -> context.getStore().deleteShards(storeShards));
     }
 
     void setStoredPosition(ShardReplica shard, CheckpointId checkpoint) {

@@ -173,15 +173,22 @@ public final class RocksDbStateStore implements StateStore {
     }
 
     @Override
-    public synchronized void deleteShard(long shard) {
+    public void deleteShard(long shard) {
+        deleteShards(List.of(shard));
+    }
+
+    @Override
+    public synchronized void deleteShards(List<Long> deletedShards) {
         try (WriteBatch batch = new WriteBatch()) {
-            batch.deleteRange(encodeShardStart(shard), encodeShardStart(shard + 1));
-            batch.delete(encodeMetadataKey(shard));
+            for (long shard : deletedShards) {
+                batch.deleteRange(encodeShardStart(shard), encodeShardStart(shard + 1));
+                batch.delete(encodeMetadataKey(shard));
+            }
             database.write(writeOptions, batch);
         } catch (RocksDBException e) {
             throw translateFailure(e);
         }
-        shards.remove(shard);
+        deletedShards.forEach(shards::remove);
         flush();
     }
 
