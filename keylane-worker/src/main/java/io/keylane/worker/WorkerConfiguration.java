@@ -68,6 +68,12 @@ public final class WorkerConfiguration {
             "The shortest time between two batches of a task. A longer one saves CPU and adds latency.",
             SettingParsers.createDurationParser("0", "100ms"));
 
+    public static final Setting<Duration> PREFETCH_WINDOW = new Setting<>(
+            "worker.prefetch-window",
+            DEFAULT_LIMITS.prefetchWindowNanos() / 1_000_000 + "ms",
+            "The longest time for which a task batches records while their reads are in flight. Just above the usual read latency, it saves CPU and adds no latency.",
+            SettingParsers.createDurationParser("0", "1s"));
+
     static final List<Setting<?>> ALL = List.of(
             JOB,
             JOB_ARGUMENTS,
@@ -79,7 +85,8 @@ public final class WorkerConfiguration {
             TIMERS_PER_EPOCH,
             MAX_READS_IN_FLIGHT,
             HEDGING,
-            BATCH_DELAY);
+            BATCH_DELAY,
+            PREFETCH_WINDOW);
 
     private WorkerConfiguration() {}
 
@@ -96,7 +103,8 @@ public final class WorkerConfiguration {
                 configuration.get(EPOCH_BUFFER),
                 DEFAULT_LIMITS.outputCreditBytes(),
                 configuration.get(TIMERS_PER_EPOCH),
-                configuration.get(BATCH_DELAY).toNanos());
+                configuration.get(BATCH_DELAY).toNanos(),
+                configuration.get(PREFETCH_WINDOW).toNanos());
         return new WorkerSettings(
                 taskLimits,
                 ClientSettings.DEFAULT.withReads(configuration.get(MAX_READS_IN_FLIGHT), configuration.get(HEDGING)),

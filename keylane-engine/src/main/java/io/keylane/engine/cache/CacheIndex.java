@@ -21,6 +21,11 @@ final class CacheIndex {
         return findSlot(hash, slot + 1);
     }
 
+    /** Loads the first slot of the probe sequence of {@code hash}, and returns bits of it. */
+    int touchSlot(int hash) {
+        return (int) slots[hash & (slots.length - 1)];
+    }
+
     int getAddress(int slot) {
         return (int) slots[slot];
     }

@@ -58,6 +58,10 @@ final class CachePage {
         return offset;
     }
 
+    int getNextOffset(int offset) {
+        return offset + HEADER_BYTES + getCapacity(offset);
+    }
+
     int getHash(int offset) {
         return (int) INT_VIEW.get(bytes, offset);
     }

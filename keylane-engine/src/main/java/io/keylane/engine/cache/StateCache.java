@@ -24,7 +24,10 @@ import java.util.function.IntFunction;
  * </ul>
  */
 public final class StateCache {
+    private static final int CACHE_LINE_BYTES = 64;
+
     private final long budgetBytes;
+    private final int[] prefetchAddresses = new int[128];
     private final PageLog pages;
     private final CacheIndex index = new CacheIndex();
     private final ByteReader reader = new ByteReader(new byte[0]);
@@ -33,6 +36,10 @@ public final class StateCache {
     private long newestEpoch;
     private long completedEpoch;
     private long evictedEpoch;
+
+    /** Consumes the loads that only serve as prefetches, which the compiler would otherwise remove. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
 
     public StateCache(long budgetBytes, long parentEpoch) {
         this.budgetBytes = Math.min(budgetBytes, PageLog.MAX_BUDGET_BYTES);
@@ -53,6 +60,30 @@ public final class StateCache {
 
     public void completeCheckpoint(long epoch) {
         completedEpoch = epoch;
+    }
+
+    /**
+     * Brings entries into the processor's cache. Independent loads overlap and cost about a twentieth of the dependent
+     * loads of separate lookups.
+     */
+    public void prefetchEntries(int[] hashes, int hashCount) {
+        int bits = 0;
+        for (int position = 0; position < hashCount; position++) {
+            bits += index.touchSlot(hashes[position]);
+        }
+        int addressCount = 0;
+        for (int position = 0; position < hashCount && addressCount < prefetchAddresses.length; position++) {
+            int slot = index.findFirstSlot(hashes[position]);
+            if (slot != CacheIndex.NO_SLOT) {
+                prefetchAddresses[addressCount++] = index.getAddress(slot);
+            }
+        }
+        for (int position = 0; position < addressCount; position++) {
+            byte[] bytes = pages.getPage(prefetchAddresses[position]).bytes;
+            int offset = PageLog.getOffset(prefetchAddresses[position]);
+            bits += bytes[offset] + bytes[Math.min(offset + CACHE_LINE_BYTES, bytes.length - 1)];
+        }
+        prefetchSink += bits;
     }
 
     /** Returns whether the entry is cached, and if so keeps it for all pending records. */
@@ -156,11 +187,7 @@ public final class StateCache {
             if (page.pinEpoch > completedEpoch) {
                 return false;
             }
-            for (int offset = 0; offset < page.size; offset += CachePage.HEADER_BYTES + page.getCapacity(offset)) {
-                if (!page.hasFlag(offset, CachePage.UNINDEXED)) {
-                    index.removeEntry(page.getHash(offset), PageLog.getAddress(page, offset));
-                }
-            }
+            unindexPage(page);
             evictedEpoch = Math.max(evictedEpoch, page.pinEpoch);
             pages.removeOldestPage();
         }
@@ -173,6 +200,22 @@ public final class StateCache {
 
     public long getByteCount() {
         return pages.getByteCount() + index.getByteCount();
+    }
+
+    private void unindexPage(CachePage page) {
+        int bits = 0;
+        for (int offset = 0; offset < page.size; offset += CACHE_LINE_BYTES) {
+            bits += page.bytes[offset];
+        }
+        for (int offset = 0; offset < page.size; offset = page.getNextOffset(offset)) {
+            bits += index.touchSlot(page.getHash(offset));
+        }
+        prefetchSink += bits;
+        for (int offset = 0; offset < page.size; offset = page.getNextOffset(offset)) {
+            if (!page.hasFlag(offset, CachePage.UNINDEXED)) {
+                index.removeEntry(page.getHash(offset), PageLog.getAddress(page, offset));
+            }
+        }
     }
 
     /** Returns the entry's index slot, and leaves {@code reader} and {@code cursor} on its body. */

@@ -37,7 +37,10 @@ public final class Invocation {
 
     long watermark;
 
-    /** Null while the record is held behind an early barrier. */
+    /** Whether the record found other work in the queue of its key. */
+    boolean isBlocked;
+
+    /** Null until a record has joined the queue of its key. */
     @Nullable
     KeyQueue queue;
 
@@ -52,9 +55,8 @@ public final class Invocation {
 
     int outstandingReadCount;
 
-    /** The last of the reads that hold a fetch. */
     @Nullable
-    StateRead<?> lastFetchedRead;
+    StateRead<?> lastRead;
 
     /** The effects so far, between two callbacks. */
     @Nullable
@@ -69,6 +71,15 @@ public final class Invocation {
         this.offset = offset;
         this.senderIndex = senderIndex;
         this.byteCount = byteCount;
+    }
+
+    public boolean hasAllReads() {
+        for (StateRead<?> read = lastRead; read != null; read = read.previousRead) {
+            if (read.status == StateRead.Status.REQUESTED) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns whether {@code dueTimerKey} precedes this record in the order of its key. */

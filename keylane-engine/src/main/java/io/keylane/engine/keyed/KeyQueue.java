@@ -13,6 +13,9 @@ final class KeyQueue {
     /** Whether the queue is in the executor's ready list, or running. */
     boolean isScheduled;
 
+    /** Whether the executor's table has the queue. One that empties at once is never added. */
+    boolean isRegistered;
+
     /** The invocation whose first callback has started and whose last has not finished. */
     private @Nullable Invocation owner;
 

@@ -22,7 +22,7 @@ import java.util.Map;
 /**
  * The in-flight tracker: it runs the records and timers of each key in order, and different keys independently.
  *
- * <p>Thread ownership: the task's loop. User callbacks run only within {@link #runReadyKeys}.
+ * <p>Thread ownership: the task's loop. User callbacks run only within {@link #submitRecords} and {@link #runReadyKeys}.
  *
  * <p>Invariants:
  *
@@ -42,8 +42,8 @@ public final class KeyedExecutor {
 
     /** Is told of progress. */
     public interface Listener {
-        /** A key has become ready, so {@link #runReadyKeys} must be called. */
-        void handleReadyKey();
+        /** A read has returned or a key has become ready, so more work may be able to run. */
+        void handleProgress();
 
         void handleFinishedRecord(int senderIndex, int byteCount);
     }
@@ -63,6 +63,7 @@ public final class KeyedExecutor {
     private List<Invocation> heldRecords = new ArrayList<>();
     private WriteSet spareWriteSet = new WriteSet();
     private long pendingCount;
+    private long blockedCount;
     private long pendingInputBytes;
     private long finishedRecordCount;
     private long firedTimerCount;
@@ -81,7 +82,7 @@ public final class KeyedExecutor {
         this.timers = timers;
         this.keyGroupWatermarks = keyGroupWatermarks;
         this.listener = listener;
-        loader = new StateLoader(cache, client, this::scheduleIfNext);
+        loader = new StateLoader(cache, client, this::scheduleIfNext, listener::handleProgress);
         runner = new FunctionRunner(loader, outboxTarget);
     }
 
@@ -89,27 +90,32 @@ public final class KeyedExecutor {
         operatorsById.put(operator.id, operator);
     }
 
-    /** Runs the body of a record. It joins its key's queue when its epoch is open. */
-    public void admitRecord(Invocation record, Object key) {
-        startInvocation(record, key);
-        if (record.epoch == epochs.getOpenEpoch()) {
-            enqueueRecord(record);
-        } else {
-            heldRecords.add(record);
+    /** Runs the body of a record or timer. Its reads start with {@link #startReads}. */
+    public void startInvocation(Invocation invocation, Object key) {
+        invocation.epoch.addPendingWork();
+        pendingCount++;
+        pendingInputBytes += invocation.byteCount;
+        runner.runBody(invocation, key);
+    }
+
+    public void startReads() {
+        loader.lookUpRequests();
+    }
+
+    /** Queues started records in order, and runs those that can run. A record of a later epoch is held. */
+    public void submitRecords(List<Invocation> records) {
+        loader.lookUpRequests();
+        loader.prefetchEntries(records);
+        for (int index = 0; index < records.size(); index++) {
+            submitRecord(records.get(index));
         }
     }
 
-    /** Queues the held records of the epoch that has just been opened. */
+    /** Submits the held records again, after a barrier. */
     public void releaseHeldRecords() {
         List<Invocation> records = heldRecords;
         heldRecords = new ArrayList<>();
-        for (Invocation record : records) {
-            if (record.epoch == epochs.getOpenEpoch()) {
-                enqueueRecord(record);
-            } else {
-                heldRecords.add(record);
-            }
-        }
+        records.forEach(this::submitRecord);
     }
 
     /** Queues a timer that the cursor passes. The timer of an operator that the job no longer has is deleted. */
@@ -122,7 +128,12 @@ public final class KeyedExecutor {
             return;
         }
         int keyHash = KeyGroups.hashKey(decoded.key(), 0, decoded.key().length);
-        KeyQueue queue = getQueue(new OperatorKey(operator, decoded.key(), keyHash, keyGroupWatermarks.length));
+        OperatorKey key = new OperatorKey(operator, decoded.key(), keyHash, keyGroupWatermarks.length);
+        KeyQueue queue = queues.get(key);
+        if (queue == null) {
+            queue = new KeyQueue(key);
+            registerQueue(queue);
+        }
         enqueueTimer(queue, timerKey, decoded, epoch, decoded.timeMillis() - 1);
     }
 
@@ -138,14 +149,19 @@ public final class KeyedExecutor {
         return pendingCount;
     }
 
-    /** Returns whether every pending record waits for a barrier. */
+    /** Returns whether every submitted record has finished or waits for a barrier. */
     public boolean isDrained() {
         return queues.isEmpty();
     }
 
-    /** Returns the number of invocations that wait behind another one of their key, or behind a barrier. */
+    /** Returns the number of keys that wait for a read or are ready to run. */
+    public long getActiveKeyCount() {
+        return queues.size();
+    }
+
+    /** Returns the number of records that wait behind another invocation of their key. */
     public long getBlockedCount() {
-        return pendingCount - queues.size();
+        return blockedCount;
     }
 
     public long getPendingBytes() {
@@ -164,26 +180,38 @@ public final class KeyedExecutor {
         return timersSetByRecords;
     }
 
-    private void startInvocation(Invocation invocation, Object key) {
-        invocation.epoch.addPendingWork();
-        pendingCount++;
-        pendingInputBytes += invocation.byteCount;
-        runner.runBody(invocation, key);
+    private void registerQueue(KeyQueue queue) {
+        queue.isRegistered = true;
+        queues.put(queue.key, queue);
     }
 
-    private KeyQueue getQueue(OperatorKey key) {
-        return queues.computeIfAbsent(key, KeyQueue::new);
-    }
-
-    private void enqueueRecord(Invocation record) {
+    private void submitRecord(Invocation record) {
+        if (record.epoch != epochs.getOpenEpoch()) {
+            heldRecords.add(record);
+            return;
+        }
         TimerCursor cursor = timers.getCursor();
-        KeyQueue queue = getQueue(record.key);
         record.cursor = cursor;
         // After rescaling, a key group can be ahead of the task's cursor.
         record.watermark = Math.max(cursor.watermark(), keyGroupWatermarks[record.key.shard]);
+        loader.awaitReads(record);
+        KeyQueue queue = queues.get(record.key);
+        if (queue == null) {
+            queue = new KeyQueue(record.key);
+        }
         record.queue = queue;
         queue.addRecord(record);
-        scheduleIfNext(record);
+        if (queue.isRegistered) {
+            record.isBlocked = true;
+            blockedCount++;
+            scheduleIfNext(record);
+        } else {
+            queue.isScheduled = true;
+            runQueue(queue);
+            if (queue.peekInvocation() != null) {
+                registerQueue(queue);
+            }
+        }
     }
 
     private void enqueueTimer(
@@ -194,6 +222,7 @@ public final class KeyedExecutor {
         timer.watermark = watermark;
         timer.queue = queue;
         startInvocation(timer, queue.key.operator.operation.keySerializer().fromBytes(decoded.key()));
+        loader.awaitReads(timer);
         queue.addTimer(timerKey, timer);
         scheduleIfNext(timer);
     }
@@ -206,7 +235,7 @@ public final class KeyedExecutor {
                 && queue.peekInvocation() == invocation) {
             queue.isScheduled = true;
             readyQueues.addLast(queue);
-            listener.handleReadyKey();
+            listener.handleProgress();
         }
     }
 
@@ -215,7 +244,7 @@ public final class KeyedExecutor {
             Invocation invocation = queue.peekInvocation();
             if (invocation == null || invocation.outstandingReadCount > 0) {
                 queue.isScheduled = false;
-                if (invocation == null) {
+                if (invocation == null && queue.isRegistered) {
                     queues.remove(queue.key);
                 }
                 return stepCount;
@@ -231,6 +260,7 @@ public final class KeyedExecutor {
         WriteSet writeSet = invocation.writeSet == null ? spareWriteSet : invocation.writeSet;
         if (!invocation.isCancelled && invocation.callback != null) {
             runner.runCallback(invocation, writeSet);
+            loader.awaitReads(invocation);
             if (invocation.callback != null || invocation.outstandingReadCount > 0) {
                 if (invocation.writeSet == null) {
                     invocation.writeSet = writeSet;
@@ -241,10 +271,11 @@ public final class KeyedExecutor {
         }
         applyEffects(queue, invocation, writeSet);
         writeSet.clear();
-        loader.releaseFetches(invocation);
+        loader.releaseReads(invocation);
         queue.releaseKey();
         invocation.epoch.finishPendingWork();
         pendingCount--;
+        blockedCount -= invocation.isBlocked ? 1 : 0;
         pendingInputBytes -= invocation.byteCount;
         if (invocation.senderIndex != Invocation.NO_SENDER) {
             listener.handleFinishedRecord(invocation.senderIndex, invocation.byteCount);

@@ -6,14 +6,15 @@ import io.keylane.api.state.StateFuture;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.format.EntryCursor;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the entries that invocations request: in their own write set, in the cache or in storage.
+ * Finds the entries that invocations request: in their own write set, in the cache or in storage. Requests are looked
+ * up in batches, so that their memory accesses overlap.
  *
  * <p>Thread ownership: the task's loop.
  */
@@ -22,90 +23,120 @@ final class StateLoader {
     private static final int INITIAL_CELL_BYTES = 16 << 10;
 
     private static final int CELL_AVERAGE_WEIGHT = 128;
+    private static final int BATCH_SIZE = 128;
 
     private final StateCache cache;
     private final StateClient client;
     private final Consumer<Invocation> onReadsComplete;
-    private final Map<Fetch, Fetch> fetches = new HashMap<>();
+    private final Runnable onUnawaitedCell;
     private final ByteReader cellReader = new ByteReader(new byte[0]);
     private final EntryCursor cell = new EntryCursor();
+    private final List<StateRead<?>> requestedReads = new ArrayList<>();
+    private final int[] hashes = new int[BATCH_SIZE];
     private @Nullable Invocation runningInvocation;
     private long scaledAverageCellBytes = INITIAL_CELL_BYTES * CELL_AVERAGE_WEIGHT;
     private long outstandingFetchCount;
     private long fetchedBytes;
 
-    StateLoader(StateCache cache, StateClient client, Consumer<Invocation> onReadsComplete) {
+    StateLoader(StateCache cache, StateClient client, Consumer<Invocation> onReadsComplete, Runnable onUnawaitedCell) {
         this.cache = cache;
         this.client = client;
         this.onReadsComplete = onReadsComplete;
+        this.onUnawaitedCell = onUnawaitedCell;
     }
 
     <V> StateFuture<V> requestEntry(
             Invocation invocation, @Nullable WriteSet writeSet, byte[] key, Serializer<V> serializer) {
         StateRead<V> read = new StateRead<>(this, invocation, key, serializer);
-        read.ownCell = writeSet == null ? null : writeSet.findCell(key);
-        if (read.ownCell == null && !cache.pinEntry(read.hash, key)) {
-            joinFetch(read);
+        invocation.lastRead = read;
+        byte[] ownCell = writeSet == null ? null : writeSet.findCell(key);
+        if (ownCell != null) {
+            read.setCell(StateRead.Status.WRITTEN, ownCell, 0, ownCell.length);
+            return read;
+        }
+        hashes[requestedReads.size()] = read.hash;
+        requestedReads.add(read);
+        if (requestedReads.size() == BATCH_SIZE) {
+            lookUpRequests();
         }
         return read;
     }
 
-    private void joinFetch(StateRead<?> read) {
-        Invocation invocation = read.invocation;
-        Fetch newFetch = new Fetch(this, invocation.key.shard, read.key, read.hash);
-        Fetch fetch = fetches.putIfAbsent(newFetch, newFetch);
-        if (fetch == null) {
-            fetch = newFetch;
-            outstandingFetchCount++;
-            client.readEntry(fetch);
+    /** Pins the requested entries that are cached, and fetches the others. */
+    void lookUpRequests() {
+        if (requestedReads.isEmpty()) {
+            return;
         }
-        fetch.referenceCount++;
-        read.fetch = fetch;
-        read.previousFetchedRead = invocation.lastFetchedRead;
-        invocation.lastFetchedRead = read;
-        if (fetch.cellArray == null) {
-            read.previousWaiter = fetch.lastWaiter;
-            fetch.lastWaiter = read;
-            invocation.outstandingReadCount++;
-        }
-    }
-
-    void completeFetch(Fetch fetch) {
-        outstandingFetchCount--;
-        fetchedBytes += fetch.cellLength;
-        scaledAverageCellBytes += fetch.cellLength - scaledAverageCellBytes / CELL_AVERAGE_WEIGHT;
-        for (StateRead<?> read = fetch.lastWaiter; read != null; read = read.previousWaiter) {
-            if (--read.invocation.outstandingReadCount == 0) {
-                onReadsComplete.accept(read.invocation);
+        cache.prefetchEntries(hashes, requestedReads.size());
+        for (int index = 0; index < requestedReads.size(); index++) {
+            StateRead<?> read = requestedReads.get(index);
+            if (cache.pinEntry(read.hash, read.key)) {
+                read.status = StateRead.Status.CACHED;
+            } else {
+                outstandingFetchCount++;
+                client.readEntry(read);
             }
         }
-        fetch.lastWaiter = null;
+        requestedReads.clear();
     }
 
-    /** Releases the fetches of a finished invocation, after its writes. An entry that nobody wrote enters the cache. */
-    void releaseFetches(Invocation invocation) {
-        for (StateRead<?> read = invocation.lastFetchedRead; read != null; read = read.previousFetchedRead) {
-            Fetch fetch = Objects.requireNonNull(read.fetch);
-            if (--fetch.referenceCount == 0) {
-                fetches.remove(fetch);
-                fetchedBytes -= fetch.cellLength;
+    /** Brings the cache entries of {@code records} into the processor's cache. No request may be waiting for lookup. */
+    void prefetchEntries(List<Invocation> records) {
+        int hashCount = 0;
+        for (int index = 0; index < records.size(); index++) {
+            for (StateRead<?> read = records.get(index).lastRead;
+                    read != null && hashCount < BATCH_SIZE;
+                    read = read.previousRead) {
+                hashes[hashCount++] = read.hash;
+            }
+        }
+        cache.prefetchEntries(hashes, hashCount);
+    }
+
+    /** Counts the reads of the latest body or callback that are still in flight as outstanding. */
+    void awaitReads(Invocation invocation) {
+        lookUpRequests();
+        for (StateRead<?> read = invocation.lastRead; read != null && read.isRecent(); read = read.previousRead) {
+            if (read.status == StateRead.Status.REQUESTED) {
+                read.isAwaited = true;
+                invocation.outstandingReadCount++;
+            }
+        }
+    }
+
+    void completeFetch(StateRead<?> read) {
+        outstandingFetchCount--;
+        fetchedBytes += read.cellLength;
+        scaledAverageCellBytes += read.cellLength - scaledAverageCellBytes / CELL_AVERAGE_WEIGHT;
+        if (!read.isAwaited) {
+            onUnawaitedCell.run();
+        } else if (--read.invocation.outstandingReadCount == 0) {
+            onReadsComplete.accept(read.invocation);
+        }
+    }
+
+    /** Releases the cells of a finished invocation, after its writes. An entry that nobody wrote enters the cache. */
+    void releaseReads(Invocation invocation) {
+        for (StateRead<?> read = invocation.lastRead; read != null; read = read.previousRead) {
+            if (read.status == StateRead.Status.FETCHED) {
+                fetchedBytes -= read.cellLength;
                 cache.addCleanEntry(
-                        fetch.hash,
-                        fetch.getShard(),
-                        fetch.key,
-                        Objects.requireNonNull(fetch.cellArray),
-                        fetch.cellOffset,
-                        fetch.cellLength);
+                        read.hash,
+                        read.getShard(),
+                        read.key,
+                        Objects.requireNonNull(read.cellArray),
+                        read.cellOffset,
+                        read.cellLength);
             }
         }
     }
 
     <V> @Nullable V resolveValue(StateRead<V> read, Serializer<V> serializer) {
-        if (read.ownCell != null) {
-            cellReader.reset(read.ownCell, 0, read.ownCell.length);
-        } else if (!cache.findCell(read.hash, read.key, cellReader)) {
-            Fetch fetch = Objects.requireNonNull(read.fetch, "A pinned entry was evicted");
-            cellReader.reset(Objects.requireNonNull(fetch.cellArray), fetch.cellOffset, fetch.cellLength);
+        if (read.status == StateRead.Status.WRITTEN || !cache.findCell(read.hash, read.key, cellReader)) {
+            cellReader.reset(
+                    Objects.requireNonNull(read.cellArray, "A pinned entry was evicted"),
+                    read.cellOffset,
+                    read.cellLength);
         }
         cell.readCell(cellReader);
         return cell.isLive(read.invocation.watermark)
@@ -123,6 +154,7 @@ final class StateLoader {
 
     /** Returns the size of the fetched cells, with an estimate for those that are outstanding. */
     long getFetchBytes() {
-        return fetchedBytes + outstandingFetchCount * (scaledAverageCellBytes / CELL_AVERAGE_WEIGHT);
+        return fetchedBytes
+                + (outstandingFetchCount + requestedReads.size()) * (scaledAverageCellBytes / CELL_AVERAGE_WEIGHT);
     }
 }

@@ -3,27 +3,39 @@ package io.keylane.engine.keyed;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.StateFuture;
 import io.keylane.engine.cache.StateCache;
+import io.keylane.engine.client.StateClient;
 import org.jspecify.annotations.Nullable;
 
-/** A requested entry. Its value is resolved when a callback asks for it, so it includes all earlier writes. */
-final class StateRead<V> implements StateFuture<V> {
+/**
+ * A requested entry. Its value is resolved when a callback asks for it, so it includes all earlier writes.
+ *
+ * <p>A cell from storage is the entry's value unless the cache has the entry. A write since the request keeps the entry
+ * there until this read's invocation has finished.
+ */
+final class StateRead<V> implements StateFuture<V>, StateClient.Read {
+    enum Status {
+        /** Not yet looked up, or in flight. */
+        REQUESTED,
+        CACHED,
+        FETCHED,
+        /** The invocation itself wrote the cell before the request. */
+        WRITTEN
+    }
+
     final Invocation invocation;
     final byte[] key;
     final int hash;
+    final @Nullable StateRead<?> previousRead;
+    Status status = Status.REQUESTED;
 
-    /** Null if the entry was cached, or written by the invocation itself. */
-    @Nullable
-    Fetch fetch;
+    /** Whether the invocation counts this read as outstanding. */
+    boolean isAwaited;
 
-    /** The invocation's own write before the request. */
-    byte @Nullable [] ownCell;
+    byte @Nullable [] cellArray;
+    int cellOffset;
+    int cellLength;
 
-    @Nullable
-    StateRead<?> previousWaiter;
-
-    @Nullable
-    StateRead<?> previousFetchedRead;
-
+    private final int shard;
     private final StateLoader loader;
     private final Serializer<V> serializer;
     private final int callbackCountAtRequest;
@@ -34,6 +46,8 @@ final class StateRead<V> implements StateFuture<V> {
         this.key = key;
         this.serializer = serializer;
         hash = StateCache.hashKey(key, 0, key.length);
+        shard = invocation.key.shard;
+        previousRead = invocation.lastRead;
         callbackCountAtRequest = invocation.callbackCount;
     }
 
@@ -44,5 +58,33 @@ final class StateRead<V> implements StateFuture<V> {
                     + " that requested the read: return a callback, or use continueWith");
         }
         return loader.resolveValue(this, serializer);
+    }
+
+    @Override
+    public int getShard() {
+        return shard;
+    }
+
+    @Override
+    public byte[] getKey() {
+        return key;
+    }
+
+    @Override
+    public void handleCell(byte[] array, int offset, int length) {
+        setCell(Status.FETCHED, array, offset, length);
+        loader.completeFetch(this);
+    }
+
+    void setCell(Status newStatus, byte[] array, int offset, int length) {
+        status = newStatus;
+        cellArray = array;
+        cellOffset = offset;
+        cellLength = length;
+    }
+
+    /** Returns whether the invocation's latest body or callback requested this read. */
+    boolean isRecent() {
+        return callbackCountAtRequest == invocation.callbackCount;
     }
 }

@@ -44,13 +44,15 @@ final class RecordRouter {
     private final int taskIndex;
     private final int[] keyGroupOwners;
     private final KeyedExecutor executor;
+    private final PrefetchWindow window;
     private final List<Route> routes = new ArrayList<>();
     private final ByteWriter[] chunkWriters;
     private final ByteWriter scratchWriter = new ByteWriter();
     private final ByteReader valueReader = new ByteReader(new byte[0]);
     private long bufferedBytes;
 
-    RecordRouter(int taskIndex, int[] keyGroupOwners, KeyedExecutor executor) {
+    RecordRouter(int taskIndex, int[] keyGroupOwners, KeyedExecutor executor, PrefetchWindow window) {
+        this.window = window;
         this.taskIndex = taskIndex;
         this.keyGroupOwners = keyGroupOwners;
         this.executor = executor;
@@ -93,7 +95,7 @@ final class RecordRouter {
             }
         }
         OperatorKey operatorKey = new OperatorKey(route.operator, keyBytes, keyHash, keyGroupOwners.length);
-        executor.admitRecord(
+        window.addRecord(
                 new Invocation(
                         operatorKey,
                         epoch,
@@ -127,7 +129,7 @@ final class RecordRouter {
         }
         int keyHash = KeyGroups.hashKey(keyBytes, 0, keyBytes.length);
         OperatorKey operatorKey = new OperatorKey(operator, keyBytes, keyHash, keyGroupOwners.length);
-        executor.admitRecord(
+        window.addRecord(
                 new Invocation(operatorKey, epoch, input, partition, offset, senderIndex, chunk.getPosition() - start),
                 key);
     }

@@ -43,9 +43,8 @@ public final class Task implements TaskInput {
 
     private record Chunk(int senderIndex, long epoch, ByteReader records) implements Input {}
 
-    private record Watermark(long timeMillis) implements Input {}
-
-    private record Barrier(long epoch) implements Input {}
+    /** A watermark or a barrier. */
+    private record Control(Runnable action) implements Input {}
 
     private final int attempt;
     private final TaskLimits limits;
@@ -57,6 +56,7 @@ public final class Task implements TaskInput {
     private final TimerService timers;
     private final EpochQueue epochs;
     private final KeyedExecutor executor;
+    private final PrefetchWindow window;
     private final RecordRouter router;
     private final SourceDriver sources;
     private final InputCredits inputCredits;
@@ -115,7 +115,8 @@ public final class Task implements TaskInput {
         epochs = new EpochQueue(completedEpoch, shards, cache, timers, client, this::acknowledgeEpoch);
         executor = new KeyedExecutor(
                 epochs, cache, timers, client, outboxTarget, assignment.keyGroupWatermarks(), new ExecutorListener());
-        router = new RecordRouter(taskIndex, owners, executor);
+        window = new PrefetchWindow(loop, limits.prefetchWindowNanos(), executor, this::scheduleRound);
+        router = new RecordRouter(taskIndex, owners, executor, window);
         sources = new SourceDriver(positions, epochs.getOpenEpoch(), outboxTarget);
         connectGraph = () -> Pipeline.connectGraph(graph, assignment.catalog(), sources, router, outboxTarget);
     }
@@ -150,12 +151,12 @@ public final class Task implements TaskInput {
 
     @Override
     public void receiveWatermark(long watermark) {
-        addInput(new Watermark(watermark));
+        addInput(new Control(() -> applyWatermark(watermark)));
     }
 
     @Override
     public void receiveBarrier(long epoch) {
-        addInput(new Barrier(epoch));
+        addInput(new Control(() -> applyBarrier(epoch)));
     }
 
     @Override
@@ -241,16 +242,18 @@ public final class Task implements TaskInput {
         int admissionCount = admitInputs();
         admissionCount += inputs.isEmpty() ? pollSources() : 0;
         emitOutput(false);
+        executor.startReads();
         client.flushReads();
 
         long oldPendingCount = executor.getPendingCount();
+        int releasedCount = window.releaseInput(MAX_CALLBACKS_PER_ROUND);
         boolean hasReadyKeys = executor.runReadyKeys(MAX_CALLBACKS_PER_ROUND);
         client.flushReads();
         boolean hasStaged = epochs.stageDrainedEpochs();
         evictEntries();
         boolean needsCheckpoint = needsCheckpoint();
         if (!isPaused && !needsCheckpoint) {
-            inputCredits.returnCredits(hasStaged || executor.isDrained());
+            inputCredits.returnCredits(hasStaged || isDrained());
         }
         if (needsCheckpoint && checkpointRequestEpoch < sources.getEpoch().getNumber()) {
             checkpointRequestEpoch = sources.getEpoch().getNumber();
@@ -258,23 +261,23 @@ public final class Task implements TaskInput {
         }
 
         // Finished work frees budget, which input that was refused in this round can use.
-        boolean hasProgress =
-                admissionCount + timerAdmission.roundCount > 0 || executor.getPendingCount() != oldPendingCount;
+        boolean hasProgress = admissionCount + releasedCount + timerAdmission.roundCount > 0
+                || executor.getPendingCount() != oldPendingCount;
         boolean hasWaitingWork = !inputs.isEmpty() || mayHaveSourceRecords || timerAdmission.hasRefusedTimer;
         isRoundScheduled = false;
-        if (hasReadyKeys || (hasProgress && hasWaitingWork)) {
+        if (hasReadyKeys || releasedCount >= MAX_CALLBACKS_PER_ROUND || (hasProgress && hasWaitingWork)) {
             scheduleRound();
         }
     }
 
-    /** Returns the number of records and barriers that were admitted. */
+    /** Returns the number of records that were admitted. */
     private int admitInputs() {
         int admissionCount = 0;
         while (!inputs.isEmpty() && admissionCount < MAX_ADMISSIONS_PER_ROUND) {
             Input input = inputs.getFirst();
             if (input instanceof Chunk chunk && chunk.records().getRemainingBytes() > 0) {
                 // Held records can fill the budget, and finish only after a barrier that is behind this chunk.
-                if (!hasPendingBudget() && !executor.isDrained()) {
+                if (!hasPendingBudget() && !isDrained()) {
                     break;
                 }
                 router.admitRecord(chunk.records(), epochs.getEpoch(chunk.epoch()), chunk.senderIndex());
@@ -282,17 +285,26 @@ public final class Task implements TaskInput {
                 continue;
             }
             inputs.removeFirst();
-            if (input instanceof Watermark watermark) {
-                timers.raiseInputWatermark(watermark.timeMillis());
-                timers.advanceCursor(timerAdmission);
-            } else if (input instanceof Barrier barrier) {
-                epochs.closeEpoch(barrier.epoch());
-                executor.releaseHeldRecords();
-                timerAdmission.beginEpoch();
-                admissionCount++;
+            if (input instanceof Control control) {
+                window.addControlAction(control.action());
             }
         }
         return admissionCount;
+    }
+
+    private void applyWatermark(long watermark) {
+        timers.raiseInputWatermark(watermark);
+        timers.advanceCursor(timerAdmission);
+    }
+
+    private void applyBarrier(long epoch) {
+        epochs.closeEpoch(epoch);
+        timerAdmission.beginEpoch();
+        executor.releaseHeldRecords();
+    }
+
+    private boolean isDrained() {
+        return window.isEmpty() && executor.isDrained();
     }
 
     /** Returns the number of records that were read. */
@@ -356,6 +368,7 @@ public final class Task implements TaskInput {
         meters.addCounter("keylane.task.timers.fired", executor::getFiredTimerCount);
         meters.addCounter("keylane.task.remote.writes", epochs::getStagedEntryCount);
         meters.addGauge("keylane.task.records.pending", executor::getPendingCount);
+        meters.addGauge("keylane.task.keys.active", executor::getActiveKeyCount);
         meters.addGauge("keylane.task.records.blocked", executor::getBlockedCount);
         meters.addGauge("keylane.task.cache.bytes", () -> cache.getByteCount() + timers.getLoadedBytes());
         meters.addGauge("keylane.task.watermark", () -> timers.getCursor().watermark());
@@ -396,7 +409,7 @@ public final class Task implements TaskInput {
 
     private final class ExecutorListener implements KeyedExecutor.Listener {
         @Override
-        public void handleReadyKey() {
+        public void handleProgress() {
             scheduleRound();
         }
 

@@ -8,7 +8,8 @@ package io.keylane.engine.task;
  * @param epochBytes the writes and output of one epoch, above which the task pauses and requests a checkpoint
  * @param outputCreditBytes chunk bytes that the exchange has not yet granted back
  * @param timersPerEpoch timers that become due in one epoch, beyond the number that the epoch sets
- * @param batchDelayNanos the shortest time between two rounds of reading sources and sending requests
+ * @param batchDelayNanos the shortest time between two reads of sources that had run empty
+ * @param prefetchWindowNanos the longest time for which input is batched while its reads are in flight
  */
 public record TaskLimits(
         long stateCacheBytes,
@@ -16,9 +17,10 @@ public record TaskLimits(
         long epochBytes,
         long outputCreditBytes,
         int timersPerEpoch,
-        long batchDelayNanos) {
+        long batchDelayNanos,
+        long prefetchWindowNanos) {
     /** Returns the default limits for a cache budget. */
     public static TaskLimits createDefault(long stateCacheBytes) {
-        return new TaskLimits(stateCacheBytes, 16 << 20, 16 << 20, 2 << 20, 10_000, 2_000_000);
+        return new TaskLimits(stateCacheBytes, 16 << 20, 16 << 20, 2 << 20, 10_000, 2_000_000, 15_000_000);
     }
 }

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class TaskStateTest {
     private static final ValueState<String> VALUE = ValueState.declare("value", Serializers.STRING);
     private static final MapState<String, String> MAP = MapState.declare("map", Serializers.STRING, Serializers.STRING);
-    private static final TaskLimits TINY_LIMITS = new TaskLimits(1, 1, 1 << 20, 1, 1, 0);
+    private static final TaskLimits TINY_LIMITS = new TaskLimits(1, 1, 1 << 20, 1, 1, 0, 0);
 
     /** The record "read" emits both states. Any other record writes its text to them, or removes them. */
     private static final LambdaFunction<String> REGISTER_FUNCTION =
@@ -158,7 +158,7 @@ class TaskStateTest {
                 context.put(VALUE, event.text());
             };
         });
-        TaskLimits limits = new TaskLimits(2_000, 2_000, 1 << 20, 300, 100, 0);
+        TaskLimits limits = new TaskLimits(2_000, 2_000, 1 << 20, 300, 100, 0, 1_000_000);
         TaskScenario scenario = new TaskScenario(function, limits, TaskTiming.DEFAULT.withReadNanos(0));
         scenario.cluster.startAttempt(3);
         for (int number = 1; number <= 500; number++) {

@@ -76,7 +76,7 @@ class TaskTimerTest {
                         context.emit(timer.tag());
                     };
                 });
-        TaskLimits limits = new TaskLimits(256 << 10, 64 << 10, 1 << 20, 1 << 20, timersPerEpoch, 100_000);
+        TaskLimits limits = new TaskLimits(256 << 10, 64 << 10, 1 << 20, 1 << 20, timersPerEpoch, 100_000, 1_000_000);
         TaskScenario scenario = new TaskScenario(function, limits, TaskTiming.DEFAULT);
         List<String> tags = IntStream.range(timerCount, 2 * timerCount)
                 .mapToObj(Integer::toString)

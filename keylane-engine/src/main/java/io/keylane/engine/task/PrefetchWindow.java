@@ -1,0 +1,119 @@
+package io.keylane.engine.task;
+
+import io.keylane.engine.keyed.Invocation;
+import io.keylane.engine.keyed.KeyedExecutor;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches a task's input between its arrival and the in-flight tracker. A record leaves when its reads have returned, or
+ * at the latest after a fixed delay, so a slow read holds up other keys for no longer than that. Watermarks and
+ * barriers keep their position.
+ *
+ * <p>Most records then run in arrival order, which is also their order in memory, and need no key queue.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+final class PrefetchWindow {
+    private static final int BATCH_SIZE = 48;
+
+    /** Records that arrived together, then an optional watermark or barrier. */
+    private static final class Group {
+        final long deadlineNanos;
+        final ArrayDeque<Invocation> records = new ArrayDeque<>();
+
+        @Nullable
+        Runnable controlAction;
+
+        Group(long deadlineNanos) {
+            this.deadlineNanos = deadlineNanos;
+        }
+    }
+
+    private final EventLoop loop;
+    private final long delayNanos;
+    private final KeyedExecutor executor;
+    private final Runnable onDeadline;
+    private final ArrayDeque<Group> groups = new ArrayDeque<>();
+    private final List<Invocation> batch = new ArrayList<>(BATCH_SIZE);
+    private @Nullable Group openGroup;
+    private boolean isTimerScheduled;
+
+    PrefetchWindow(EventLoop loop, long delayNanos, KeyedExecutor executor, Runnable onDeadline) {
+        this.loop = loop;
+        this.delayNanos = delayNanos;
+        this.executor = executor;
+        this.onDeadline = onDeadline;
+    }
+
+    /** Runs the record's body. */
+    void addRecord(Invocation record, Object key) {
+        executor.startInvocation(record, key);
+        getOpenGroup().records.addLast(record);
+    }
+
+    void addControlAction(Runnable action) {
+        getOpenGroup().controlAction = action;
+        openGroup = null;
+    }
+
+    boolean isEmpty() {
+        return groups.isEmpty();
+    }
+
+    /** Passes on at most about {@code maxCount} elements, and returns their number. */
+    int releaseInput(int maxCount) {
+        openGroup = null;
+        int releasedCount = 0;
+        long nowNanos = loop.getNanos();
+        while (!groups.isEmpty() && releasedCount < maxCount) {
+            Group group = groups.getFirst();
+            long remainingNanos = group.deadlineNanos - nowNanos;
+            if (group.records.isEmpty()) {
+                groups.removeFirst();
+                if (group.controlAction != null) {
+                    group.controlAction.run();
+                }
+                releasedCount++;
+            } else if (collectBatch(group, remainingNanos <= 0)) {
+                executor.submitRecords(batch);
+                releasedCount += batch.size();
+                batch.clear();
+            } else {
+                scheduleTimer(remainingNanos);
+                break;
+            }
+        }
+        return releasedCount;
+    }
+
+    private boolean collectBatch(Group group, boolean isOverdue) {
+        while (batch.size() < BATCH_SIZE
+                && !group.records.isEmpty()
+                && (isOverdue || group.records.getFirst().hasAllReads())) {
+            batch.add(group.records.removeFirst());
+        }
+        return !batch.isEmpty();
+    }
+
+    private Group getOpenGroup() {
+        if (openGroup == null) {
+            openGroup = new Group(loop.getNanos() + delayNanos);
+            groups.addLast(openGroup);
+        }
+        return openGroup;
+    }
+
+    private void scheduleTimer(long remainingNanos) {
+        if (!isTimerScheduled) {
+            isTimerScheduled = true;
+            loop.schedule(remainingNanos, () -> {
+                isTimerScheduled = false;
+                onDeadline.run();
+            });
+        }
+    }
+}
