@@ -25,6 +25,7 @@
     <module>keylane-chaos</module>
     <module>keylane-distribution</module>
     <module>keylane-end-to-end</module>
+    <module>benchmarks/micro</module>
   </modules>
 
   <properties>

@@ -13,6 +13,11 @@ public final class StoreException extends RuntimeException {
         this.isCorruption = isCorruption;
     }
 
+    /** Returns an exception for damaged data. {@code detail} must not contain keys or values. */
+    public static StoreException createCorruption(String detail) {
+        return new StoreException("The store is corrupt: " + detail, true, null);
+    }
+
     /** Returns whether stored data is damaged, so that only a copy from another replica restores it. */
     public boolean isCorruption() {
         return isCorruption;

@@ -1,0 +1,87 @@
+package io.keylane.benchmarks.store;
+
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import io.keylane.api.serialization.ByteWriter;
+import it.unimi.dsi.fastutil.HashCommon;
+import io.keylane.protocol.format.StorageKeys;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+
+/** The keys and values of the fraud job's states. A value is a function of its size and one number. */
+final class FraudEntries {
+    static final int SHARD_COUNT = 1024;
+    static final int PROFILE_BYTES = 44;
+    static final int TRANSACTION_BYTES = 10;
+    static final int SEEN_CARD_BYTES = 8;
+    static final int WINDOW_BYTES = 12;
+
+    private static final int PROFILE_STATE = 0;
+    private static final int HOLD_STATE = 1;
+    private static final int TRANSACTION_STATE = 2;
+    private static final int WINDOW_STATE = 3;
+    private static final int SEEN_CARD_STATE = 4;
+
+    /** A storage key and its shard. */
+    record Key(int shard, byte[] bytes) {}
+
+    private FraudEntries() {}
+
+    static Key createProfileKey(int card) {
+        return createKey(PROFILE_STATE, formatCard(card), new byte[0]);
+    }
+
+    static Key createHoldKey(int card, long event) {
+        return createKey(HOLD_STATE, formatCard(card), formatEvent(event));
+    }
+
+    static Key createTransactionKey(int card, long event) {
+        return createKey(TRANSACTION_STATE, formatCard(card), formatEvent(event));
+    }
+
+    static Key createWindowKey(int merchant, long window) {
+        return createKey(WINDOW_STATE, formatMerchant(merchant), ByteBuffer.allocate(Long.BYTES).putLong(window).array());
+    }
+
+    static Key createSeenCardKey(int merchant, int card) {
+        return createKey(SEEN_CARD_STATE, formatMerchant(merchant), formatCard(card));
+    }
+
+    static Key createTimerKey(int card, long event, long timeMillis) {
+        ByteWriter writer = new ByteWriter();
+        StorageKeys.writeTimerPrefix(writer, timeMillis, HOLD_STATE, formatCard(card));
+        writer.writeBytes(formatEvent(event));
+        return new Key(getShard(formatCard(card)), writer.toByteArray());
+    }
+
+    static byte[] createValue(int length, long number) {
+        byte[] value = new byte[length];
+        for (int index = 0; index < length; index++) {
+            value[index] = (byte) ((number >>> (Byte.SIZE * index)) + index);
+        }
+        return value;
+    }
+
+    private static Key createKey(int stateId, byte[] key, byte[] mapKey) {
+        ByteWriter writer = new ByteWriter();
+        StorageKeys.writeStatePrefix(writer, stateId, key);
+        writer.writeBytes(mapKey);
+        return new Key(getShard(key), writer.toByteArray());
+    }
+
+    private static int getShard(byte[] key) {
+        return (int) Long.remainderUnsigned(HashCommon.murmurHash3((long) Arrays.hashCode(key)), SHARD_COUNT);
+    }
+
+    private static byte[] formatCard(int card) {
+        return ("card-" + HexFormat.of().toHexDigits(card * 0x9e3779b1)).getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static byte[] formatMerchant(int merchant) {
+        return ("merchant-" + merchant).getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static byte[] formatEvent(long event) {
+        return ("e" + event).getBytes(StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,38 @@
+package io.keylane.store.disk;
+
+import java.nio.ByteOrder;
+import io.keylane.api.serialization.ByteWriter;
+import java.util.zip.CRC32C;
+import java.lang.invoke.MethodHandles;
+import io.keylane.store.StoreException;
+import java.lang.invoke.VarHandle;
+/**
+ * A checksummed range ends with its CRC-32C, XORed with a salt. The salt identifies what the range should hold, so that
+ * intact older contents of a reused extent are also detected.
+ */
+public final class Checksums {
+    public static final int BYTES = Integer.BYTES;
+
+    private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+    private Checksums() {}
+
+    /** Appends the checksum of the writer's bytes from {@code start} on. */
+    public static void appendChecksum(ByteWriter writer, int start, int salt) {
+        writer.writeInt(computeChecksum(writer.getArray(), start, writer.getSize() - start) ^ salt);
+    }
+
+    /** Checks a range whose {@code length} includes the checksum. {@code address} is for the error message. */
+    public static void verifyChecksum(byte[] array, int offset, int length, int salt, long address) {
+        int contentLength = length - BYTES;
+        if (contentLength < 0 || (computeChecksum(array, offset, contentLength) ^ salt) != (int) INT_VIEW.get(array, offset + contentLength)) {
+            throw StoreException.createCorruption("wrong checksum at address=%d, length=%d".formatted(address, length));
+        }
+    }
+
+    private static int computeChecksum(byte[] array, int offset, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(array, offset, length);
+        return (int) checksum.getValue();
+    }
+}

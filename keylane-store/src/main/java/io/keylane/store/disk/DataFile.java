@@ -1,0 +1,86 @@
+package io.keylane.store.disk;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.keylane.store.StoreException;
+/**
+ * The extents of all runs of all shards. With one file, a commit needs one fsync however many shards changed, and a run
+ * is freed without regard to its neighbors. Thread-safe.
+ */
+public final class DataFile {
+    private static final byte[] PADDING = new byte[ExtentAllocator.PAGE_BYTES];
+
+    private final StoreDisk disk;
+    private final ExtentAllocator allocator = new ExtentAllocator();
+    private final Counter readCount;
+    private final Counter readBytes;
+
+    public DataFile(StoreDisk disk, MeterRegistry meters) {
+        this.disk = disk;
+        readCount = meters.counter("keylane.store.disk.reads");
+        readBytes = meters.counter("keylane.store.disk.read.bytes");
+    }
+
+    /** Appends zeros up to a page boundary. The kernel would have to read a page that is only partly overwritten. */
+    public static void padToPage(ByteWriter writer) {
+        writer.writeBytes(PADDING, 0, (int) ExtentAllocator.roundToPages(writer.getSize()) - writer.getSize());
+    }
+
+    public static long roundToPages(long length) {
+        return ExtentAllocator.roundToPages(length);
+    }
+
+    public synchronized long allocateExtent(long length) {
+        return allocator.allocateExtent(length);
+    }
+
+    /** Marks an extent that the manifest refers to as allocated. */
+    public synchronized void reserveExtent(long address, long length) {
+        allocator.reserveExtent(address, length);
+    }
+
+    /** The caller guarantees that no reader and no durable manifest refers to the extent. */
+    public synchronized void freeExtent(long address, long length) {
+        allocator.freeExtent(address, length);
+    }
+
+    /** Returns the free end of the file to the file system, unless it is so small that it will soon be used again. */
+    public synchronized void truncateFreeSpace() {
+        long endAddress = allocator.getEndAddress();
+        if (disk.getDataBytes() > endAddress + endAddress / 8) {
+            disk.truncateData(endAddress);
+        }
+    }
+
+    /** Reports corruption if the file ends before its last extent. */
+    public synchronized void checkLength() {
+        if (disk.getDataBytes() < allocator.getEndAddress()) {
+            throw StoreException.createCorruption("dataBytes=%d, expected at least %d".formatted(disk.getDataBytes(), allocator.getEndAddress()));
+        }
+    }
+
+    public synchronized long getAllocatedBytes() {
+        return allocator.getAllocatedBytes();
+    }
+
+    /** Writes the writer's bytes, padded to whole pages. */
+    public void writePages(long address, ByteWriter writer) {
+        padToPage(writer);
+        disk.writeData(address, writer.getArray(), 0, writer.getSize());
+    }
+
+    public void readBytes(long address, byte[] target, int length) {
+        disk.readData(address, target, 0, length);
+        readCount.increment();
+        readBytes.increment(length);
+    }
+
+    /** Reads and verifies a range that ends with its checksum. */
+    public byte[] readVerifiedBytes(long address, int length, int salt) {
+        byte[] bytes = new byte[length];
+        readBytes(address, bytes, length);
+        Checksums.verifyChecksum(bytes, 0, length, salt, address);
+        return bytes;
+    }
+}

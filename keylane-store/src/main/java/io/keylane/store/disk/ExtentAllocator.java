@@ -1,0 +1,104 @@
+package io.keylane.store.disk;
+
+import java.util.NavigableMap;
+import io.keylane.store.StoreException;
+import java.util.TreeMap;
+/**
+ * The free space of the data file. An extent is a whole number of pages, so a torn write cannot damage a neighbor.
+ * Allocation takes the lowest address that fits, which lets the end of the file become free. Not thread-safe.
+ *
+ * <p>Invariant: no two free extents are adjacent, and none ends at {@code endAddress}.
+ */
+final class ExtentAllocator {
+    static final int PAGE_BYTES = 4096;
+
+    /** Larger free extents share one size class. */
+    private static final long MAX_CLASS_BYTES = 128L * PAGE_BYTES;
+
+    private final NavigableMap<Long, Long> freeLengthsByAddress = new TreeMap<>();
+    private final NavigableMap<Long, NavigableMap<Long, Long>> freeExtentsByClass = new TreeMap<>();
+    private long endAddress;
+    private long allocatedBytes;
+
+    static long roundToPages(long length) {
+        return (length + PAGE_BYTES - 1) & -PAGE_BYTES;
+    }
+
+    long allocateExtent(long length) {
+        long roundedLength = roundToPages(length);
+        long address = endAddress;
+        for (var sizeClass : freeExtentsByClass.tailMap(Math.min(roundedLength, MAX_CLASS_BYTES)).values()) {
+            for (var extent : sizeClass.entrySet()) {
+                if (extent.getValue() >= roundedLength) {
+                    address = Math.min(address, extent.getKey());
+                    break;
+                }
+            }
+        }
+        reserveExtent(address, roundedLength);
+        return address;
+    }
+
+    /** Marks the given extent as allocated. It must be free. */
+    void reserveExtent(long address, long length) {
+        long end = address + roundToPages(length);
+        if (address >= endAddress) {
+            addFreeExtent(endAddress, address);
+            endAddress = end;
+        } else {
+            var free = freeLengthsByAddress.floorEntry(address);
+            if (free == null || free.getKey() + free.getValue() < end) {
+                throw StoreException.createCorruption("extent at address=%d, length=%d overlaps another".formatted(address, length));
+            }
+            removeFreeExtent(free.getKey(), free.getValue());
+            addFreeExtent(free.getKey(), address);
+            addFreeExtent(end, free.getKey() + free.getValue());
+        }
+        allocatedBytes += end - address;
+    }
+
+    void freeExtent(long address, long length) {
+        long start = address;
+        long end = address + roundToPages(length);
+        allocatedBytes -= end - start;
+        var previous = freeLengthsByAddress.floorEntry(start);
+        if (previous != null && previous.getKey() + previous.getValue() == start) {
+            removeFreeExtent(previous.getKey(), previous.getValue());
+            start = previous.getKey();
+        }
+        Long nextLength = freeLengthsByAddress.get(end);
+        if (nextLength != null) {
+            removeFreeExtent(end, nextLength);
+            end += nextLength;
+        }
+        if (end == endAddress) {
+            endAddress = start;
+        } else {
+            addFreeExtent(start, end);
+        }
+    }
+
+    long getEndAddress() {
+        return endAddress;
+    }
+
+    long getAllocatedBytes() {
+        return allocatedBytes;
+    }
+
+    private void addFreeExtent(long start, long end) {
+        if (start < end) {
+            freeLengthsByAddress.put(start, end - start);
+            getSizeClass(end - start).put(start, end - start);
+        }
+    }
+
+    private void removeFreeExtent(long address, long length) {
+        freeLengthsByAddress.remove(address);
+        getSizeClass(length).remove(address);
+    }
+
+    private NavigableMap<Long, Long> getSizeClass(long length) {
+        return freeExtentsByClass.computeIfAbsent(Math.min(length, MAX_CLASS_BYTES), key -> new TreeMap<>());
+    }
+}

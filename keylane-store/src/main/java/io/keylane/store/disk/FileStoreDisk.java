@@ -1,0 +1,165 @@
+package io.keylane.store.disk;
+
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import io.keylane.store.StoreException;
+/**
+ * The files of a store directory. An interrupt closes a {@link FileChannel} for all threads, so callers' threads read
+ * through a channel that is reopened. Only the store's own threads, which are never interrupted, write.
+ */
+public final class FileStoreDisk implements StoreDisk {
+    /** Bounds the direct buffer that the JDK keeps for each thread. */
+    private static final int MAX_TRANSFER_BYTES = 512 << 10;
+
+    private final Path directory;
+    private final Path dataPath;
+    private final Path manifestPath;
+    private final FileChannel writeChannel;
+    private volatile FileChannel readChannel;
+
+    public FileStoreDisk(Path directory) {
+        this.directory = directory.toAbsolutePath();
+        dataPath = directory.resolve("data");
+        manifestPath = directory.resolve("manifest");
+        try {
+            Files.createDirectories(directory);
+            writeChannel = FileChannel.open(dataPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            readChannel = FileChannel.open(dataPath);
+            // A previous process may have renamed the manifest without making the rename durable.
+            syncDirectory(this.directory);
+            syncDirectory(Objects.requireNonNullElse(this.directory.getParent(), this.directory));
+        } catch (IOException e) {
+            throw createFailure("open", e);
+        }
+    }
+
+    @Override
+    public void readData(long address, byte[] target, int offset, int length) {
+        boolean isInterrupted = false;
+        try {
+            for (int readBytes = 0; readBytes < length; ) {
+                isInterrupted |= Thread.interrupted();
+                ByteBuffer buffer = ByteBuffer.wrap(target, offset + readBytes, Math.min(length - readBytes, MAX_TRANSFER_BYTES));
+                try {
+                    int count = readChannel.read(buffer, address + readBytes);
+                    if (count < 0) {
+                        throw StoreException.createCorruption("file=%s ends before address=%d".formatted(dataPath, address + length));
+                    }
+                    readBytes += count;
+                } catch (ClosedChannelException e) {
+                    reopenReadChannel(e);
+                }
+            }
+        } catch (IOException e) {
+            throw createFailure("read", e);
+        } finally {
+            if (isInterrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private synchronized void reopenReadChannel(ClosedChannelException cause) throws IOException {
+        if (!writeChannel.isOpen()) {
+            throw cause;
+        }
+        if (!readChannel.isOpen()) {
+            readChannel = FileChannel.open(dataPath);
+        }
+    }
+
+    @Override
+    public void writeData(long address, byte[] source, int offset, int length) {
+        try {
+            writeFully(writeChannel, address, source, offset, length);
+        } catch (IOException e) {
+            throw createFailure("write", e);
+        }
+    }
+
+    private static void writeFully(FileChannel channel, long address, byte[] source, int offset, int length) throws IOException {
+        for (int writtenBytes = 0; writtenBytes < length; ) {
+            int count = Math.min(length - writtenBytes, MAX_TRANSFER_BYTES);
+            writtenBytes += channel.write(ByteBuffer.wrap(source, offset + writtenBytes, count), address + writtenBytes);
+        }
+    }
+
+    @Override
+    public void syncData() {
+        try {
+            writeChannel.force(false);
+        } catch (IOException e) {
+            throw createFailure("sync", e);
+        }
+    }
+
+    @Override
+    public long getDataBytes() {
+        try {
+            return Files.size(dataPath);
+        } catch (IOException e) {
+            throw createFailure("measure", e);
+        }
+    }
+
+    @Override
+    public void truncateData(long length) {
+        try {
+            writeChannel.truncate(length);
+        } catch (IOException e) {
+            throw createFailure("truncate", e);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] readManifest() {
+        try {
+            return Files.notExists(manifestPath) ? null : Files.readAllBytes(manifestPath);
+        } catch (IOException e) {
+            throw createFailure("read the manifest of", e);
+        }
+    }
+
+    @Override
+    public void replaceManifest(byte[] manifest) {
+        Path temporaryPath = directory.resolve("manifest.tmp");
+        try {
+            try (FileChannel channel = FileChannel.open(temporaryPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
+                writeFully(channel, 0, manifest, 0, manifest.length);
+                channel.force(true);
+            }
+            Files.move(temporaryPath, manifestPath, StandardCopyOption.ATOMIC_MOVE);
+            syncDirectory(directory);
+        } catch (IOException e) {
+            throw createFailure("replace the manifest of", e);
+        }
+    }
+
+    private static void syncDirectory(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        try {
+            writeChannel.close();
+            readChannel.close();
+        } catch (IOException e) {
+            throw createFailure("close", e);
+        }
+    }
+
+    private StoreException createFailure(String operation, IOException cause) {
+        return new StoreException("Cannot %s the store in directory=%s: %s".formatted(operation, directory, cause), false, cause);
+    }
+}

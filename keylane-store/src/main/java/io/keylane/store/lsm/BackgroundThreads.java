@@ -1,0 +1,46 @@
+package io.keylane.store.lsm;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.keylane.store.StoreException;
+/** The store's threads. A failure in any of them stops the store, because a failed write or sync cannot be retried. */
+final class BackgroundThreads {
+    private static final Logger LOG = LoggerFactory.getLogger(BackgroundThreads.class);
+
+    private final ShardTable shards;
+    private final List<CompletableFuture<Void>> terminations = new ArrayList<>();
+
+    BackgroundThreads(ShardTable shards) {
+        this.shards = shards;
+    }
+
+    /** Repeats {@code step} on a new thread until the store stops. */
+    void startThread(String name, Runnable step) {
+        terminations.add(CompletableFuture.runAsync(() -> repeatStep(name, step), body -> {
+            Thread thread = new Thread(body, "keylane-store-" + name);
+            thread.setDaemon(true);
+            thread.start();
+        }));
+    }
+
+    private void repeatStep(String name, Runnable step) {
+        try {
+            while (!shards.isStopped()) {
+                step.run();
+            }
+        } catch (RuntimeException | Error e) {
+            if (!shards.isStopped()) {
+                shards.stop(new StoreException("thread=%s failed: %s".formatted(name, e), false, e));
+                LOG.error("The store accepts no more changes: thread={} failed", name, e);
+            }
+        }
+    }
+
+    void stopThreads() {
+        shards.stop(new StoreException("it is closed", false, null));
+        terminations.forEach(CompletableFuture::join);
+    }
+}

@@ -1,0 +1,78 @@
+package io.keylane.store.lsm;
+
+import java.util.Arrays;
+import java.util.List;
+import io.keylane.store.run.Run;
+import io.keylane.store.run.RunStatistics;
+/**
+ * Chooses how many of a shard's newest runs to merge. Runs are tiered: an entry is rewritten only when that puts it
+ * into a run several times as large, or when a merge of all runs frees much space.
+ */
+final class CompactionPolicy {
+    /** Flushes of a shard wait while it has this many runs. */
+    static final int MAX_RUN_COUNT = 48;
+
+    /** The lowest ratio of a merge's input to its largest run. */
+    private static final int SIZE_RATIO = 5;
+
+    /** Smaller runs count as this large, because their cost is mostly fixed. */
+    private static final long MIN_RUN_BYTES = 16 << 10;
+
+    /** From this many runs on, the newer half is merged whatever their sizes. */
+    private static final int FORCED_MERGE_RUN_COUNT = 24;
+
+    /** Below this count, a shard is only a few memtables large, and overwritten values do not justify a merge. */
+    private static final int MIN_SPACE_MERGE_RUN_COUNT = 4;
+
+    private static final double MAX_GARBAGE_FRACTION = 0.4;
+
+    private CompactionPolicy() {}
+
+    /**
+     * Returns the number of newest runs to merge, which may be zero.
+     *
+     * @param idleCount how many of the newest runs are not inputs of another merge
+     */
+    static int chooseRunCount(List<RunStatistics> runs, int idleCount, long watermark) {
+        if (idleCount == runs.size() && (hasExcessGarbage(runs, watermark) || mayHaveDoubledSpace(runs))) {
+            return idleCount;
+        }
+        int chosenCount = 0;
+        long totalBytes = 0;
+        long largestBytes = MIN_RUN_BYTES;
+        for (int index = 0; index < idleCount; index++) {
+            totalBytes += Math.max(MIN_RUN_BYTES, runs.get(index).dataBytes());
+            largestBytes = Math.max(largestBytes, runs.get(index).dataBytes());
+            if (totalBytes >= SIZE_RATIO * largestBytes) {
+                chosenCount = index + 1;
+            }
+        }
+        return chosenCount == 0 && idleCount >= FORCED_MERGE_RUN_COUNT ? idleCount / 2 : chosenCount;
+    }
+
+    /** Returns whether expired entries, and the entries that tombstones hide, take too much of the space. */
+    static boolean hasExcessGarbage(List<RunStatistics> runs, long watermark) {
+        if (runs.isEmpty()) {
+            return false;
+        }
+        RunStatistics oldest = runs.get(runs.size() - 1);
+        double bytesPerEntry = (double) oldest.dataBytes() / oldest.entryCount();
+        double garbageBytes = 0;
+        for (RunStatistics run : runs) {
+            garbageBytes += run.estimateExpiredBytes(watermark) + run.tombstoneCount() * bytesPerEntry;
+        }
+        return garbageBytes >= MAX_GARBAGE_FRACTION * sumDataBytes(runs);
+    }
+
+    private static boolean mayHaveDoubledSpace(List<RunStatistics> runs) {
+        return runs.size() >= MIN_SPACE_MERGE_RUN_COUNT && sumDataBytes(runs) >= 2 * runs.get(runs.size() - 1).dataBytes();
+    }
+
+    static long sumDataBytes(List<RunStatistics> runs) {
+        return runs.stream().mapToLong(RunStatistics::dataBytes).sum();
+    }
+
+    static List<RunStatistics> getStatistics(Run[] runs) {
+        return Arrays.stream(runs).map(Run::getStatistics).toList();
+    }
+}

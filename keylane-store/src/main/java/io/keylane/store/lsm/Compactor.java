@@ -1,0 +1,122 @@
+package io.keylane.store.lsm;
+
+import java.util.Arrays;
+import io.keylane.store.key.Keys;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import io.keylane.store.run.Run;
+import io.keylane.store.run.RunStatistics;
+import java.util.Set;
+import io.keylane.store.key.SortedCursor;
+import io.keylane.store.StoreException;
+import java.util.stream.Stream;
+/**
+ * Merges adjacent runs of one shard at a time, on several threads. One thread is kept free of large merges, so that the
+ * run counts stay low while a merge of gigabytes proceeds. The lock of the {@link ShardTable} guards all fields.
+ */
+final class Compactor {
+    private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+    private static final long LARGE_MERGE_BYTES = 256 << 20;
+
+    private record Merge(Shard shard, List<Run> inputs, Run[] olderRuns, long watermark, boolean isLarge) {}
+
+    private final StoreContext context;
+    private final ShardTable shards;
+    private final Committer committer;
+    private final int threadCount;
+    private final Set<Shard> candidates = new LinkedHashSet<>();
+    private int largeMergeCount;
+
+    Compactor(StoreContext context, Committer committer, int threadCount) {
+        this.context = context;
+        this.committer = committer;
+        this.threadCount = threadCount;
+        shards = context.shards();
+    }
+
+    /** Has the policy look at the shard again. The caller holds the lock. */
+    void addCandidate(Shard shard) {
+        if (candidates.add(shard)) {
+            shards.notifyAll();
+        }
+    }
+
+    /** Waits for a candidate shard and compacts it if the policy says so. */
+    void compactNextShard(RunMerger merger) {
+        Merge merge;
+        synchronized (shards) {
+            shards.waitUntil(() -> !candidates.isEmpty());
+            Shard shard = candidates.iterator().next();
+            candidates.remove(shard);
+            merge = shard.isDeleted || shard.corruption != null ? null : beginMerge(shard);
+        }
+        if (merge == null) {
+            return;
+        }
+        try {
+            List<SortedCursor> sources = merge.inputs().stream().map(run -> run.openCursor(Keys.EMPTY)).toList();
+            long maxEntryCount = merge.inputs().stream().mapToLong(run -> run.getStatistics().entryCount()).sum();
+            installOutput(merge, merger.mergeSources(merge.shard(), sources, maxEntryCount, merge.olderRuns(), merge.watermark()));
+        } catch (StoreException e) {
+            if (!e.isCorruption()) {
+                throw e;
+            }
+            LOG.error("Compaction found damaged data in shard={}", merge.shard().id, e);
+            merge.shard().corruption = e;
+        } finally {
+            endMerge(merge);
+        }
+    }
+
+    private @Nullable Merge beginMerge(Shard shard) {
+        Run[] runs = shard.view.runs();
+        List<RunStatistics> statistics = CompactionPolicy.getStatistics(runs);
+        boolean isLargeMergeAllowed = largeMergeCount < threadCount - 1;
+        int idleCount = 0;
+        for (long bytes = 0; idleCount < runs.length && !shard.compactingRuns.contains(runs[idleCount]); idleCount++) {
+            bytes += statistics.get(idleCount).dataBytes();
+            if (bytes >= LARGE_MERGE_BYTES && !isLargeMergeAllowed) {
+                break;
+            }
+        }
+        long watermark = shard.flushedPosition.watermark();
+        int inputCount = CompactionPolicy.chooseRunCount(statistics, idleCount, watermark);
+        if (inputCount == 0) {
+            return null;
+        }
+        List<Run> inputs = List.of(Arrays.copyOf(runs, inputCount));
+        inputs.forEach(Run::addReference);
+        shard.compactingRuns.addAll(inputs);
+        boolean isLarge = CompactionPolicy.sumDataBytes(statistics.subList(0, inputCount)) >= LARGE_MERGE_BYTES;
+        largeMergeCount += isLarge ? 1 : 0;
+        return new Merge(shard, inputs, Arrays.copyOfRange(runs, inputCount, runs.length), watermark, isLarge);
+    }
+
+    private void installOutput(Merge merge, @Nullable Run output) {
+        synchronized (shards) {
+            if (!merge.shard().isDeleted) {
+                merge.shard().view = merge.shard().view.replaceRuns(merge.inputs(), output);
+                committer.recordChange(merge.inputs());
+                return;
+            }
+        }
+        context.runs().releaseRuns(Stream.ofNullable(output).toList());
+    }
+
+    private void endMerge(Merge merge) {
+        synchronized (shards) {
+            merge.inputs().forEach(merge.shard().compactingRuns::remove);
+            addCandidate(merge.shard());
+            if (merge.isLarge()) {
+                largeMergeCount--;
+                // Other shards may have been refused a large merge.
+                shards.listShards().forEach(this::addCandidate);
+            }
+            shards.notifyAll();
+        }
+        context.runs().releaseRuns(merge.inputs());
+    }
+}

@@ -1,0 +1,208 @@
+package io.keylane.store.lsm;
+
+import java.util.Arrays;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.store.disk.DataFile;
+import io.keylane.store.key.Keys;
+import java.util.List;
+import java.util.Map;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Objects;
+import io.keylane.store.memtable.ParsedSegment;
+import io.keylane.store.ReadBatch;
+import io.keylane.store.ScanRange;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.ShardSnapshot;
+import io.keylane.store.StateStore;
+import io.keylane.store.disk.StoreDisk;
+/**
+ * A store with one small log-structured merge tree per shard, all in one data file. Closing does not flush: as after a
+ * crash, the shards reopen at their durable positions.
+ */
+public final class LsmStateStore implements StateStore {
+    /** Keeps the addresses of a memtable within 31 bits. */
+    private static final int MAX_SEGMENT_BYTES = 256 << 20;
+
+    private static final ThreadLocal<BatchReader> BATCH_READER = ThreadLocal.withInitial(BatchReader::new);
+
+    private final StoreContext context;
+    private final ShardTable shards;
+    private final WriteBuffer writeBuffer;
+    private final Committer committer;
+    private final ParsedSegment parsedSegment;
+    private final BackgroundThreads threads;
+
+    private LsmStateStore(StoreContext context) {
+        this.context = context;
+        shards = context.shards();
+        writeBuffer = new WriteBuffer(context);
+        committer = new Committer(context);
+        parsedSegment = new ParsedSegment(context.hasher());
+        threads = new BackgroundThreads(shards);
+    }
+
+    /** Opens or creates the store on {@code disk}. It closes the disk with itself, or if it fails to open. */
+    public static LsmStateStore open(StoreDisk disk, long cacheBytes, MeterRegistry meters) {
+        try {
+            LsmStateStore store = new LsmStateStore(StoreLoader.loadStore(disk, new MemoryBudget(cacheBytes), meters));
+            store.registerGauges();
+            store.startThreads();
+            return store;
+        } catch (RuntimeException e) {
+            disk.close();
+            throw e;
+        }
+    }
+
+    private void startThreads() {
+        int compactionThreadCount = Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+        Compactor compactor = new Compactor(context, committer, compactionThreadCount);
+        synchronized (shards) {
+            shards.listShards().forEach(compactor::addCandidate);
+        }
+        for (int index = 0; index < compactionThreadCount; index++) {
+            RunMerger merger = new RunMerger(context, "keylane.store.compacted.bytes");
+            threads.startThread("compaction-" + index, () -> compactor.compactNextShard(merger));
+        }
+        threads.startThread("flush", new Flusher(context, writeBuffer, compactor, committer)::flushNextMemtable);
+        threads.startThread("commit", committer::commitNextChanges);
+        threads.startThread("maintenance", new Maintenance(context, writeBuffer)::runNextRound);
+    }
+
+    private void registerGauges() {
+        MeterRegistry meters = context.meters();
+        meters.gauge("keylane.store.memtable.bytes", this, LsmStateStore::getMemtableBytes);
+        meters.gauge("keylane.store.metadata.bytes", context.runs(), RunRegistry::getMetadataBytes);
+        meters.gauge("keylane.store.filter.bytes", context.runs(), RunRegistry::getFilterBytes);
+        meters.gauge("keylane.store.runs", context.runs(), RunRegistry::getRunCount);
+        meters.gauge("keylane.store.disk.used.bytes", context.file(), DataFile::getAllocatedBytes);
+        meters.gauge("keylane.store.disk.file.bytes", context.disk(), StoreDisk::getDataBytes);
+    }
+
+    private long getMemtableBytes() {
+        synchronized (shards) {
+            return writeBuffer.getMemoryBytes();
+        }
+    }
+
+    @Override
+    public long[] listShards() {
+        return shards.listShards().stream().filter(shard -> !shard.position.equals(ShardPosition.INITIAL)).mapToLong(shard -> shard.id).sorted().toArray();
+    }
+
+    @Override
+    public ShardPosition getPosition(long shardId) {
+        Shard shard = shards.findShard(shardId);
+        return shard == null ? ShardPosition.INITIAL : shard.position;
+    }
+
+    @Override
+    public ShardPosition getDurablePosition(long shardId) {
+        Shard shard = shards.findShard(shardId);
+        return shard == null ? ShardPosition.INITIAL : shard.durablePosition;
+    }
+
+    @Override
+    public void applySegment(long shardId, ShardPosition position, byte[] entries) {
+        if (entries.length > MAX_SEGMENT_BYTES) {
+            throw new IllegalArgumentException("segmentBytes=%d of shard=%d must not exceed %d".formatted(entries.length, shardId, MAX_SEGMENT_BYTES));
+        }
+        parsedSegment.parseEntries(entries);
+        synchronized (shards) {
+            shards.checkRunning();
+            writeBuffer.appendSegment(shards.getOrCreateShard(shardId), position, entries, parsedSegment);
+        }
+    }
+
+    @Override
+    public void requestFlush() {
+        synchronized (shards) {
+            writeBuffer.sealAllMemtables();
+        }
+    }
+
+    @Override
+    public void deleteShard(long shardId) {
+        synchronized (shards) {
+            Shard shard = shards.findShard(shardId);
+            if (shard == null) {
+                return;
+            }
+            // Snapshots may be waiting for the sealed memtables.
+            flushShards(List.of(shard));
+            shards.removeShard(shard);
+            committer.recordChange(Arrays.asList(shard.view.runs()));
+            committer.waitForCommit();
+        }
+    }
+
+    private void flushShards(List<Shard> flushedShards) {
+        flushedShards.forEach(writeBuffer::sealMemtable);
+        for (Shard shard : flushedShards) {
+            shards.waitUntil(() -> shard.view.memtables().length == 0);
+        }
+    }
+
+    @Override
+    public void importEntries(long shardId, byte[] entries) {
+        ShardPosition position = getPosition(shardId);
+        if (!position.equals(ShardPosition.INITIAL)) {
+            throw new IllegalStateException("Cannot import into shard=%d: position=%s, expected the initial position".formatted(shardId, position));
+        }
+        applySegment(shardId, position, entries);
+    }
+
+    @Override
+    public void finishImport(Map<Long, ShardPosition> positions) {
+        positions.forEach((shardId, position) -> applySegment(shardId, position, Keys.EMPTY));
+        synchronized (shards) {
+            flushShards(positions.keySet().stream().map(shards::getOrCreateShard).toList());
+            committer.waitForCommit();
+        }
+    }
+
+    @Override
+    public void readCells(ReadBatch batch, ByteWriter cells) {
+        ReadEpochs.Epoch epoch = context.readEpochs().beginRead();
+        try {
+            BATCH_READER.get().readCells(context, batch, cells);
+        } finally {
+            context.readEpochs().endRead(epoch);
+        }
+    }
+
+    @Override
+    public boolean scanEntries(long shardId, ScanRange range, ByteWriter entries) {
+        ReadEpochs.Epoch epoch = context.readEpochs().beginRead();
+        try {
+            Shard shard = shards.findShard(shardId);
+            if (shard == null) {
+                return true;
+            }
+            shard.checkIntact();
+            return RangeScanner.scanPage(shard.view, range, entries);
+        } finally {
+            context.readEpochs().endRead(epoch);
+        }
+    }
+
+    @Override
+    public ShardSnapshot openSnapshot(long shardId) {
+        synchronized (shards) {
+            Shard shard = Objects.requireNonNullElseGet(shards.findShard(shardId), () -> new Shard(shardId));
+            RunSnapshot snapshot = new RunSnapshot(context, shard);
+            if (shard.view.memtables().length == 0) {
+                snapshot.captureRuns();
+            } else {
+                writeBuffer.sealMemtable(shard, List.of(snapshot));
+            }
+            return snapshot;
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.stopThreads();
+        context.disk().close();
+    }
+}

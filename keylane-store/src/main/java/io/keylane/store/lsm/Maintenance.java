@@ -1,0 +1,38 @@
+package io.keylane.store.lsm;
+
+import java.util.List;
+import io.keylane.store.run.RunStatistics;
+import java.util.concurrent.TimeUnit;
+/** The periodic work that no write triggers: expiry in shards that get few writes, filter memory, and the file's end. */
+final class Maintenance {
+    private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final StoreContext context;
+    private final ShardTable shards;
+    private final WriteBuffer writeBuffer;
+
+    Maintenance(StoreContext context, WriteBuffer writeBuffer) {
+        this.context = context;
+        this.writeBuffer = writeBuffer;
+        shards = context.shards();
+    }
+
+    void runNextRound() {
+        context.runs().balanceFilters(shards::isStopped);
+        context.file().truncateFreeSpace();
+        shards.listShards().forEach(this::flushWatermarkIfEntriesExpired);
+        shards.waitUntil(() -> false, INTERVAL_NANOS);
+    }
+
+    /** Compaction uses the flushed watermark, because a restart returns to it. The flush then triggers the merge. */
+    private void flushWatermarkIfEntriesExpired(Shard shard) {
+        List<RunStatistics> runs = CompactionPolicy.getStatistics(shard.view.runs());
+        if (CompactionPolicy.hasExcessGarbage(runs, shard.position.watermark())) {
+            synchronized (shards) {
+                if (!CompactionPolicy.hasExcessGarbage(runs, shard.flushedPosition.watermark())) {
+                    writeBuffer.sealMemtable(shard);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.keylane.store.lsm;
+
+import java.util.ArrayList;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.store.disk.Checksums;
+import java.util.List;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.store.run.RunReference;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.StoreException;
+/**
+ * The durable state of a store: each shard's position and runs, newest first.
+ *
+ * <pre>
+ * magic, format version (4 bytes each), hash seed (8 bytes), shard count, shards, checksum
+ * shard: id, attempt, epoch, watermark, run count, runs
+ * run:   directory address, directory length, salt
+ * </pre>
+ *
+ * The version covers the formats of the data file too.
+ */
+record Manifest(long hashSeed, List<ShardEntry> shards) {
+    private static final int MAGIC = 0x4b4c534d;
+    private static final int FORMAT_VERSION = 1;
+
+    record ShardEntry(long id, ShardPosition position, List<RunReference> runs) {}
+
+    byte[] encode() {
+        ByteWriter writer = new ByteWriter(128 * (shards.size() + 1));
+        writer.writeInt(MAGIC);
+        writer.writeInt(FORMAT_VERSION);
+        writer.writeLong(hashSeed);
+        writer.writeVarLong(shards.size());
+        for (ShardEntry shard : shards) {
+            writer.writeVarLong(shard.id());
+            writer.writeInt(shard.position().checkpoint().attempt());
+            writer.writeVarLong(shard.position().checkpoint().epoch());
+            writer.writeLong(shard.position().watermark());
+            writer.writeVarLong(shard.runs().size());
+            for (RunReference run : shard.runs()) {
+                writer.writeVarLong(run.address());
+                writer.writeVarLong(run.directoryBytes());
+                writer.writeInt(run.salt());
+            }
+        }
+        Checksums.appendChecksum(writer, 0, MAGIC);
+        return writer.toByteArray();
+    }
+
+    static Manifest decode(byte[] bytes) {
+        try {
+            Checksums.verifyChecksum(bytes, 0, bytes.length, MAGIC, 0);
+        } catch (StoreException e) {
+            throw StoreException.createCorruption("the manifest of length=%d has a wrong checksum".formatted(bytes.length));
+        }
+        try {
+            return readManifest(new ByteReader(bytes, 0, bytes.length - Checksums.BYTES));
+        } catch (MalformedBytesException e) {
+            throw StoreException.createCorruption("the manifest is malformed: " + e.getMessage());
+        }
+    }
+
+    private static Manifest readManifest(ByteReader reader) {
+        int magic = reader.readInt();
+        int version = reader.readInt();
+        if (magic != MAGIC || version != FORMAT_VERSION) {
+            throw new StoreException("Cannot read a store with magic=%x, formatVersion=%d: expected magic=%x, formatVersion=%d".formatted(magic, version, MAGIC, FORMAT_VERSION), false, null);
+        }
+        long hashSeed = reader.readLong();
+        List<ShardEntry> shards = new ArrayList<>();
+        for (int shardCount = reader.readVarInt(); shardCount > 0; shardCount--) {
+            long id = reader.readVarLong();
+            ShardPosition position = new ShardPosition(new CheckpointId(reader.readInt(), reader.readVarLong()), reader.readLong());
+            List<RunReference> runs = new ArrayList<>();
+            for (int runCount = reader.readVarInt(); runCount > 0; runCount--) {
+                runs.add(new RunReference(reader.readVarLong(), reader.readVarInt(), reader.readInt()));
+            }
+            shards.add(new ShardEntry(id, position, runs));
+        }
+        return new Manifest(hashSeed, shards);
+    }
+}

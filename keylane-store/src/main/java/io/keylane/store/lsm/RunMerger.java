@@ -1,0 +1,95 @@
+package io.keylane.store.lsm;
+
+import java.util.Arrays;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.micrometer.core.instrument.Counter;
+import io.keylane.store.key.CursorMerger;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.store.key.Keys;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.keylane.store.run.Run;
+import io.keylane.store.run.RunLayout;
+import io.keylane.store.run.RunWriter;
+import io.keylane.store.key.SortedCursor;
+/** Merges memtables or runs into a new run, and drops what no read can need. Each background thread has its own. */
+final class RunMerger {
+    private static final int BUFFER_BYTES = 288 << 10;
+    private static final int CANCELLATION_CHECK_MASK = 1023;
+
+    private final StoreContext context;
+    private final Counter writtenBytes;
+    private final ByteReader cellReader = new ByteReader(Keys.EMPTY);
+    private final EntryCursor cell = new EntryCursor();
+    private ByteWriter buffer = new ByteWriter();
+
+    RunMerger(StoreContext context, String meterName) {
+        this.context = context;
+        writtenBytes = context.meters().counter(meterName);
+    }
+
+    /**
+     * Returns the registered run, or null if no entry remains or the shard was deleted meanwhile.
+     *
+     * @param olderRuns all runs of the shard that are older than the sources; only their filters are used
+     * @param watermark a watermark that is durable whenever the new run is
+     */
+    @Nullable Run mergeSources(Shard shard, List<SortedCursor> sources, long maxEntryCount, Run[] olderRuns, long watermark) {
+        long olderEntryCount = Arrays.stream(olderRuns).mapToLong(run -> run.getStatistics().entryCount()).sum();
+        RunLayout layout = context.runs().planLayout(maxEntryCount, maxEntryCount + olderEntryCount);
+        RunWriter writer = new RunWriter(context.file(), context.indexes(), layout, maxEntryCount, buffer);
+        Run run = null;
+        try {
+            if (copyEntries(shard, new CursorMerger(sources), writer, olderRuns, watermark)) {
+                run = writer.finishRun();
+            }
+        } finally {
+            if (run == null) {
+                writer.abortRun();
+            }
+            if (buffer.getArray().length > 2 * BUFFER_BYTES) {
+                buffer = new ByteWriter(BUFFER_BYTES);
+            }
+        }
+        if (run != null) {
+            context.runs().registerRun(run);
+            writtenBytes.increment((double) run.getStatistics().dataBytes());
+        }
+        return run;
+    }
+
+    private boolean copyEntries(Shard shard, CursorMerger merger, RunWriter writer, Run[] olderRuns, long watermark) {
+        int entryCount = 0;
+        for (SortedCursor entry = merger.findNext(); entry != null; entry = merger.findNext()) {
+            copyEntry(entry, writer, olderRuns, watermark);
+            if ((++entryCount & CANCELLATION_CHECK_MASK) == 0) {
+                context.shards().checkRunning();
+                if (shard.isDeleted) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private void copyEntry(SortedCursor entry, RunWriter writer, Run[] olderRuns, long watermark) {
+        long hash = context.hasher().hashKey(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
+        cell.readCell(cellReader.reset(entry.getCellArray(), entry.getCellOffset(), entry.getCellLength()));
+        if (cell.isLive(watermark)) {
+            writer.addEntry(entry, hash, cell.getExpiry());
+        } else if (mayContainKey(olderRuns, hash)) {
+            // A deleted or expired entry must go on hiding older values of its key.
+            writer.addTombstone(entry, hash);
+        }
+    }
+
+    private static boolean mayContainKey(Run[] runs, long hash) {
+        for (Run run : runs) {
+            if (run.getMissingFilterBits(hash) == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

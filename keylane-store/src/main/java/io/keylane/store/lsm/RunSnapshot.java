@@ -1,0 +1,71 @@
+package io.keylane.store.lsm;
+
+import java.util.Arrays;
+import io.keylane.api.serialization.ByteWriter;
+import org.jspecify.annotations.Nullable;
+import io.keylane.store.run.Run;
+import io.keylane.store.ScanRange;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.ShardSnapshot;
+/**
+ * A snapshot that consists of runs only, so it never holds memtable memory. If its shard has memtables, they are
+ * sealed, and the first scan waits for their flush. The lock of the {@link ShardTable} guards the mutable fields.
+ */
+final class RunSnapshot implements ShardSnapshot {
+    private final StoreContext context;
+    private final Shard shard;
+    private final ShardPosition position;
+    private Run @Nullable [] runs;
+    private boolean isClosed;
+
+    RunSnapshot(StoreContext context, Shard shard) {
+        this.context = context;
+        this.shard = shard;
+        position = shard.position;
+    }
+
+    /** The caller holds the lock, and the shard's runs represent exactly the snapshot's position. */
+    void captureRuns() {
+        if (!isClosed) {
+            runs = shard.view.runs();
+            Arrays.stream(runs).forEach(Run::addReference);
+        }
+    }
+
+    @Override
+    public ShardPosition getPosition() {
+        return position;
+    }
+
+    @Override
+    public boolean scanEntries(ScanRange range, ByteWriter entries) {
+        ShardView view;
+        ReadEpochs.Epoch epoch;
+        synchronized (context.shards()) {
+            context.shards().waitUntil(() -> runs != null || isClosed);
+            if (runs == null) {
+                throw new IllegalStateException("Cannot scan the closed snapshot of shard=" + shard.id);
+            }
+            view = new ShardView(ShardView.EMPTY.memtables(), runs);
+            epoch = context.readEpochs().beginRead();
+        }
+        try {
+            return RangeScanner.scanPage(view, range, entries);
+        } finally {
+            context.readEpochs().endRead(epoch);
+        }
+    }
+
+    @Override
+    public void close() {
+        Run[] releasedRuns;
+        synchronized (context.shards()) {
+            releasedRuns = runs;
+            runs = null;
+            isClosed = true;
+        }
+        if (releasedRuns != null) {
+            context.runs().releaseRuns(Arrays.asList(releasedRuns));
+        }
+    }
+}

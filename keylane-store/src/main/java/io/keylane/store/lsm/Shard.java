@@ -1,0 +1,41 @@
+package io.keylane.store.lsm;
+
+import java.util.HashSet;
+import io.keylane.store.memtable.Memtable;
+import org.jspecify.annotations.Nullable;
+import io.keylane.store.run.Run;
+import java.util.Set;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.StoreException;
+/** The state of one shard. Changes hold the lock of the {@link ShardTable}; readers use only the volatile fields. */
+final class Shard {
+    final long id;
+    volatile ShardView view = ShardView.EMPTY;
+    volatile ShardPosition position = ShardPosition.INITIAL;
+    volatile ShardPosition durablePosition = ShardPosition.INITIAL;
+
+    /** The position that the runs alone represent. */
+    ShardPosition flushedPosition = ShardPosition.INITIAL;
+
+    /** The memtable that receives writes, which is the first of the view. */
+    @Nullable Memtable activeMemtable;
+
+    /** The inputs of running compactions. */
+    final Set<Run> compactingRuns = new HashSet<>();
+
+    /** Damage that a compaction found. Reads report it, so that the node replaces the shard. */
+    volatile @Nullable StoreException corruption;
+
+    volatile boolean isDeleted;
+
+    Shard(long id) {
+        this.id = id;
+    }
+
+    void checkIntact() {
+        StoreException cause = corruption;
+        if (cause != null) {
+            throw new StoreException("Cannot read shard=%d: %s".formatted(id, cause.getMessage()), true, cause);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.keylane.store.lsm;
+
+import java.util.ArrayDeque;
+import io.keylane.store.memtable.ChunkPool;
+import io.micrometer.core.instrument.Counter;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import io.keylane.store.memtable.Memtable;
+import org.jspecify.annotations.Nullable;
+import io.keylane.store.memtable.ParsedSegment;
+import java.util.Set;
+import io.keylane.store.ShardPosition;
+/**
+ * The memtables of all shards, within one budget. When it is nearly used up, the oldest memtable is sealed and queued
+ * for flushing. Shards thus flush in turn: the load is even, and a memtable reaches twice the average size.
+ *
+ * <p>Callers hold the lock of the {@link ShardTable}.
+ */
+final class WriteBuffer {
+    /** A memtable that takes no more writes. {@code snapshots} wait for its run. */
+    record SealedMemtable(Shard shard, Memtable memtable, ShardPosition position, List<RunSnapshot> snapshots) {}
+
+    private final StoreContext context;
+    private final ShardTable shards;
+    private final ChunkPool chunks;
+
+    /** The shards that have an active memtable, oldest first. */
+    private final Set<Shard> activeShards = new LinkedHashSet<>();
+
+    private final Deque<SealedMemtable> flushQueue = new ArrayDeque<>();
+    private final Counter stallSeconds;
+    private long activeBytes;
+    private long sealedBytes;
+
+    WriteBuffer(StoreContext context) {
+        this.context = context;
+        shards = context.shards();
+        chunks = context.budget().createChunkPool();
+        stallSeconds = context.meters().counter("keylane.store.write.stall.seconds");
+    }
+
+    /** Waits while the budget is exceeded, so the memtables exceed it by at most one segment. */
+    void appendSegment(Shard shard, ShardPosition position, byte[] entries, ParsedSegment segment) {
+        if (!makeRoom()) {
+            long startNanos = System.nanoTime();
+            shards.waitUntil(this::makeRoom);
+            stallSeconds.increment((System.nanoTime() - startNanos) / 1e9);
+        }
+        Memtable memtable = getActiveMemtable(shard);
+        long previousBytes = memtable.getMemoryBytes();
+        memtable.appendSegment(entries, segment);
+        shard.position = position;
+        activeBytes += memtable.getMemoryBytes() - previousBytes;
+        if (memtable.getMemoryBytes() > context.budget().getMaxShardMemtableBytes()) {
+            sealMemtable(shard);
+        }
+    }
+
+    /** Seals memtables until an eighth of the budget is left for flushes in progress. Returns whether a write fits. */
+    private boolean makeRoom() {
+        long maxBytes = context.budget().getMaxMemtableBytes(context.runs().getMetadataBytes());
+        while (activeBytes > maxBytes - maxBytes / 8) {
+            sealMemtable(activeShards.iterator().next());
+        }
+        return getMemoryBytes() <= maxBytes;
+    }
+
+    private Memtable getActiveMemtable(Shard shard) {
+        Memtable memtable = shard.activeMemtable;
+        if (memtable == null) {
+            memtable = new Memtable(chunks);
+            shard.activeMemtable = memtable;
+            shard.view = shard.view.addMemtable(memtable);
+            activeShards.add(shard);
+            activeBytes += memtable.getMemoryBytes();
+        }
+        return memtable;
+    }
+
+    /** Queues the shard's active memtable, if it has one. */
+    void sealMemtable(Shard shard) {
+        if (shard.activeMemtable != null) {
+            sealMemtable(shard, List.of());
+        }
+    }
+
+    /** Queues the shard's active memtable, or an empty one, whose flush will complete {@code snapshots}. */
+    void sealMemtable(Shard shard, List<RunSnapshot> snapshots) {
+        Memtable memtable = getActiveMemtable(shard);
+        shard.activeMemtable = null;
+        activeShards.remove(shard);
+        activeBytes -= memtable.getMemoryBytes();
+        sealedBytes += memtable.getMemoryBytes();
+        flushQueue.add(new SealedMemtable(shard, memtable, shard.position, snapshots));
+        shards.notifyAll();
+    }
+
+    void sealAllMemtables() {
+        List.copyOf(activeShards).forEach(this::sealMemtable);
+    }
+
+    /** Returns the oldest sealed memtable whose shard may get another run. It stays queued until it is flushed. */
+    @Nullable SealedMemtable findFlushableMemtable() {
+        for (SealedMemtable sealed : flushQueue) {
+            Shard shard = sealed.shard();
+            if (shard.view.runs().length < CompactionPolicy.MAX_RUN_COUNT || shard.corruption != null) {
+                // A corruption that is found during this loop must not let a memtable overtake an older one.
+                Memtable[] memtables = shard.view.memtables();
+                if (memtables[memtables.length - 1] == sealed.memtable()) {
+                    return sealed;
+                }
+            }
+        }
+        return null;
+    }
+
+    void removeFlushedMemtable(SealedMemtable sealed) {
+        flushQueue.remove(sealed);
+        sealedBytes -= sealed.memtable().getMemoryBytes();
+        shards.notifyAll();
+    }
+
+    long getMemoryBytes() {
+        return activeBytes + sealedBytes;
+    }
+}

@@ -1,0 +1,86 @@
+package io.keylane.store.memtable;
+
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+/**
+ * The key order of some entries of an arena. A write only appends its address. A scan sorts the addresses that were
+ * appended since the previous scan and merges them in, so each entry is sorted once, by a scan or by the flush.
+ *
+ * <p>{@code appendLock} guards {@code unsorted}. This object's monitor guards {@code sorted}, so a sort does not block
+ * the writer. A published {@code sorted} array is never modified.
+ */
+final class LazySortedIndex {
+    private static final int[] NO_ADDRESSES = {};
+
+    private final EntryArena arena;
+    private final Object appendLock;
+    private int[] unsorted = NO_ADDRESSES;
+    private int unsortedCount;
+    private int[] sorted = NO_ADDRESSES;
+
+    LazySortedIndex(EntryArena arena, Object appendLock) {
+        this.arena = arena;
+        this.appendLock = appendLock;
+    }
+
+    /** The caller holds {@code appendLock}. */
+    void appendAddress(int address) {
+        if (unsortedCount == unsorted.length) {
+            unsorted = Arrays.copyOf(unsorted, Math.max(16, 2 * unsortedCount));
+        }
+        unsorted[unsortedCount++] = address;
+    }
+
+    /** Returns the address of the newest entry of each key, in key order. */
+    synchronized int[] getSortedAddresses() {
+        int[] additions;
+        int additionCount;
+        synchronized (appendLock) {
+            additions = unsorted;
+            additionCount = unsortedCount;
+            unsorted = NO_ADDRESSES;
+            unsortedCount = 0;
+        }
+        if (additionCount > 0) {
+            int[] sortedAdditions = KeySorter.sortDistinct(arena, additions, additionCount);
+            sorted = sorted.length == 0 ? sortedAdditions : mergeAdditions(sortedAdditions);
+        }
+        return sorted;
+    }
+
+    private int[] mergeAdditions(int[] additions) {
+        int[] merged = new int[sorted.length + additions.length];
+        int mergedCount = 0;
+        int next = 0;
+        for (int address : additions) {
+            // An exponential search costs the logarithm of the distance from the previous addition.
+            int low = next;
+            int step = 1;
+            for (; low + step <= sorted.length && arena.compareEntries(sorted[low + step - 1], address) < 0; step *= 2) {
+                low += step;
+            }
+            int end = findFirstNotBelow(sorted, low, Math.min(low + step - 1, sorted.length), other -> arena.compareEntries(other, address) < 0);
+            System.arraycopy(sorted, next, merged, mergedCount, end - next);
+            mergedCount += end - next;
+            merged[mergedCount++] = address;
+            next = end < sorted.length && arena.compareEntries(sorted[end], address) == 0 ? end + 1 : end;
+        }
+        System.arraycopy(sorted, next, merged, mergedCount, sorted.length - next);
+        mergedCount += sorted.length - next;
+        return mergedCount == merged.length ? merged : Arrays.copyOf(merged, mergedCount);
+    }
+
+    /** Returns the first index in {@code [start, end)} whose address fails {@code isBelow}, or {@code end}. */
+    static int findFirstNotBelow(int[] addresses, int start, int end, IntPredicate isBelow) {
+        int low = start;
+        for (int high = end; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (isBelow.test(addresses[middle])) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

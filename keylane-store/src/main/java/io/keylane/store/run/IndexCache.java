@@ -1,0 +1,86 @@
+package io.keylane.store.run;
+
+import java.util.concurrent.atomic.AtomicLong;
+import io.keylane.store.disk.DataFile;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+/** Keeps table indexes in memory within a budget, with second-chance eviction. A hit takes no lock. Thread-safe. */
+public final class IndexCache {
+    private final DataFile file;
+    private final long maxBytes;
+    private @Nullable Table oldest;
+    private @Nullable Table newest;
+    private final AtomicLong residentBytes = new AtomicLong();
+
+    public IndexCache(DataFile file, long maxBytes) {
+        this.file = file;
+        this.maxBytes = maxBytes;
+    }
+
+    public long getResidentBytes() {
+        return residentBytes.get();
+    }
+
+    byte[] getIndex(Table table) {
+        byte[] index = table.cachedIndex;
+        if (index == null) {
+            index = file.readVerifiedBytes(table.address + table.dataBytes, table.indexBytes, table.getSalt(table.dataBytes));
+            addIndex(table, index);
+        } else if (!table.isReferenced) {
+            table.isReferenced = true;
+        }
+        return index;
+    }
+
+    synchronized void addIndex(Table table, byte[] index) {
+        if (table.cachedIndex != null) {
+            return;
+        }
+        table.cachedIndex = index;
+        residentBytes.addAndGet(table.indexBytes);
+        linkNewest(table);
+        while (residentBytes.get() > maxBytes) {
+            Table candidate = Objects.requireNonNull(oldest);
+            if (candidate.isReferenced) {
+                candidate.isReferenced = false;
+                unlinkTable(candidate);
+                linkNewest(candidate);
+            } else {
+                removeIndex(candidate);
+            }
+        }
+    }
+
+    synchronized void removeIndex(Table table) {
+        if (table.cachedIndex != null) {
+            table.cachedIndex = null;
+            residentBytes.addAndGet(-table.indexBytes);
+            unlinkTable(table);
+        }
+    }
+
+    private void linkNewest(Table table) {
+        table.older = newest;
+        if (newest == null) {
+            oldest = table;
+        } else {
+            newest.newer = table;
+        }
+        newest = table;
+    }
+
+    private void unlinkTable(Table table) {
+        if (table.older == null) {
+            oldest = table.newer;
+        } else {
+            table.older.newer = table.newer;
+        }
+        if (table.newer == null) {
+            newest = table.older;
+        } else {
+            table.newer.older = table.older;
+        }
+        table.older = null;
+        table.newer = null;
+    }
+}

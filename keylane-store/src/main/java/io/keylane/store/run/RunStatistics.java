@@ -1,0 +1,63 @@
+package io.keylane.store.run;
+
+import java.util.Arrays;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import java.util.stream.LongStream;
+import io.keylane.api.state.State;
+/**
+ * What compaction needs to know about a run. {@code expirySamples} holds the expiry times of the entries at evenly
+ * spaced byte offsets, in ascending order.
+ */
+public record RunStatistics(long entryCount, long tombstoneCount, long dataBytes, long[] expirySamples) {
+    /** Estimates the bytes of the entries that are expired at {@code watermark}. */
+    public long estimateExpiredBytes(long watermark) {
+        int expiredCount = 0;
+        while (expiredCount < expirySamples.length && expirySamples[expiredCount] <= Math.min(watermark, State.NO_EXPIRY - 1)) {
+            expiredCount++;
+        }
+        return dataBytes * expiredCount / expirySamples.length;
+    }
+
+    void writeTo(ByteWriter writer) {
+        writer.writeVarLong(entryCount);
+        writer.writeVarLong(tombstoneCount);
+        writer.writeVarLong(dataBytes);
+        writer.writeVarLong(expirySamples.length);
+        Arrays.stream(expirySamples).forEach(writer::writeLong);
+    }
+
+    static RunStatistics readFrom(ByteReader reader) {
+        return new RunStatistics(reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), LongStream.range(0, reader.readVarInt()).map(index -> reader.readLong()).toArray());
+    }
+
+    static final class Builder {
+        private final long[] samples = new long[32];
+        private int sampleCount;
+        private long strideBytes = 1;
+        private long entryCount;
+        private long tombstoneCount;
+        private long dataBytes;
+
+        void addEntry(int entryBytes, long expiry, boolean isTombstone) {
+            entryCount++;
+            tombstoneCount += isTombstone ? 1 : 0;
+            dataBytes += entryBytes;
+            // Sample i describes byte (i + 1) * strideBytes.
+            while ((sampleCount + 1) * strideBytes <= dataBytes) {
+                samples[sampleCount++] = expiry;
+                if (sampleCount == samples.length) {
+                    sampleCount /= 2;
+                    strideBytes *= 2;
+                    for (int index = 0; index < sampleCount; index++) {
+                        samples[index] = samples[2 * index + 1];
+                    }
+                }
+            }
+        }
+
+        RunStatistics build() {
+            return new RunStatistics(entryCount, tombstoneCount, dataBytes, Arrays.stream(samples, 0, sampleCount).sorted().toArray());
+        }
+    }
+}

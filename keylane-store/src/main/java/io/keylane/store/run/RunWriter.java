@@ -1,0 +1,144 @@
+package io.keylane.store.run;
+
+import java.util.ArrayList;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.store.disk.Checksums;
+import io.keylane.store.disk.DataFile;
+import io.keylane.protocol.format.Entries;
+import io.keylane.store.key.Keys;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.keylane.store.key.SortedCursor;
+import io.keylane.api.state.State;
+import java.util.concurrent.ThreadLocalRandom;
+/** Writes one run from entries with ascending keys. It does not sync. Not thread-safe. */
+public final class RunWriter {
+    private static final int TABLE_BYTES = 248 << 10;
+
+    /** A table of this size also ends where the first key byte changes, which keeps the index's common prefix long. */
+    private static final int MIN_TABLE_BYTES = 32 << 10;
+
+    private final DataFile file;
+    private final IndexCache indexes;
+    private final RunLayout layout;
+    private final ByteWriter buffer;
+    private final int salt = ThreadLocalRandom.current().nextInt();
+    private final @Nullable BloomFilter filter;
+    private final List<Table> tables = new ArrayList<>();
+    private final SparseIndex.Builder tableIndex = new SparseIndex.Builder();
+    private final SparseIndex.Builder blockIndex = new SparseIndex.Builder();
+    private final RunStatistics.Builder statistics = new RunStatistics.Builder();
+    private byte[] previousKey = new byte[64];
+    private int previousKeyLength;
+    private int blockStart;
+
+    /** {@code buffer} is scratch space that the caller may reuse for its next run. */
+    public RunWriter(DataFile file, IndexCache indexes, RunLayout layout, long maxEntryCount, ByteWriter buffer) {
+        this.file = file;
+        this.indexes = indexes;
+        this.layout = layout;
+        this.buffer = buffer;
+        filter = layout.filterBitsPerKey() < 1 ? null : BloomFilter.create(maxEntryCount, layout.filterBitsPerKey());
+        buffer.truncate(0);
+    }
+
+    /** Adds the current entry of {@code source}. {@code hash} and {@code expiry} are those of its key and cell. */
+    public void addEntry(SortedCursor source, long hash, long expiry) {
+        int start = writeKey(source, hash, source.getCellLength());
+        buffer.writeBytes(source.getCellArray(), source.getCellOffset(), source.getCellLength());
+        statistics.addEntry(buffer.getSize() - start, expiry, false);
+    }
+
+    /** Adds a tombstone for the current key of {@code source}. */
+    public void addTombstone(SortedCursor source, long hash) {
+        int start = writeKey(source, hash, 1);
+        Entries.writeAbsentCell(buffer);
+        statistics.addEntry(buffer.getSize() - start, State.NO_EXPIRY, true);
+    }
+
+    /** Writes an entry up to its cell, and returns its offset in the buffer. */
+    private int writeKey(SortedCursor source, long hash, int cellLength) {
+        byte[] key = source.getKeyArray();
+        int offset = source.getKeyOffset();
+        int length = source.getKeyLength();
+        int sharedLength = Keys.getCommonPrefixLength(previousKey, 0, previousKeyLength, key, offset, length);
+        int size = buffer.getSize();
+        boolean isTableFull = size >= (sharedLength == 0 ? MIN_TABLE_BYTES : TABLE_BYTES);
+        if (size == 0 || isTableFull || size - blockStart + cellLength > layout.blockBytes()) {
+            // The separator is the shortest prefix of the key that is above the previous key.
+            startBlock(key, offset, Math.min(length, sharedLength + 1), isTableFull);
+            sharedLength = 0;
+        }
+        int start = buffer.getSize();
+        buffer.writeVarLong(sharedLength);
+        buffer.writeVarLong(length - sharedLength);
+        buffer.writeVarLong(cellLength);
+        buffer.writeBytes(key, offset + sharedLength, length - sharedLength);
+        if (length > previousKey.length) {
+            previousKey = new byte[2 * length];
+        }
+        System.arraycopy(key, offset, previousKey, 0, length);
+        previousKeyLength = length;
+        if (filter != null) {
+            filter.addHash(hash);
+        }
+        return start;
+    }
+
+    private void startBlock(byte[] separator, int offset, int length, boolean isTableFull) {
+        if (isTableFull) {
+            finishTable();
+        }
+        if (buffer.getSize() == 0) {
+            tableIndex.addPart(separator, offset, length, 0);
+        } else {
+            finishBlock();
+        }
+        blockStart = buffer.getSize();
+        blockIndex.addPart(separator, offset, length, blockStart);
+    }
+
+    private void finishBlock() {
+        Checksums.appendChecksum(buffer, blockStart, Table.computeSalt(salt, tables.size()) + blockStart);
+    }
+
+    private void finishTable() {
+        finishBlock();
+        int dataBytes = buffer.getSize();
+        byte[] index = blockIndex.buildIndex(dataBytes);
+        int indexBytes = index.length + Checksums.BYTES;
+        Table table = new Table(file.allocateExtent((long) dataBytes + indexBytes), dataBytes, indexBytes, Table.computeSalt(salt, tables.size()));
+        tables.add(table);
+        buffer.writeBytes(index);
+        Checksums.appendChecksum(buffer, dataBytes, table.getSalt(dataBytes));
+        file.writePages(table.address, buffer);
+        indexes.addIndex(table, index);
+        buffer.truncate(0);
+    }
+
+    /** Returns the run, or null if no entry was added. */
+    public @Nullable Run finishRun() {
+        if (buffer.getSize() == 0) {
+            return null;
+        }
+        finishTable();
+        RunStatistics runStatistics = statistics.build();
+        BloomFilter finalFilter = filter == null ? BloomFilter.MATCH_ALL : filter.shrinkTo(0.75 * layout.filterBitsPerKey() * runStatistics.entryCount());
+        RunDirectory directory = new RunDirectory(tables.toArray(new Table[0]), tableIndex.buildIndex(0), runStatistics, filter == null ? 0 : finalFilter.getWordCount(), finalFilter.getBitsPerWord());
+        directory.writeTo(buffer);
+        Checksums.appendChecksum(buffer, 0, salt);
+        int directoryBytes = buffer.getSize();
+        RunReference reference = new RunReference(file.allocateExtent(directory.getExtentBytes(directoryBytes)), directoryBytes, salt);
+        file.writePages(reference.address(), buffer);
+        if (filter != null) {
+            finalFilter.writeTo(file, Run.getFilterAddress(reference), ~salt, buffer);
+        }
+        return new Run(file, indexes, reference, directory, finalFilter);
+    }
+
+    /** Frees what was written of a run that will not be finished. */
+    public void abortRun() {
+        Run.freeTables(file, indexes, tables);
+        tables.clear();
+    }
+}
