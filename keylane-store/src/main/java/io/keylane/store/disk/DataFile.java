@@ -55,8 +55,14 @@ public final class DataFile {
 
     /** Reports corruption if the file ends before its last extent. */
     public synchronized void checkLength() {
-        if (disk.getDataBytes() < allocator.getEndAddress()) {
-            throw StoreException.createCorruption("dataBytes=%d, expected at least %d".formatted(disk.getDataBytes(), allocator.getEndAddress()));
+        checkRange(0, allocator.getEndAddress());
+    }
+
+    /** Reports corruption unless the range is within the file. */
+    public void checkRange(long address, long length) {
+        long dataBytes = disk.getDataBytes();
+        if (address < 0 || address > dataBytes - length) {
+            throw StoreException.createCorruption("address=%d, length=%d is outside dataBytes=%d".formatted(address, length, dataBytes));
         }
     }
 

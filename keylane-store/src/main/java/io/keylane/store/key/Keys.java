@@ -48,12 +48,26 @@ public final class Keys {
         return (long) LONG_VIEW.get(array, offset);
     }
 
+    /** Keys are short, so this loop is faster than {@link Arrays#mismatch}. */
     public static int getCommonPrefixLength(byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
-        int mismatch = Arrays.mismatch(left, leftOffset, leftOffset + leftLength, right, rightOffset, rightOffset + rightLength);
-        return mismatch < 0 ? leftLength : mismatch;
+        int length = Math.min(leftLength, rightLength);
+        // A load may pass the end of a key, but not of its array.
+        int lastLoadIndex = Math.min(left.length - leftOffset, right.length - rightOffset) - Long.BYTES;
+        int index = 0;
+        for (; index < length && index <= lastLoadIndex; index += Long.BYTES) {
+            long difference = readLong(left, leftOffset + index) ^ readLong(right, rightOffset + index);
+            if (difference != 0) {
+                return Math.min(length, index + (Long.numberOfLeadingZeros(difference) >>> 3));
+            }
+        }
+        while (index < length && left[leftOffset + index] == right[rightOffset + index]) {
+            index++;
+        }
+        return Math.min(length, index);
     }
 
     public static int compareKeys(byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
-        return Arrays.compareUnsigned(left, leftOffset, leftOffset + leftLength, right, rightOffset, rightOffset + rightLength);
+        int index = getCommonPrefixLength(left, leftOffset, leftLength, right, rightOffset, rightLength);
+        return index == Math.min(leftLength, rightLength) ? leftLength - rightLength : Byte.compareUnsigned(left[leftOffset + index], right[rightOffset + index]);
     }
 }

@@ -10,11 +10,11 @@ import io.keylane.store.StoreException;
 final class BackgroundThreads {
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundThreads.class);
 
-    private final ShardTable shards;
+    private final StoreLock lock;
     private final List<CompletableFuture<Void>> terminations = new ArrayList<>();
 
-    BackgroundThreads(ShardTable shards) {
-        this.shards = shards;
+    BackgroundThreads(StoreLock lock) {
+        this.lock = lock;
     }
 
     /** Repeats {@code step} on a new thread until the store stops. */
@@ -28,19 +28,19 @@ final class BackgroundThreads {
 
     private void repeatStep(String name, Runnable step) {
         try {
-            while (!shards.isStopped()) {
+            while (!lock.isStopped()) {
                 step.run();
             }
         } catch (RuntimeException | Error e) {
-            if (!shards.isStopped()) {
-                shards.stop(new StoreException("thread=%s failed: %s".formatted(name, e), false, e));
+            if (!lock.isStopped()) {
+                lock.stop(new StoreException("thread=%s failed: %s".formatted(name, e), false, e));
                 LOG.error("The store accepts no more changes: thread={} failed", name, e);
             }
         }
     }
 
     void stopThreads() {
-        shards.stop(new StoreException("it is closed", false, null));
+        lock.stop(new StoreException("it is closed", false, null));
         terminations.forEach(CompletableFuture::join);
     }
 }

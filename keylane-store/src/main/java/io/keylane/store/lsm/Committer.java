@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,11 +9,14 @@ import io.keylane.store.ShardPosition;
 import java.util.concurrent.TimeUnit;
 /**
  * Makes flushes, compactions and deletions durable, in groups: it syncs the data file, replaces the manifest, and only
- * then frees the runs that the previous manifest needed. The lock of the {@link ShardTable} guards all fields.
+ * then frees the runs that the previous manifest needed. The {@link StoreLock} guards all fields.
  */
 final class Committer {
-    /** Longer delays save syncs, but hold more obsolete runs and make each sync a larger burst of writes. */
-    private static final long COMMIT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** The data file is synced this often, because a large burst of writes would delay the node's log. */
+    private static final long SYNC_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A longer wait saves manifests, but holds more obsolete runs. */
+    private static final int SYNC_INTERVALS_PER_COMMIT = 4;
 
     private record ShardState(Shard shard, ShardPosition position, Run[] runs) {
         Manifest.ShardEntry toManifestEntry() {
@@ -21,7 +25,7 @@ final class Committer {
     }
 
     private final StoreContext context;
-    private final ShardTable shards;
+    private final StoreLock lock;
     private final List<Run> obsoleteRuns = new ArrayList<>();
     private long changeCount;
     private long awaitedChangeCount;
@@ -29,23 +33,33 @@ final class Committer {
 
     Committer(StoreContext context) {
         this.context = context;
-        shards = context.shards();
+        lock = context.lock();
     }
 
     /** Records a change that removed {@code removedRuns} from a shard. The caller holds the lock. */
     void recordChange(List<Run> removedRuns) {
         obsoleteRuns.addAll(removedRuns);
         changeCount++;
-        shards.notifyAll();
     }
 
-    /** Has the recorded changes committed without delay, and waits for that. */
+    /** Has the recorded changes committed without delay. The caller holds the lock. */
+    void requestCommit() {
+        awaitedChangeCount = changeCount;
+    }
+
+    /** The caller holds the lock. */
     void waitForCommit() {
-        synchronized (shards) {
-            long requiredCount = changeCount;
-            awaitedChangeCount = requiredCount;
-            shards.notifyAll();
-            shards.waitUntil(() -> committedChangeCount >= requiredCount);
+        requestCommit();
+        long requiredCount = changeCount;
+        lock.waitUntil(() -> committedChangeCount >= requiredCount);
+    }
+
+    /** Returns when the data file's changes are due to be committed. */
+    private void waitForDueChanges() {
+        lock.waitUntil(() -> changeCount > committedChangeCount);
+        BooleanSupplier isAwaited = () -> awaitedChangeCount > committedChangeCount;
+        for (int interval = 1; !lock.waitUntil(isAwaited, SYNC_INTERVAL_NANOS) && interval < SYNC_INTERVALS_PER_COMMIT; interval++) {
+            context.disk().syncData();
         }
     }
 
@@ -54,11 +68,10 @@ final class Committer {
         List<ShardState> states;
         List<Run> releasedRuns;
         long capturedChangeCount;
-        synchronized (shards) {
-            shards.waitUntil(() -> changeCount > committedChangeCount);
-            shards.waitUntil(() -> awaitedChangeCount > committedChangeCount, COMMIT_DELAY_NANOS);
+        waitForDueChanges();
+        try (var unused = lock.acquire()) {
             // The runs of an unfinished import stay out of the manifest, so a restart discards them.
-            states = shards.listShards().stream()
+            states = context.shards().listShards().stream()
                     .filter(shard -> !shard.flushedPosition.equals(ShardPosition.INITIAL))
                     .map(shard -> new ShardState(shard, shard.flushedPosition, shard.view.runs()))
                     .toList();
@@ -70,10 +83,9 @@ final class Committer {
         context.disk().syncData();
         context.disk().replaceManifest(manifest.encode());
         context.runs().releaseRuns(releasedRuns);
-        synchronized (shards) {
+        try (var unused = lock.acquire()) {
             states.forEach(state -> state.shard().durablePosition = state.position());
             committedChangeCount = capturedChangeCount;
-            shards.notifyAll();
         }
     }
 }

@@ -15,7 +15,7 @@ import io.keylane.store.StoreException;
 import java.util.stream.Stream;
 /**
  * Merges adjacent runs of one shard at a time, on several threads. One thread is kept free of large merges, so that the
- * run counts stay low while a merge of gigabytes proceeds. The lock of the {@link ShardTable} guards all fields.
+ * run counts stay low while a merge of gigabytes proceeds. The {@link StoreLock} guards all fields.
  */
 final class Compactor {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -24,7 +24,7 @@ final class Compactor {
     private record Merge(Shard shard, List<Run> inputs, Run[] olderRuns, long watermark, boolean isLarge) {}
 
     private final StoreContext context;
-    private final ShardTable shards;
+    private final StoreLock lock;
     private final Committer committer;
     private final int threadCount;
     private final Set<Shard> candidates = new LinkedHashSet<>();
@@ -34,24 +34,24 @@ final class Compactor {
         this.context = context;
         this.committer = committer;
         this.threadCount = threadCount;
-        shards = context.shards();
+        lock = context.lock();
     }
 
-    /** Has the policy look at the shard again. The caller holds the lock. */
+    /** Queues the shard if the policy would merge some of its runs. The caller holds the lock. */
     void addCandidate(Shard shard) {
-        if (candidates.add(shard)) {
-            shards.notifyAll();
+        if (chooseInputCount(shard) > 0) {
+            candidates.add(shard);
         }
     }
 
     /** Waits for a candidate shard and compacts it if the policy says so. */
     void compactNextShard(RunMerger merger) {
         Merge merge;
-        synchronized (shards) {
-            shards.waitUntil(() -> !candidates.isEmpty());
+        try (var unused = lock.acquire()) {
+            lock.waitUntil(() -> !candidates.isEmpty());
             Shard shard = candidates.iterator().next();
             candidates.remove(shard);
-            merge = shard.isDeleted || shard.corruption != null ? null : beginMerge(shard);
+            merge = beginMerge(shard);
         }
         if (merge == null) {
             return;
@@ -71,7 +71,10 @@ final class Compactor {
         }
     }
 
-    private @Nullable Merge beginMerge(Shard shard) {
+    private int chooseInputCount(Shard shard) {
+        if (shard.isDeleted || shard.corruption != null) {
+            return 0;
+        }
         Run[] runs = shard.view.runs();
         List<RunStatistics> statistics = CompactionPolicy.getStatistics(runs);
         boolean isLargeMergeAllowed = largeMergeCount < threadCount - 1;
@@ -82,21 +85,25 @@ final class Compactor {
                 break;
             }
         }
-        long watermark = shard.flushedPosition.watermark();
-        int inputCount = CompactionPolicy.chooseRunCount(statistics, idleCount, watermark);
+        return CompactionPolicy.chooseRunCount(statistics, idleCount, shard.flushedPosition.watermark());
+    }
+
+    private @Nullable Merge beginMerge(Shard shard) {
+        Run[] runs = shard.view.runs();
+        int inputCount = chooseInputCount(shard);
         if (inputCount == 0) {
             return null;
         }
         List<Run> inputs = List.of(Arrays.copyOf(runs, inputCount));
         inputs.forEach(Run::addReference);
         shard.compactingRuns.addAll(inputs);
-        boolean isLarge = CompactionPolicy.sumDataBytes(statistics.subList(0, inputCount)) >= LARGE_MERGE_BYTES;
+        boolean isLarge = CompactionPolicy.sumDataBytes(CompactionPolicy.getStatistics(runs).subList(0, inputCount)) >= LARGE_MERGE_BYTES;
         largeMergeCount += isLarge ? 1 : 0;
-        return new Merge(shard, inputs, Arrays.copyOfRange(runs, inputCount, runs.length), watermark, isLarge);
+        return new Merge(shard, inputs, Arrays.copyOfRange(runs, inputCount, runs.length), shard.flushedPosition.watermark(), isLarge);
     }
 
     private void installOutput(Merge merge, @Nullable Run output) {
-        synchronized (shards) {
+        try (var unused = lock.acquire()) {
             if (!merge.shard().isDeleted) {
                 merge.shard().view = merge.shard().view.replaceRuns(merge.inputs(), output);
                 committer.recordChange(merge.inputs());
@@ -107,15 +114,15 @@ final class Compactor {
     }
 
     private void endMerge(Merge merge) {
-        synchronized (shards) {
+        try (var unused = lock.acquire()) {
             merge.inputs().forEach(merge.shard().compactingRuns::remove);
-            addCandidate(merge.shard());
             if (merge.isLarge()) {
                 largeMergeCount--;
                 // Other shards may have been refused a large merge.
-                shards.listShards().forEach(this::addCandidate);
+                context.shards().listShards().forEach(this::addCandidate);
+            } else {
+                addCandidate(merge.shard());
             }
-            shards.notifyAll();
         }
         context.runs().releaseRuns(merge.inputs());
     }

@@ -23,22 +23,29 @@ public final class LsmStateStore implements StateStore {
     /** Keeps the addresses of a memtable within 31 bits. */
     private static final int MAX_SEGMENT_BYTES = 256 << 20;
 
+    private static final int COMPACTION_THREAD_COUNT = Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
     private static final ThreadLocal<BatchReader> BATCH_READER = ThreadLocal.withInitial(BatchReader::new);
 
     private final StoreContext context;
+    private final StoreLock lock;
     private final ShardTable shards;
     private final WriteBuffer writeBuffer;
     private final Committer committer;
+    private final Compactor compactor;
+    private final Flusher flusher;
     private final ParsedSegment parsedSegment;
     private final BackgroundThreads threads;
 
     private LsmStateStore(StoreContext context) {
         this.context = context;
+        lock = context.lock();
         shards = context.shards();
         writeBuffer = new WriteBuffer(context);
         committer = new Committer(context);
+        compactor = new Compactor(context, committer, COMPACTION_THREAD_COUNT);
+        flusher = new Flusher(context, writeBuffer, compactor, committer);
         parsedSegment = new ParsedSegment(context.hasher());
-        threads = new BackgroundThreads(shards);
+        threads = new BackgroundThreads(lock);
     }
 
     /** Opens or creates the store on {@code disk}. It closes the disk with itself, or if it fails to open. */
@@ -55,16 +62,14 @@ public final class LsmStateStore implements StateStore {
     }
 
     private void startThreads() {
-        int compactionThreadCount = Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
-        Compactor compactor = new Compactor(context, committer, compactionThreadCount);
-        synchronized (shards) {
+        try (var unused = lock.acquire()) {
             shards.listShards().forEach(compactor::addCandidate);
         }
-        for (int index = 0; index < compactionThreadCount; index++) {
+        for (int index = 0; index < COMPACTION_THREAD_COUNT; index++) {
             RunMerger merger = new RunMerger(context, "keylane.store.compacted.bytes");
             threads.startThread("compaction-" + index, () -> compactor.compactNextShard(merger));
         }
-        threads.startThread("flush", new Flusher(context, writeBuffer, compactor, committer)::flushNextMemtable);
+        threads.startThread("flush", flusher::flushNextMemtable);
         threads.startThread("commit", committer::commitNextChanges);
         threads.startThread("maintenance", new Maintenance(context, writeBuffer)::runNextRound);
     }
@@ -80,7 +85,7 @@ public final class LsmStateStore implements StateStore {
     }
 
     private long getMemtableBytes() {
-        synchronized (shards) {
+        try (var unused = lock.acquire()) {
             return writeBuffer.getMemoryBytes();
         }
     }
@@ -108,22 +113,20 @@ public final class LsmStateStore implements StateStore {
             throw new IllegalArgumentException("segmentBytes=%d of shard=%d must not exceed %d".formatted(entries.length, shardId, MAX_SEGMENT_BYTES));
         }
         parsedSegment.parseEntries(entries);
-        synchronized (shards) {
-            shards.checkRunning();
+        try (var unused = lock.acquire()) {
+            lock.checkRunning();
             writeBuffer.appendSegment(shards.getOrCreateShard(shardId), position, entries, parsedSegment);
         }
     }
 
     @Override
     public void requestFlush() {
-        synchronized (shards) {
-            writeBuffer.sealAllMemtables();
-        }
+        flusher.requestFlush();
     }
 
     @Override
     public void deleteShard(long shardId) {
-        synchronized (shards) {
+        try (var unused = lock.acquire()) {
             Shard shard = shards.findShard(shardId);
             if (shard == null) {
                 return;
@@ -139,7 +142,7 @@ public final class LsmStateStore implements StateStore {
     private void flushShards(List<Shard> flushedShards) {
         flushedShards.forEach(writeBuffer::sealMemtable);
         for (Shard shard : flushedShards) {
-            shards.waitUntil(() -> shard.view.memtables().length == 0);
+            lock.waitUntil(() -> shard.view.memtables().length == 0);
         }
     }
 
@@ -155,7 +158,7 @@ public final class LsmStateStore implements StateStore {
     @Override
     public void finishImport(Map<Long, ShardPosition> positions) {
         positions.forEach((shardId, position) -> applySegment(shardId, position, Keys.EMPTY));
-        synchronized (shards) {
+        try (var unused = lock.acquire()) {
             flushShards(positions.keySet().stream().map(shards::getOrCreateShard).toList());
             committer.waitForCommit();
         }
@@ -176,11 +179,7 @@ public final class LsmStateStore implements StateStore {
         ReadEpochs.Epoch epoch = context.readEpochs().beginRead();
         try {
             Shard shard = shards.findShard(shardId);
-            if (shard == null) {
-                return true;
-            }
-            shard.checkIntact();
-            return RangeScanner.scanPage(shard.view, range, entries);
+            return shard == null || RangeScanner.scanPage(shard.getReadableView(), range, entries);
         } finally {
             context.readEpochs().endRead(epoch);
         }
@@ -188,7 +187,7 @@ public final class LsmStateStore implements StateStore {
 
     @Override
     public ShardSnapshot openSnapshot(long shardId) {
-        synchronized (shards) {
+        try (var unused = lock.acquire()) {
             Shard shard = Objects.requireNonNullElseGet(shards.findShard(shardId), () -> new Shard(shardId));
             RunSnapshot snapshot = new RunSnapshot(context, shard);
             if (shard.view.memtables().length == 0) {

@@ -8,27 +8,27 @@ final class Maintenance {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final StoreContext context;
-    private final ShardTable shards;
+    private final StoreLock lock;
     private final WriteBuffer writeBuffer;
 
     Maintenance(StoreContext context, WriteBuffer writeBuffer) {
         this.context = context;
         this.writeBuffer = writeBuffer;
-        shards = context.shards();
+        lock = context.lock();
     }
 
     void runNextRound() {
-        context.runs().balanceFilters(shards::isStopped);
+        context.runs().balanceFilters(lock::isStopped);
         context.file().truncateFreeSpace();
-        shards.listShards().forEach(this::flushWatermarkIfEntriesExpired);
-        shards.waitUntil(() -> false, INTERVAL_NANOS);
+        context.shards().listShards().forEach(this::flushWatermarkIfEntriesExpired);
+        lock.waitUntil(() -> false, INTERVAL_NANOS);
     }
 
     /** Compaction uses the flushed watermark, because a restart returns to it. The flush then triggers the merge. */
     private void flushWatermarkIfEntriesExpired(Shard shard) {
         List<RunStatistics> runs = CompactionPolicy.getStatistics(shard.view.runs());
         if (CompactionPolicy.hasExcessGarbage(runs, shard.position.watermark())) {
-            synchronized (shards) {
+            try (var unused = lock.acquire()) {
                 if (!CompactionPolicy.hasExcessGarbage(runs, shard.flushedPosition.watermark())) {
                     writeBuffer.sealMemtable(shard);
                 }

@@ -40,7 +40,7 @@ record MemoryBudget(long totalBytes) {
 
     /** Bounds the time and scratch space of one sort or rehash. */
     long getMaxShardMemtableBytes() {
-        return Math.min(64 << 20, totalBytes / 32);
+        return Math.min(64 << 20, totalBytes / 64);
     }
 
     ChunkPool createChunkPool() {

@@ -64,7 +64,7 @@ final class RunMerger {
         for (SortedCursor entry = merger.findNext(); entry != null; entry = merger.findNext()) {
             copyEntry(entry, writer, olderRuns, watermark);
             if ((++entryCount & CANCELLATION_CHECK_MASK) == 0) {
-                context.shards().checkRunning();
+                context.lock().checkRunning();
                 if (shard.isDeleted) {
                     return false;
                 }

@@ -29,6 +29,7 @@ final class RunRegistry {
     private final Set<Run> runsWithUnreadableFilter = new HashSet<>();
     private final AtomicLong filterBytes = new AtomicLong();
     private final AtomicLong directoryBytes = new AtomicLong();
+    private volatile long largestFilterBytes;
     private long requiredFilterBytes;
     private long entryCount;
     private long dataBytes;
@@ -42,6 +43,7 @@ final class RunRegistry {
     synchronized void registerRun(Run run) {
         runs.add(run);
         addToTotals(run, 1);
+        largestFilterBytes = Math.max(largestFilterBytes, run.getFilterBytes());
         if (run.isFilterLoaded() && !reserveFilterMemory(run)) {
             run.unloadFilter();
         }
@@ -76,6 +78,11 @@ final class RunRegistry {
 
     long getMetadataBytes() {
         return filterBytes.get() + directoryBytes.get() + indexes.getResidentBytes();
+    }
+
+    /** Includes room for the filter that a merge builds beside those of its inputs, which may double the largest. */
+    long getReservedBytes() {
+        return getMetadataBytes() + 2 * largestFilterBytes;
     }
 
     long getFilterBytes() {

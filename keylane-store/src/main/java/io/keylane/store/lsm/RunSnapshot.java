@@ -9,7 +9,7 @@ import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
 /**
  * A snapshot that consists of runs only, so it never holds memtable memory. If its shard has memtables, they are
- * sealed, and the first scan waits for their flush. The lock of the {@link ShardTable} guards the mutable fields.
+ * sealed, and the first scan waits for their flush. The {@link StoreLock} guards the mutable fields.
  */
 final class RunSnapshot implements ShardSnapshot {
     private final StoreContext context;
@@ -41,8 +41,8 @@ final class RunSnapshot implements ShardSnapshot {
     public boolean scanEntries(ScanRange range, ByteWriter entries) {
         ShardView view;
         ReadEpochs.Epoch epoch;
-        synchronized (context.shards()) {
-            context.shards().waitUntil(() -> runs != null || isClosed);
+        try (var unused = context.lock().acquire()) {
+            context.lock().waitUntil(() -> runs != null || isClosed);
             if (runs == null) {
                 throw new IllegalStateException("Cannot scan the closed snapshot of shard=" + shard.id);
             }
@@ -59,7 +59,7 @@ final class RunSnapshot implements ShardSnapshot {
     @Override
     public void close() {
         Run[] releasedRuns;
-        synchronized (context.shards()) {
+        try (var unused = context.lock().acquire()) {
             releasedRuns = runs;
             runs = null;
             isClosed = true;

@@ -7,7 +7,7 @@ import io.keylane.store.run.Run;
 import java.util.Set;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.StoreException;
-/** The state of one shard. Changes hold the lock of the {@link ShardTable}; readers use only the volatile fields. */
+/** The state of one shard. Changes hold the {@link StoreLock}; readers use only the volatile fields. */
 final class Shard {
     final long id;
     volatile ShardView view = ShardView.EMPTY;
@@ -19,6 +19,9 @@ final class Shard {
 
     /** The memtable that receives writes, which is the first of the view. */
     @Nullable Memtable activeMemtable;
+
+    /** The size of the last sealed memtable, as a forecast for the next. */
+    Memtable.Size previousMemtableSize = Memtable.Size.ZERO;
 
     /** The inputs of running compactions. */
     final Set<Run> compactingRuns = new HashSet<>();
@@ -32,10 +35,11 @@ final class Shard {
         this.id = id;
     }
 
-    void checkIntact() {
+    ShardView getReadableView() {
         StoreException cause = corruption;
         if (cause != null) {
             throw new StoreException("Cannot read shard=%d: %s".formatted(id, cause.getMessage()), true, cause);
         }
+        return view;
     }
 }

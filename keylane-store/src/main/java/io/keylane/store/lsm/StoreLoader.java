@@ -18,7 +18,7 @@ final class StoreLoader {
         for (Manifest.ShardEntry entry : manifest.shards()) {
             Run[] runs = entry.runs().stream().map(reference -> Run.openRun(context.file(), context.indexes(), reference)).toArray(Run[]::new);
             Arrays.stream(runs).forEach(context.runs()::registerRun);
-            synchronized (context.shards()) {
+            try (var unused = context.lock().acquire()) {
                 Shard shard = context.shards().getOrCreateShard(entry.id());
                 shard.view = new ShardView(ShardView.EMPTY.memtables(), runs);
                 shard.position = entry.position();

@@ -15,14 +15,14 @@ import io.keylane.store.ShardPosition;
  * The memtables of all shards, within one budget. When it is nearly used up, the oldest memtable is sealed and queued
  * for flushing. Shards thus flush in turn: the load is even, and a memtable reaches twice the average size.
  *
- * <p>Callers hold the lock of the {@link ShardTable}.
+ * <p>Callers hold the {@link StoreLock}.
  */
 final class WriteBuffer {
     /** A memtable that takes no more writes. {@code snapshots} wait for its run. */
     record SealedMemtable(Shard shard, Memtable memtable, ShardPosition position, List<RunSnapshot> snapshots) {}
 
     private final StoreContext context;
-    private final ShardTable shards;
+    private final StoreLock lock;
     private final ChunkPool chunks;
 
     /** The shards that have an active memtable, oldest first. */
@@ -35,16 +35,17 @@ final class WriteBuffer {
 
     WriteBuffer(StoreContext context) {
         this.context = context;
-        shards = context.shards();
+        lock = context.lock();
         chunks = context.budget().createChunkPool();
         stallSeconds = context.meters().counter("keylane.store.write.stall.seconds");
     }
 
     /** Waits while the budget is exceeded, so the memtables exceed it by at most one segment. */
     void appendSegment(Shard shard, ShardPosition position, byte[] entries, ParsedSegment segment) {
-        if (!makeRoom()) {
+        while (!makeRoom()) {
             long startNanos = System.nanoTime();
-            shards.waitUntil(this::makeRoom);
+            long awaitedBytes = sealedBytes;
+            lock.waitUntil(() -> sealedBytes < awaitedBytes);
             stallSeconds.increment((System.nanoTime() - startNanos) / 1e9);
         }
         Memtable memtable = getActiveMemtable(shard);
@@ -59,7 +60,7 @@ final class WriteBuffer {
 
     /** Seals memtables until an eighth of the budget is left for flushes in progress. Returns whether a write fits. */
     private boolean makeRoom() {
-        long maxBytes = context.budget().getMaxMemtableBytes(context.runs().getMetadataBytes());
+        long maxBytes = context.budget().getMaxMemtableBytes(context.runs().getReservedBytes());
         while (activeBytes > maxBytes - maxBytes / 8) {
             sealMemtable(activeShards.iterator().next());
         }
@@ -69,7 +70,7 @@ final class WriteBuffer {
     private Memtable getActiveMemtable(Shard shard) {
         Memtable memtable = shard.activeMemtable;
         if (memtable == null) {
-            memtable = new Memtable(chunks);
+            memtable = new Memtable(chunks, shard.previousMemtableSize);
             shard.activeMemtable = memtable;
             shard.view = shard.view.addMemtable(memtable);
             activeShards.add(shard);
@@ -89,11 +90,11 @@ final class WriteBuffer {
     void sealMemtable(Shard shard, List<RunSnapshot> snapshots) {
         Memtable memtable = getActiveMemtable(shard);
         shard.activeMemtable = null;
+        shard.previousMemtableSize = memtable.getSize();
         activeShards.remove(shard);
         activeBytes -= memtable.getMemoryBytes();
         sealedBytes += memtable.getMemoryBytes();
         flushQueue.add(new SealedMemtable(shard, memtable, shard.position, snapshots));
-        shards.notifyAll();
     }
 
     void sealAllMemtables() {
@@ -115,10 +116,14 @@ final class WriteBuffer {
         return null;
     }
 
+    /** Returns the number of memtables that have been sealed but not flushed. */
+    int getSealedCount() {
+        return flushQueue.size();
+    }
+
     void removeFlushedMemtable(SealedMemtable sealed) {
         flushQueue.remove(sealed);
         sealedBytes -= sealed.memtable().getMemoryBytes();
-        shards.notifyAll();
     }
 
     long getMemoryBytes() {

@@ -8,6 +8,8 @@ import io.keylane.store.key.Keys;
  * One thread appends; another may read an entry once its address has been safely published.
  */
 final class EntryArena {
+    private static final int CACHE_LINE_BYTES = 64;
+
     private final ChunkPool pool;
     private final int offsetBits;
     private volatile byte[][] chunks = new byte[8][];
@@ -21,21 +23,27 @@ final class EntryArena {
         offsetBits = Integer.numberOfTrailingZeros(pool.getChunkBytes());
     }
 
-    int appendEntry(byte[] source, int offset, int length) {
-        int address;
-        if (length > remainingBytes && length > pool.getChunkBytes() / 4) {
-            address = addChunk(new byte[length]);
-        } else {
+    /** Copies consecutive entries that end at {@code endOffsets}, and stores their addresses. */
+    void appendEntries(byte[] source, int[] endOffsets, int count, int[] addresses) {
+        for (int index = 0, offset = 0; index < count; ) {
+            int length = endOffsets[index] - offset;
+            if (length > remainingBytes && length > pool.getChunkBytes() / 4) {
+                addresses[index] = addChunk(Arrays.copyOfRange(source, offset, offset + length));
+                offset = endOffsets[index++];
+                continue;
+            }
             if (length > remainingBytes) {
                 nextAddress = addChunk(pool.takeChunk());
                 remainingBytes = pool.getChunkBytes();
             }
-            address = nextAddress;
-            nextAddress += length;
-            remainingBytes -= length;
+            int start = offset;
+            for (; index < count && endOffsets[index] - start <= remainingBytes; offset = endOffsets[index++]) {
+                addresses[index] = nextAddress + offset - start;
+            }
+            System.arraycopy(source, start, getChunk(nextAddress), getOffset(nextAddress), offset - start);
+            nextAddress += offset - start;
+            remainingBytes -= offset - start;
         }
-        System.arraycopy(source, offset, getChunk(address), getOffset(address), length);
-        return address;
     }
 
     private int addChunk(byte[] chunk) {
@@ -94,6 +102,24 @@ final class EntryArena {
             position++;
         }
         return position + 1;
+    }
+
+    /** Loads the start of the entry into the CPU cache. The caller must consume the result. */
+    long prefetchEntry(int address) {
+        byte[] chunk = getChunk(address);
+        return chunk[getOffset(address)] + chunk[Math.min(chunk.length - 1, getOffset(address) + CACHE_LINE_BYTES)];
+    }
+
+    /** The caller must consume the result. */
+    long prefetchChunks() {
+        long sum = 0;
+        for (int index = 0; index < chunkCount; index++) {
+            byte[] chunk = chunks[index];
+            for (int offset = 0; offset < Math.min(chunk.length, pool.getChunkBytes()); offset += CACHE_LINE_BYTES) {
+                sum += chunk[offset];
+            }
+        }
+        return sum;
     }
 
     long getAllocatedBytes() {

@@ -46,6 +46,20 @@ final class HashIndex {
         return table[getHomeIndex(hash, table)];
     }
 
+    /** Loads the entry that probably has this hash into the CPU cache. The caller must consume the result. */
+    long prefetchEntry(long hash) {
+        long[] table = slots;
+        for (int index = getHomeIndex(hash, table); ; index = getNextIndex(index, table)) {
+            long slot = (long) SLOT.getAcquire(table, index);
+            if (slot == 0) {
+                return 0;
+            }
+            if (((slot ^ hash) & HASH_MASK) == 0) {
+                return arena.prefetchEntry((int) slot - 1);
+            }
+        }
+    }
+
     void putAddress(long hash, int address) {
         long[] table = slots;
         int index = getHomeIndex(hash, table);

@@ -29,8 +29,9 @@ final class KeySorter {
         wordBuffer = new long[count];
     }
 
-    /** Returns the first {@code count} addresses in key order, with only the last of equal keys. Overwrites the input. */
-    static int[] sortDistinct(EntryArena arena, int[] addresses, int count) {
+    /** Returns the addresses in key order, with only the last of equal keys. Overwrites the input. */
+    static int[] sortDistinct(EntryArena arena, int[] addresses) {
+        int count = addresses.length;
         KeySorter sorter = new KeySorter(arena, addresses, count);
         sorter.loadWords(0, count, 0);
         while (!sorter.pendingRanges.isEmpty()) {

@@ -3,48 +3,32 @@ package io.keylane.store.memtable;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 /**
- * The key order of some entries of an arena. A write only appends its address. A scan sorts the addresses that were
- * appended since the previous scan and merges them in, so each entry is sorted once, by a scan or by the flush.
- *
- * <p>{@code appendLock} guards {@code unsorted}. This object's monitor guards {@code sorted}, so a sort does not block
- * the writer. A published {@code sorted} array is never modified.
+ * The key order of one partition of a memtable. A scan sorts the entries that were appended since the previous scan and
+ * merges them in, so each entry is sorted once, by a scan or by the flush. A returned array is never modified.
+ * Thread-safe; a sort does not block the writer.
  */
 final class LazySortedIndex {
-    private static final int[] NO_ADDRESSES = {};
-
     private final EntryArena arena;
-    private final Object appendLock;
-    private int[] unsorted = NO_ADDRESSES;
-    private int unsortedCount;
-    private int[] sorted = NO_ADDRESSES;
+    private final AppendOrder appendOrder;
+    private final int partition;
+    private int[] sorted = {};
+    private int consumedCount;
 
-    LazySortedIndex(EntryArena arena, Object appendLock) {
+    LazySortedIndex(EntryArena arena, AppendOrder appendOrder, int partition) {
         this.arena = arena;
-        this.appendLock = appendLock;
-    }
-
-    /** The caller holds {@code appendLock}. */
-    void appendAddress(int address) {
-        if (unsortedCount == unsorted.length) {
-            unsorted = Arrays.copyOf(unsorted, Math.max(16, 2 * unsortedCount));
-        }
-        unsorted[unsortedCount++] = address;
+        this.appendOrder = appendOrder;
+        this.partition = partition;
     }
 
     /** Returns the address of the newest entry of each key, in key order. */
     synchronized int[] getSortedAddresses() {
-        int[] additions;
-        int additionCount;
-        synchronized (appendLock) {
-            additions = unsorted;
-            additionCount = unsortedCount;
-            unsorted = NO_ADDRESSES;
-            unsortedCount = 0;
-        }
-        if (additionCount > 0) {
-            int[] sortedAdditions = KeySorter.sortDistinct(arena, additions, additionCount);
+        int publishedCount = appendOrder.getPublishedCount();
+        int[] additions = appendOrder.selectAddresses(partition, consumedCount, publishedCount);
+        if (additions.length > 0) {
+            int[] sortedAdditions = KeySorter.sortDistinct(arena, additions);
             sorted = sorted.length == 0 ? sortedAdditions : mergeAdditions(sortedAdditions);
         }
+        consumedCount = publishedCount;
         return sorted;
     }
 

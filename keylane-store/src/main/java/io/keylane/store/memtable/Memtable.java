@@ -18,44 +18,71 @@ public final class Memtable {
 
     private static final int FIXED_MEMORY_BYTES = 640;
 
-    /** An address in a partition, whose array is three quarters full on average. */
-    private static final int ORDER_BYTES_PER_ENTRY = 6;
-
     private final EntryArena arena;
     private final HashIndex hashIndex;
+    private final AppendOrder appendOrder = new AppendOrder();
     private final LazySortedIndex[] partitions = new LazySortedIndex[PARTITION_COUNT];
-    private long entryCount;
+    private final Size expectedSize;
 
     /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    public Memtable(ChunkPool pool) {
+    /** The number of distinct keys, and of entries. */
+    public record Size(int keyCount, int entryCount) {
+        public static final Size ZERO = new Size(0, 0);
+    }
+
+    /** The first entry allocates the indexes for somewhat more than {@code expectedSize}, because growing is costly. */
+    public Memtable(ChunkPool pool, Size expectedSize) {
+        this.expectedSize = expectedSize;
         arena = new EntryArena(pool);
         hashIndex = new HashIndex(arena);
-        Arrays.setAll(partitions, index -> new LazySortedIndex(arena, this));
+        Arrays.setAll(partitions, index -> new LazySortedIndex(arena, appendOrder, index));
     }
 
     /** Copies {@code entries}, which {@code segment} has parsed. */
-    public synchronized void appendSegment(byte[] entries, ParsedSegment segment) {
-        hashIndex.ensureCapacity(segment.entryCount);
-        // These independent loads overlap their cache misses, which the insertions would take one after another.
-        long sum = 0;
-        for (int index = 0; index < segment.entryCount; index++) {
-            sum += hashIndex.prefetchSlot(segment.hashes[index]);
+    public void appendSegment(byte[] entries, ParsedSegment segment) {
+        int count = segment.entryCount;
+        if (count > 0 && appendOrder.getPublishedCount() == 0) {
+            hashIndex.ensureCapacity(expectedSize.keyCount() + expectedSize.keyCount() / 4);
+            appendOrder.ensureCapacity(expectedSize.entryCount() + expectedSize.entryCount() / 4);
         }
-        prefetchSink = sum;
-        for (int index = 0, offset = 0; index < segment.entryCount; offset = segment.endOffsets[index++]) {
-            int address = arena.appendEntry(entries, offset, segment.endOffsets[index] - offset);
-            hashIndex.putAddress(segment.hashes[index], address);
-            partitions[getPartition(segment.firstKeyBytes[index])].appendAddress(address);
+        hashIndex.ensureCapacity(count);
+        appendOrder.ensureCapacity(count);
+        prefetchSink = prefetchKeys(segment.hashes, count);
+        arena.appendEntries(entries, segment.endOffsets, count, segment.addresses);
+        for (int index = 0; index < count; index++) {
+            hashIndex.putAddress(segment.hashes[index], segment.addresses[index]);
         }
-        entryCount += segment.entryCount;
+        appendOrder.appendEntries(segment.addresses, segment.partitions, count);
     }
 
-    /** Starts to load what {@link #readCell} needs into the CPU cache. The caller must consume the result. */
-    public long prefetchKey(long hash) {
+    /** These independent loads overlap their cache misses, which the insertions would take one after another. */
+    private long prefetchKeys(long[] hashes, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += hashIndex.prefetchSlot(hashes[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            sum += hashIndex.prefetchEntry(hashes[index]);
+        }
+        return sum;
+    }
+
+    /** Loads all entries into the CPU cache in address order, before a flush reads them in key order. */
+    public void prefetchAllEntries() {
+        prefetchSink = arena.prefetchChunks();
+    }
+
+    /** The first of two steps that load what {@link #readCell} needs. The caller must consume the result. */
+    public long prefetchSlot(long hash) {
         return hashIndex.prefetchSlot(hash);
+    }
+
+    /** The second step. */
+    public long prefetchEntry(long hash) {
+        return hashIndex.prefetchEntry(hash);
     }
 
     /** Appends the key's cell, which may be a tombstone, and returns whether there is one. */
@@ -81,21 +108,21 @@ public final class Memtable {
         return new Cursor(fromKey, lastPartition);
     }
 
-    /** Returns the number of distinct keys. For the appending thread, or after the last append. */
-    public int getKeyCount() {
-        return hashIndex.getKeyCount();
+    /** For the appending thread, or after the last append. */
+    public Size getSize() {
+        return new Size(hashIndex.getKeyCount(), appendOrder.getPublishedCount());
     }
 
-    /** For the appending thread, or after the last append. */
+    /** Includes the key order, as if all partitions were sorted. For the appending thread, or after the last append. */
     public long getMemoryBytes() {
-        return FIXED_MEMORY_BYTES + arena.getAllocatedBytes() + hashIndex.getMemoryBytes() + ORDER_BYTES_PER_ENTRY * entryCount;
+        return FIXED_MEMORY_BYTES + arena.getAllocatedBytes() + hashIndex.getMemoryBytes() + appendOrder.getMemoryBytes() + (long) Integer.BYTES * hashIndex.getKeyCount();
     }
 
     public void recycleMemory() {
         arena.recycleChunks();
     }
 
-    private static int getPartition(int firstKeyByte) {
+    static int getPartition(int firstKeyByte) {
         return Math.min(firstKeyByte & 0xff, PARTITION_COUNT - 1);
     }
 

@@ -15,7 +15,10 @@ public final class ParsedSegment {
     int entryCount;
     int[] endOffsets = new int[INITIAL_CAPACITY];
     long[] hashes = new long[INITIAL_CAPACITY];
-    byte[] firstKeyBytes = new byte[INITIAL_CAPACITY];
+    byte[] partitions = new byte[INITIAL_CAPACITY];
+
+    /** Scratch space for {@link Memtable#appendSegment}. */
+    int[] addresses = new int[INITIAL_CAPACITY];
 
     public ParsedSegment(KeyHasher hasher) {
         this.hasher = hasher;
@@ -34,14 +37,15 @@ public final class ParsedSegment {
             cursor.readEntry(reader);
             endOffsets[count] = reader.getPosition();
             hashes[count] = hasher.hashKey(entries, cursor.getKeyOffset(), cursor.getKeyLength());
-            firstKeyBytes[count] = cursor.getKeyLength() == 0 ? 0 : entries[cursor.getKeyOffset()];
+            partitions[count] = (byte) (cursor.getKeyLength() == 0 ? 0 : Memtable.getPartition(entries[cursor.getKeyOffset()]));
         }
         entryCount = count;
     }
 
     private void resizeArrays(int capacity) {
         endOffsets = Arrays.copyOf(endOffsets, capacity);
+        addresses = new int[capacity];
         hashes = Arrays.copyOf(hashes, capacity);
-        firstKeyBytes = Arrays.copyOf(firstKeyBytes, capacity);
+        partitions = Arrays.copyOf(partitions, capacity);
     }
 }

@@ -15,7 +15,7 @@ import io.keylane.store.key.Keys;
  *
  * The shared length is that of the longest common prefix with the previous key of the block.
  */
-public final class BlockReader {
+final class BlockReader {
     private static final int MAX_RETAINED_BYTES = 128 << 10;
 
     private final ByteReader headerReader = new ByteReader(Keys.EMPTY);

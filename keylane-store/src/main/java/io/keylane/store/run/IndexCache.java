@@ -22,12 +22,10 @@ public final class IndexCache {
     }
 
     byte[] getIndex(Table table) {
-        byte[] index = table.cachedIndex;
+        byte[] index = table.getCachedIndex();
         if (index == null) {
             index = file.readVerifiedBytes(table.address + table.dataBytes, table.indexBytes, table.getSalt(table.dataBytes));
             addIndex(table, index);
-        } else if (!table.isReferenced) {
-            table.isReferenced = true;
         }
         return index;
     }

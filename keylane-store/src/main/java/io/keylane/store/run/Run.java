@@ -36,6 +36,7 @@ public final class Run {
 
     /** Opens a run of the manifest, without its filter, and reserves its extents. */
     public static Run openRun(DataFile file, IndexCache indexes, RunReference reference) {
+        file.checkRange(reference.address(), reference.directoryBytes());
         byte[] bytes = file.readVerifiedBytes(reference.address(), reference.directoryBytes(), reference.salt());
         RunDirectory directory = RunDirectory.readFrom(new ByteReader(bytes), reference.salt());
         file.reserveExtent(reference.address(), directory.getExtentBytes(reference.directoryBytes()));
@@ -58,16 +59,13 @@ public final class Run {
         return filter.getMissingBits(hash);
     }
 
-    /** Reads one block. Appends the key's cell, which may be a tombstone, and returns whether there is one. */
-    public boolean readCell(byte[] key, int offset, int length, BlockReader blocks, ByteWriter cells) {
-        Table table = tables[SparseIndex.findPart(tableIndex, key, offset, length)];
-        byte[] index = indexes.getIndex(table);
-        int block = SparseIndex.findPart(index, key, offset, length);
-        int start = SparseIndex.getPartOffset(index, block);
-        int end = SparseIndex.getPartOffset(index, block + 1);
-        blocks.readRange(file, table, start, end);
-        blocks.openBlock(table, start, end, 0);
-        return blocks.findCell(key, offset, length, cells);
+    /** Loads the objects that {@link #getMissingFilterBits} passes. The caller must consume the result. */
+    public long prefetchFilterHeader() {
+        return filter.getWordCount();
+    }
+
+    Table findTable(byte[] key, int offset, int length) {
+        return tables[SparseIndex.findPart(tableIndex, key, offset, length)];
     }
 
     /** Returns the entries from {@code fromKey} on. */

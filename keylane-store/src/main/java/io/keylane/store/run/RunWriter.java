@@ -70,9 +70,7 @@ public final class RunWriter {
             sharedLength = 0;
         }
         int start = buffer.getSize();
-        buffer.writeVarLong(sharedLength);
-        buffer.writeVarLong(length - sharedLength);
-        buffer.writeVarLong(cellLength);
+        writeHeader(sharedLength, length - sharedLength, cellLength);
         buffer.writeBytes(key, offset + sharedLength, length - sharedLength);
         if (length > previousKey.length) {
             previousKey = new byte[2 * length];
@@ -83,6 +81,17 @@ public final class RunWriter {
             filter.addHash(hash);
         }
         return start;
+    }
+
+    private void writeHeader(int sharedLength, int suffixLength, int cellLength) {
+        if ((sharedLength | suffixLength | cellLength) <= Byte.MAX_VALUE) {
+            buffer.writeInt((sharedLength << 24) | (suffixLength << 16) | (cellLength << 8));
+            buffer.truncate(buffer.getSize() - 1);
+        } else {
+            buffer.writeVarLong(sharedLength);
+            buffer.writeVarLong(suffixLength);
+            buffer.writeVarLong(cellLength);
+        }
     }
 
     private void startBlock(byte[] separator, int offset, int length, boolean isTableFull) {

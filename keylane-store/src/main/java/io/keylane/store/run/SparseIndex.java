@@ -21,6 +21,7 @@ final class SparseIndex {
     private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int PREFETCH_COUNT = 8;
 
     private SparseIndex() {}
 
@@ -31,6 +32,17 @@ final class SparseIndex {
     /** {@code part} may be the part count, which gives the end of the last part. */
     static int getPartOffset(byte[] index, int part) {
         return (int) INT_VIEW.get(index, getPairOffset(index, part));
+    }
+
+    /** Loads the words that a search reads first. The caller must consume the result. */
+    static long prefetchWords(byte[] index) {
+        int wordsOffset = HEADER_BYTES + getPrefixLength(index);
+        int partCount = getPartCount(index);
+        long sum = 0;
+        for (int point = 1; point < PREFETCH_COUNT; point++) {
+            sum += index[wordsOffset + point * partCount / PREFETCH_COUNT * Long.BYTES];
+        }
+        return sum;
     }
 
     static int findPart(byte[] index, byte[] key, int offset, int length) {

@@ -36,6 +36,14 @@ final class Table {
         return salt + offset;
     }
 
+    /** Returns the index if it is in memory, and marks it as used. */
+    byte @Nullable [] getCachedIndex() {
+        if (!isReferenced) {
+            isReferenced = true;
+        }
+        return cachedIndex;
+    }
+
     long getExtentBytes() {
         return (long) dataBytes + indexBytes;
     }

@@ -1,5 +1,8 @@
 package io.keylane.benchmarks.store;
 
+import java.nio.file.Files;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
@@ -32,7 +35,8 @@ import picocli.CommandLine.Option;
 /**
  * Runs one replica's share of the fraud job against a store, and checks every read. It is not a JMH benchmark, because
  * most of a write's cost is on other threads and depends on minutes of history. All CPU of the process outside the
- * calling thread (flushes, compaction, garbage collection) counts toward writes.
+ * calling thread (flushes, compaction, garbage collection) counts toward writes, except that of the JIT compiler. Run
+ * it with {@code -XX:-UseDynamicNumberOfCompilerThreads}, or compiler threads that end are counted.
  */
 @Command(name = "store-benchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class StoreBenchmark implements Callable<Integer> {
@@ -157,7 +161,21 @@ public final class StoreBenchmark implements Callable<Integer> {
     }
 
     private static long getBackgroundCpuNanos() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() - OperationCost.getThreadCpuNanos();
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() - OperationCost.getThreadCpuNanos() - getCompilerCpuNanos();
+    }
+
+    private static long getCompilerCpuNanos() {
+        long cpuNanos = 0;
+        for (File task : Objects.requireNonNull(new File("/proc/self/task").listFiles())) {
+            try {
+                if (Files.readString(task.toPath().resolve("comm")).contains("Compiler")) {
+                    cpuNanos += Long.parseLong(Files.readString(task.toPath().resolve("schedstat")).split(" ", 2)[0]);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return cpuNanos;
     }
 
     private void printReport(long measuredEventCount, long backgroundNanos, long writtenBytes) {

@@ -1,0 +1,99 @@
+package io.keylane.store.lsm;
+
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.locks.Condition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.locks.ReentrantLock;
+import io.keylane.store.StoreException;
+/**
+ * The one lock under which a store's structure changes. No thread does I/O while it holds it. Releasing the lock wakes
+ * exactly the threads whose conditions have become true, so no change needs to signal, and no thread wakes in vain.
+ */
+final class StoreLock {
+    /** Releases the lock when it is closed. */
+    interface Guard extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    private record Waiter(BooleanSupplier condition, Condition signal) {}
+
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Guard guard = this::release;
+    private final List<Waiter> waiters = new ArrayList<>();
+    private volatile @Nullable StoreException stopCause;
+
+    /** The lock is reentrant. */
+    Guard acquire() {
+        lock.lock();
+        return guard;
+    }
+
+    private void release() {
+        try {
+            signalWaiters();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void signalWaiters() {
+        for (Waiter waiter : waiters) {
+            if (isStopped() || waiter.condition().getAsBoolean()) {
+                waiter.signal().signal();
+            }
+        }
+    }
+
+    /** Makes all further changes and waits fail, which also ends the background threads. The first cause holds. */
+    void stop(StoreException cause) {
+        try (var unused = acquire()) {
+            if (stopCause == null) {
+                stopCause = cause;
+            }
+        }
+    }
+
+    boolean isStopped() {
+        return stopCause != null;
+    }
+
+    void checkRunning() {
+        StoreException cause = stopCause;
+        if (cause != null) {
+            throw new StoreException("The store has stopped: " + cause.getMessage(), cause.isCorruption(), cause);
+        }
+    }
+
+    /** Waits until {@code condition} is true, which any thread may evaluate under the lock. Throws if the store stops. */
+    void waitUntil(BooleanSupplier condition) {
+        waitUntil(condition, Long.MAX_VALUE);
+    }
+
+    /** Returns false after {@code timeoutNanos}. An interrupt does not end the wait, and is preserved. */
+    boolean waitUntil(BooleanSupplier condition, long timeoutNanos) {
+        boolean isInterrupted = false;
+        try (var unused = acquire()) {
+            checkRunning();
+            for (long remainingNanos = timeoutNanos; remainingNanos > 0 && !condition.getAsBoolean(); checkRunning()) {
+                signalWaiters();
+                Waiter waiter = new Waiter(condition, lock.newCondition());
+                waiters.add(waiter);
+                try {
+                    remainingNanos = waiter.signal().awaitNanos(remainingNanos);
+                } catch (InterruptedException e) {
+                    isInterrupted = true;
+                } finally {
+                    waiters.remove(waiter);
+                }
+            }
+            return condition.getAsBoolean();
+        } finally {
+            if (isInterrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package io.keylane.store.lsm;
+
+import java.util.Arrays;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.store.disk.Checksums;
+import io.keylane.store.disk.FileStoreDisk;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import io.keylane.api.serialization.MalformedBytesException;
+import java.util.Map;
+import java.nio.file.Path;
+import java.io.RandomAccessFile;
+import io.keylane.store.StoreFixtures.Segment;
+import io.keylane.store.ShardPosition;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.SplittableRandom;
+import io.keylane.store.StateStore;
+import io.keylane.store.disk.StoreDisk;
+import io.keylane.store.StoreException;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static io.keylane.store.StoreFixtures.createPosition;
+import static io.keylane.store.StoreFixtures.flushShard;
+import static io.keylane.store.StoreFixtures.readValue;
+import static io.keylane.store.StoreFixtures.scanShard;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+class LsmCorruptionTest {
+    private static final long CACHE_BYTES = 4 << 20;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    private static StateStore openStore(StoreDisk disk) {
+        return LsmStateStore.open(disk, CACHE_BYTES, new SimpleMeterRegistry());
+    }
+
+    /** Writes two runs to shard 0, and returns its values. */
+    private Map<String, String> fillStore(StoreDisk disk) {
+        try (StateStore store = openStore(disk)) {
+            for (int epoch = 1; epoch <= 2; epoch++) {
+                store.applySegment(0, createPosition(epoch), createSegment(epoch));
+                flushShard(store, 0);
+            }
+            return scanShard(store, 0);
+        }
+    }
+
+    private byte[] createSegment(int epoch) {
+        Segment segment = new Segment();
+        random.ints(400, 0, 1000).forEach(key -> segment.put("key" + key, "value" + epoch));
+        return segment.encode();
+    }
+
+    private static void assertCorruption(Throwable failure) {
+        assertThat(failure).isInstanceOfSatisfying(StoreException.class, e -> assertThat(e.isCorruption()).isTrue());
+    }
+
+    @Test
+    void reportsCorruptionOrReturnsRightValuesAfterAnyBitFlip() {
+        SimulatedStoreDisk original = new SimulatedStoreDisk();
+        Map<String, String> expectedValues = fillStore(original);
+        int detectedCount = 0;
+        for (long address = 0; address < original.getDataBytes(); address += 53) {
+            SimulatedStoreDisk disk = original.copyAfterPowerLoss(random);
+            disk.flipBit(address, random.nextInt(Byte.SIZE));
+            try (StateStore store = openStore(disk)) {
+                expectedValues.forEach((key, value) -> assertThat(readValue(store, 0, key)).isEqualTo(value));
+                assertThat(scanShard(store, 0)).isEqualTo(expectedValues);
+            } catch (StoreException e) {
+                assertCorruption(e);
+                detectedCount++;
+            }
+        }
+        assertThat(detectedCount).isPositive();
+    }
+
+    @Test
+    void detectsIntactBlockOfAnotherRun() {
+        SimulatedStoreDisk disk = new SimulatedStoreDisk();
+        SimulatedStoreDisk otherDisk = new SimulatedStoreDisk();
+        for (SimulatedStoreDisk target : List.of(disk, otherDisk)) {
+            try (StateStore store = openStore(target)) {
+                store.applySegment(0, createPosition(1), new Segment().put("a", target == disk ? "new" : "old").encode());
+                flushShard(store, 0);
+            }
+        }
+        byte[] stalePage = new byte[4096];
+        otherDisk.readData(0, stalePage, 0, stalePage.length);
+        disk.writeData(0, stalePage, 0, stalePage.length);
+
+        try (StateStore store = openStore(disk)) {
+            assertCorruption(catchThrowable(() -> readValue(store, 0, "a")));
+        }
+    }
+
+    @Test
+    void reportsDamageThatCompactionFindsUntilShardIsReplaced() {
+        SimulatedStoreDisk disk = new SimulatedStoreDisk();
+        fillStore(disk);
+        disk.flipBit(3000, 0);
+        try (StateStore store = openStore(disk)) {
+            for (int epoch = 3; epoch < 3 + 2 * CompactionPolicy.MAX_RUN_COUNT; epoch++) {
+                store.applySegment(0, createPosition(epoch), new Segment().put("z", "1").encode());
+                flushShard(store, 0);
+            }
+            store.applySegment(1, createPosition(1), new Segment().put("a", "1").encode());
+
+            assertCorruption(catchThrowable(() -> readValue(store, 0, "z")));
+            assertThat(readValue(store, 1, "a")).isEqualTo("1");
+            store.deleteShard(0);
+            store.importEntries(0, new Segment().put("z", "2").encode());
+            store.finishImport(Map.of(0L, createPosition(200)));
+            assertThat(readValue(store, 0, "z")).isEqualTo("2");
+        }
+    }
+
+    @Test
+    void refusesTruncatedDataFile(@TempDir Path directory) throws IOException {
+        fillStore(new FileStoreDisk(directory));
+        try (RandomAccessFile file = new RandomAccessFile(directory.resolve("data").toFile(), "rw")) {
+            for (long length = file.length() - 1; length >= 0; length -= 1000) {
+                file.setLength(length);
+                assertCorruption(catchThrowable(() -> openStore(new FileStoreDisk(directory))));
+            }
+        }
+    }
+
+    @Test
+    void refusesDataWithoutManifest(@TempDir Path directory) throws IOException {
+        fillStore(new FileStoreDisk(directory));
+        Files.delete(directory.resolve("manifest"));
+
+        assertCorruption(catchThrowable(() -> openStore(new FileStoreDisk(directory))));
+    }
+
+    @Test
+    void refusesEveryTruncatedOrChangedManifest() {
+        SimulatedStoreDisk disk = new SimulatedStoreDisk();
+        fillStore(disk);
+        byte[] manifest = disk.readManifest();
+        for (int index = 0; index < manifest.length; index++) {
+            byte[] truncated = Arrays.copyOf(manifest, index);
+            byte[] changed = manifest.clone();
+            changed[index] ^= (byte) (1 + random.nextInt(255));
+            assertCorruption(catchThrowable(() -> Manifest.decode(truncated)));
+            assertCorruption(catchThrowable(() -> Manifest.decode(changed)));
+        }
+    }
+
+    @Test
+    void opensOrThrowsStoreExceptionForMutatedManifestWithValidChecksum() {
+        SimulatedStoreDisk original = new SimulatedStoreDisk();
+        fillStore(original);
+        byte[] manifest = original.readManifest();
+        for (int attempt = 0; attempt < 500; attempt++) {
+            ByteWriter mutated = new ByteWriter();
+            mutated.writeBytes(manifest, 0, manifest.length - Checksums.BYTES);
+            mutated.getArray()[random.nextInt(mutated.getSize())] = (byte) random.nextInt();
+            Checksums.appendChecksum(mutated, 0, new ByteReader(manifest).readInt());
+            SimulatedStoreDisk disk = original.copyAfterPowerLoss(random);
+            disk.replaceManifest(mutated.toByteArray());
+
+            Throwable failure = catchThrowable(() -> openStore(disk).close());
+            assertThat(failure == null || failure instanceof StoreException).as("failure=%s", failure).isTrue();
+        }
+    }
+
+    @Test
+    void appliesNothingOfMalformedSegment() {
+        byte[] segment = new Segment().put("a", "1").put("b", "2", 1000).encode();
+        try (StateStore store = openStore(new SimulatedStoreDisk())) {
+            assertThatThrownBy(() -> store.applySegment(0, createPosition(1), Arrays.copyOf(segment, segment.length - 1))).isInstanceOf(MalformedBytesException.class);
+
+            assertThat(store.getPosition(0)).isEqualTo(ShardPosition.INITIAL);
+            assertThat(readValue(store, 0, "a")).isNull();
+        }
+    }
+}

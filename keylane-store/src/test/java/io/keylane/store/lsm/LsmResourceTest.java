@@ -1,0 +1,116 @@
+package io.keylane.store.lsm;
+
+import org.junit.jupiter.api.AfterEach;
+import java.util.stream.IntStream;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.keylane.store.StoreFixtures.Segment;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.keylane.api.state.State;
+import io.keylane.store.StateStore;
+import org.junit.jupiter.api.Test;
+import static io.keylane.store.StoreFixtures.createPosition;
+import static io.keylane.store.StoreFixtures.flushShard;
+import static io.keylane.store.StoreFixtures.readValue;
+import static io.keylane.store.StoreFixtures.scanShard;
+import static io.keylane.store.StoreFixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+/** The store's use of disk space, memory and disk reads. */
+class LsmResourceTest {
+    private static final String VALUE = "v".repeat(40);
+
+    private final SimulatedStoreDisk disk = new SimulatedStoreDisk();
+    private MeterRegistry meters;
+    private StateStore store;
+
+    private void openStore(long cacheBytes) {
+        meters = new SimpleMeterRegistry();
+        store = LsmStateStore.open(disk, cacheBytes, meters);
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    private long getGauge(String name) {
+        return (long) meters.get("keylane.store." + name).gauge().value();
+    }
+
+    /** Inserts 1,000 new keys, about 50 KB. */
+    private void insertKeys(int epoch, long expiry) {
+        Segment segment = new Segment();
+        IntStream.range(0, 1000).forEach(index -> segment.put(index + "-" + epoch, VALUE, expiry));
+        store.applySegment(0, createPosition(epoch), segment.encode());
+    }
+
+    @Test
+    void diskUseLevelsOffWhenKeysWithShortTtlChurn() {
+        openStore(1 << 20);
+        for (int epoch = 1; epoch <= 1000; epoch++) {
+            insertKeys(epoch, epoch + 20);
+            flushShard(store, 0);
+            // Twenty live segments are 1 MB, of the 50 MB that are written.
+            waitUntil(() -> getGauge("disk.used.bytes") < 4 << 20);
+        }
+        assertThat(disk.getDataBytes()).isLessThan(12 << 20);
+        assertThat(scanShard(store, 0)).hasSize(20_000);
+    }
+
+    @Test
+    void freesExpiredEntriesOfShardThatGetsOnlyWatermarks() {
+        openStore(64 << 20);
+        insertKeys(1, 100);
+        flushShard(store, 0);
+        assertThat(disk.getDataBytes()).isPositive();
+
+        store.applySegment(0, createPosition(100), new Segment().encode());
+
+        waitUntil(() -> disk.getDataBytes() == 0);
+    }
+
+    @Test
+    void freesSpaceOfDeletedEntries() {
+        openStore(64 << 20);
+        insertKeys(1, State.NO_EXPIRY);
+        flushShard(store, 0);
+        Segment deletions = new Segment();
+        scanShard(store, 0).keySet().forEach(deletions::delete);
+
+        store.applySegment(0, createPosition(2), deletions.encode());
+        flushShard(store, 0);
+
+        waitUntil(() -> getGauge("disk.used.bytes") == 0);
+    }
+
+    @Test
+    void staysWithinMemoryBudgetWithFarMoreData() {
+        long cacheBytes = 512 << 10;
+        openStore(cacheBytes);
+        for (int epoch = 1; epoch <= 500; epoch++) {
+            insertKeys(epoch, State.NO_EXPIRY);
+            assertThat(getGauge("filter.bytes")).isLessThanOrEqualTo(cacheBytes / 2);
+            // A write may exceed the budget by its own segment.
+            assertThat(getGauge("memtable.bytes") + getGauge("metadata.bytes")).isLessThan(cacheBytes + (128 << 10));
+        }
+        assertThat(readValue(store, 0, "7-7")).isEqualTo(VALUE);
+        assertThat(readValue(store, 0, "7-501")).isNull();
+    }
+
+    @Test
+    void needsOneReadPerHitAndAlmostNonePerMissAfterReopen() {
+        openStore(64 << 20);
+        for (int epoch = 1; epoch <= 3; epoch++) {
+            insertKeys(epoch, State.NO_EXPIRY);
+            flushShard(store, 0);
+        }
+        long filterBytes = getGauge("filter.bytes");
+        store.close();
+        openStore(64 << 20);
+        waitUntil(() -> getGauge("filter.bytes") == filterBytes);
+
+        long initialReadCount = disk.getReadCount();
+        IntStream.range(0, 1000).forEach(index -> assertThat(readValue(store, 0, index + "-1")).isEqualTo(VALUE));
+        IntStream.range(0, 1000).forEach(index -> assertThat(readValue(store, 0, index + "-9")).isNull());
+        assertThat(disk.getReadCount() - initialReadCount).isBetween(1000L, 1100L);
+    }
+}

@@ -1,0 +1,116 @@
+package io.keylane.store.lsm;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import io.keylane.store.disk.StoreDisk;
+import io.keylane.store.StoreException;
+/** A disk in memory. In a power loss, each sector of each unsynced write survives or not, at random. */
+final class SimulatedStoreDisk implements StoreDisk {
+    private static final int SECTOR_BYTES = 512;
+
+    private record Write(int address, byte[] bytes) {}
+
+    private final List<Write> unsyncedWrites = new ArrayList<>();
+    private byte[] data = {};
+    private byte[] syncedData = {};
+    private int length;
+    private int syncedLength;
+    private byte[] manifest;
+    private long remainingOperationCount = Long.MAX_VALUE;
+    private long readCount;
+
+    /** Makes all changing operations fail after {@code operationCount} more. */
+    synchronized void failAfter(long operationCount) {
+        remainingOperationCount = operationCount;
+    }
+
+    /** Returns what a power loss would leave now. */
+    synchronized SimulatedStoreDisk copyAfterPowerLoss(SplittableRandom random) {
+        SimulatedStoreDisk copy = new SimulatedStoreDisk();
+        copy.data = Arrays.copyOf(syncedData, data.length);
+        copy.length = random.nextBoolean() ? length : syncedLength;
+        for (Write write : unsyncedWrites) {
+            for (int offset = 0; offset < write.bytes().length; offset += SECTOR_BYTES) {
+                if (random.nextBoolean()) {
+                    System.arraycopy(write.bytes(), offset, copy.data, write.address() + offset, SECTOR_BYTES);
+                }
+            }
+        }
+        copy.syncedData = copy.data.clone();
+        copy.syncedLength = copy.length;
+        copy.manifest = manifest;
+        return copy;
+    }
+
+    synchronized void flipBit(long address, int bit) {
+        data[(int) address] ^= (byte) (1 << bit);
+    }
+
+    synchronized long getReadCount() {
+        return readCount;
+    }
+
+    @Override
+    public synchronized void readData(long address, byte[] target, int offset, int count) {
+        if (address + count > length) {
+            throw StoreException.createCorruption("read past the end at address=" + address);
+        }
+        readCount++;
+        System.arraycopy(data, (int) address, target, offset, count);
+    }
+
+    @Override
+    public synchronized void writeData(long address, byte[] source, int offset, int count) {
+        countOperation();
+        length = Math.max(length, (int) address + count);
+        if (length > data.length) {
+            data = Arrays.copyOf(data, 2 * length);
+            syncedData = Arrays.copyOf(syncedData, 2 * length);
+        }
+        System.arraycopy(source, offset, data, (int) address, count);
+        unsyncedWrites.add(new Write((int) address, Arrays.copyOfRange(source, offset, offset + count)));
+    }
+
+    @Override
+    public synchronized void syncData() {
+        countOperation();
+        unsyncedWrites.forEach(write -> System.arraycopy(write.bytes(), 0, syncedData, write.address(), write.bytes().length));
+        unsyncedWrites.clear();
+        syncedLength = length;
+    }
+
+    @Override
+    public synchronized long getDataBytes() {
+        return length;
+    }
+
+    @Override
+    public synchronized void truncateData(long newLength) {
+        countOperation();
+        Arrays.fill(data, (int) newLength, length, (byte) 0);
+        Arrays.fill(syncedData, (int) newLength, length, (byte) 0);
+        length = (int) newLength;
+    }
+
+    @Override
+    public synchronized byte[] readManifest() {
+        return manifest;
+    }
+
+    @Override
+    public synchronized void replaceManifest(byte[] newManifest) {
+        countOperation();
+        manifest = newManifest;
+    }
+
+    private void countOperation() {
+        if (--remainingOperationCount < 0) {
+            throw new StoreException("Injected disk failure", false, null);
+        }
+    }
+
+    @Override
+    public void close() {}
+}
