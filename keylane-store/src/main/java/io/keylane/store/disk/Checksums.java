@@ -1,11 +1,12 @@
 package io.keylane.store.disk;
 
-import java.nio.ByteOrder;
 import io.keylane.api.serialization.ByteWriter;
-import java.util.zip.CRC32C;
-import java.lang.invoke.MethodHandles;
 import io.keylane.store.StoreException;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
 /**
  * A checksummed range ends with its CRC-32C, XORed with a salt. The salt identifies what the range should hold, so that
  * intact older contents of a reused extent are also detected.
@@ -25,7 +26,9 @@ public final class Checksums {
     /** Checks a range whose {@code length} includes the checksum. {@code address} is for the error message. */
     public static void verifyChecksum(byte[] array, int offset, int length, int salt, long address) {
         int contentLength = length - BYTES;
-        if (contentLength < 0 || (computeChecksum(array, offset, contentLength) ^ salt) != (int) INT_VIEW.get(array, offset + contentLength)) {
+        if (contentLength < 0
+                || (computeChecksum(array, offset, contentLength) ^ salt)
+                        != (int) INT_VIEW.get(array, offset + contentLength)) {
             throw StoreException.createCorruption("wrong checksum at address=%d, length=%d".formatted(address, length));
         }
     }

@@ -1,9 +1,10 @@
 package io.keylane.store.disk;
 
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.store.StoreException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.keylane.store.StoreException;
+
 /**
  * The extents of all runs of all shards. With one file, a commit needs one fsync however many shards changed, and a run
  * is freed without regard to its neighbors. Thread-safe.
@@ -62,7 +63,8 @@ public final class DataFile {
     public void checkRange(long address, long length) {
         long dataBytes = disk.getDataBytes();
         if (address < 0 || address > dataBytes - length) {
-            throw StoreException.createCorruption("address=%d, length=%d is outside dataBytes=%d".formatted(address, length, dataBytes));
+            throw StoreException.createCorruption(
+                    "address=%d, length=%d is outside dataBytes=%d".formatted(address, length, dataBytes));
         }
     }
 

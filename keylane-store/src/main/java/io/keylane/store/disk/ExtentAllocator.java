@@ -1,8 +1,9 @@
 package io.keylane.store.disk;
 
-import java.util.NavigableMap;
 import io.keylane.store.StoreException;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+
 /**
  * The free space of the data file. An extent is a whole number of pages, so a torn write cannot damage a neighbor.
  * Allocation takes the lowest address that fits, which lets the end of the file become free. Not thread-safe.
@@ -27,7 +28,9 @@ final class ExtentAllocator {
     long allocateExtent(long length) {
         long roundedLength = roundToPages(length);
         long address = endAddress;
-        for (var sizeClass : freeExtentsByClass.tailMap(Math.min(roundedLength, MAX_CLASS_BYTES)).values()) {
+        for (var sizeClass : freeExtentsByClass
+                .tailMap(Math.min(roundedLength, MAX_CLASS_BYTES))
+                .values()) {
             for (var extent : sizeClass.entrySet()) {
                 if (extent.getValue() >= roundedLength) {
                     address = Math.min(address, extent.getKey());
@@ -48,7 +51,8 @@ final class ExtentAllocator {
         } else {
             var free = freeLengthsByAddress.floorEntry(address);
             if (free == null || free.getKey() + free.getValue() < end) {
-                throw StoreException.createCorruption("extent at address=%d, length=%d overlaps another".formatted(address, length));
+                throw StoreException.createCorruption(
+                        "extent at address=%d, length=%d overlaps another".formatted(address, length));
             }
             removeFreeExtent(free.getKey(), free.getValue());
             addFreeExtent(free.getKey(), address);

@@ -1,16 +1,17 @@
 package io.keylane.store.disk;
 
+import io.keylane.store.StoreException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import io.keylane.store.StoreException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The files of a store directory. An interrupt closes a {@link FileChannel} for all threads, so callers' threads read
  * through a channel that is reopened. Only the store's own threads, which are never interrupted, write.
@@ -47,11 +48,13 @@ public final class FileStoreDisk implements StoreDisk {
         try {
             for (int readBytes = 0; readBytes < length; ) {
                 isInterrupted |= Thread.interrupted();
-                ByteBuffer buffer = ByteBuffer.wrap(target, offset + readBytes, Math.min(length - readBytes, MAX_TRANSFER_BYTES));
+                ByteBuffer buffer =
+                        ByteBuffer.wrap(target, offset + readBytes, Math.min(length - readBytes, MAX_TRANSFER_BYTES));
                 try {
                     int count = readChannel.read(buffer, address + readBytes);
                     if (count < 0) {
-                        throw StoreException.createCorruption("file=%s ends before address=%d".formatted(dataPath, address + length));
+                        throw StoreException.createCorruption(
+                                "file=%s ends before address=%d".formatted(dataPath, address + length));
                     }
                     readBytes += count;
                 } catch (ClosedChannelException e) {
@@ -85,10 +88,12 @@ public final class FileStoreDisk implements StoreDisk {
         }
     }
 
-    private static void writeFully(FileChannel channel, long address, byte[] source, int offset, int length) throws IOException {
+    private static void writeFully(FileChannel channel, long address, byte[] source, int offset, int length)
+            throws IOException {
         for (int writtenBytes = 0; writtenBytes < length; ) {
             int count = Math.min(length - writtenBytes, MAX_TRANSFER_BYTES);
-            writtenBytes += channel.write(ByteBuffer.wrap(source, offset + writtenBytes, count), address + writtenBytes);
+            writtenBytes +=
+                    channel.write(ByteBuffer.wrap(source, offset + writtenBytes, count), address + writtenBytes);
         }
     }
 
@@ -132,7 +137,11 @@ public final class FileStoreDisk implements StoreDisk {
     public void replaceManifest(byte[] manifest) {
         Path temporaryPath = directory.resolve("manifest.tmp");
         try {
-            try (FileChannel channel = FileChannel.open(temporaryPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
+            try (FileChannel channel = FileChannel.open(
+                    temporaryPath,
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.TRUNCATE_EXISTING)) {
                 writeFully(channel, 0, manifest, 0, manifest.length);
                 channel.force(true);
             }
@@ -160,6 +169,7 @@ public final class FileStoreDisk implements StoreDisk {
     }
 
     private StoreException createFailure(String operation, IOException cause) {
-        return new StoreException("Cannot %s the store in directory=%s: %s".formatted(operation, directory, cause), false, cause);
+        return new StoreException(
+                "Cannot %s the store in directory=%s: %s".formatted(operation, directory, cause), false, cause);
     }
 }

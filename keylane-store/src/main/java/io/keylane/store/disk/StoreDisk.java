@@ -1,6 +1,7 @@
 package io.keylane.store.disk;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * One data file and one manifest. Tests replace it to simulate power loss. All methods are thread-safe, and throw
  * {@code StoreException} on failure.

@@ -2,6 +2,7 @@ package io.keylane.store.key;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Merges cursors. Of equal keys it returns the newest entry, which may be a tombstone.
  *
@@ -40,7 +41,8 @@ public final class CursorMerger {
             SortedCursor moving = cursors[age];
             int comparison = -1;
             while (slot + 1 < order.length) {
-                comparison = -cursors[order[slot + 1]].compareKeyTo(moving.keyArray, moving.keyOffset, moving.keyLength);
+                comparison =
+                        -cursors[order[slot + 1]].compareKeyTo(moving.keyArray, moving.keyOffset, moving.keyLength);
                 if (comparison <= 0) {
                     break;
                 }

@@ -1,9 +1,10 @@
 package io.keylane.store.key;
 
-import java.util.Arrays;
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
 /** Operations on keys, which are array ranges in unsigned lexicographic order. */
 public final class Keys {
     /** The number of key bytes in a word. */
@@ -49,7 +50,8 @@ public final class Keys {
     }
 
     /** Keys are short, so this loop is faster than {@link Arrays#mismatch}. */
-    public static int getCommonPrefixLength(byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
+    public static int getCommonPrefixLength(
+            byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
         int length = Math.min(leftLength, rightLength);
         // A load may pass the end of a key, but not of its array.
         int lastLoadIndex = Math.min(left.length - leftOffset, right.length - rightOffset) - Long.BYTES;
@@ -66,8 +68,11 @@ public final class Keys {
         return Math.min(length, index);
     }
 
-    public static int compareKeys(byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
+    public static int compareKeys(
+            byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
         int index = getCommonPrefixLength(left, leftOffset, leftLength, right, rightOffset, rightLength);
-        return index == Math.min(leftLength, rightLength) ? leftLength - rightLength : Byte.compareUnsigned(left[leftOffset + index], right[rightOffset + index]);
+        return index == Math.min(leftLength, rightLength)
+                ? leftLength - rightLength
+                : Byte.compareUnsigned(left[leftOffset + index], right[rightOffset + index]);
     }
 }

@@ -15,6 +15,9 @@ public abstract class SortedCursor {
     /** Moves to the next entry, and returns whether there is one. */
     public abstract boolean advance();
 
+    /** Returns the expiry time of the current cell, or {@code State.NO_EXPIRY}. */
+    public abstract long getExpiry();
+
     public final int compareKeyTo(byte[] key, int offset, int length) {
         return Keys.compareKeys(keyArray, keyOffset, keyLength, key, offset, length);
     }

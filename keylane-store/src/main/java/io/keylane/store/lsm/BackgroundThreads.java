@@ -1,11 +1,12 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.StoreException;
 import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.keylane.store.StoreException;
+
 /** The store's threads. A failure in any of them stops the store, because a failed write or sync cannot be retried. */
 final class BackgroundThreads {
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundThreads.class);

@@ -1,12 +1,13 @@
 package io.keylane.store.lsm;
 
-import java.util.Arrays;
-import io.keylane.store.run.RunLookups;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
-import io.keylane.store.memtable.Memtable;
 import io.keylane.store.ReadBatch;
+import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.Run;
+import io.keylane.store.run.RunLookups;
+import java.util.Arrays;
+
 /**
  * Looks up the keys of a batch. Each reading thread has its own.
  *
@@ -56,7 +57,8 @@ final class BatchReader {
             views[index] = shard == null ? ShardView.EMPTY : shard.getReadableView();
         }
         for (int index = 0; index < count; index++) {
-            hashes[index] = context.hasher().hashKey(batch.keyBytes(), batch.keyOffsets()[start + index], batch.keyLengths()[start + index]);
+            hashes[index] = context.hasher()
+                    .hashKey(batch.keyBytes(), batch.keyOffsets()[start + index], batch.keyLengths()[start + index]);
         }
     }
 
@@ -117,7 +119,8 @@ final class BatchReader {
         }
         Run[] runs = views[index].runs();
         for (int age = Long.numberOfTrailingZeros(candidateRuns[index]); age < runs.length; age++) {
-            if (runs[age].getMissingFilterBits(hashes[index]) == 0 && lookups.readCell(index, runs[age], keys, offset, length, cells)) {
+            if (runs[age].getMissingFilterBits(hashes[index]) == 0
+                    && lookups.readCell(index, runs[age], keys, offset, length, cells)) {
                 return true;
             }
         }

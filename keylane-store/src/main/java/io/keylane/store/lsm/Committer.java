@@ -1,12 +1,13 @@
 package io.keylane.store.lsm;
 
-import java.util.function.BooleanSupplier;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.run.Run;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import io.keylane.store.run.Run;
-import io.keylane.store.ShardPosition;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
 /**
  * Makes flushes, compactions and deletions durable, in groups: it syncs the data file, replaces the manifest, and only
  * then frees the runs that the previous manifest needed. The {@link StoreLock} guards all fields.
@@ -20,13 +21,17 @@ final class Committer {
 
     private record ShardState(Shard shard, ShardPosition position, Run[] runs) {
         Manifest.ShardEntry toManifestEntry() {
-            return new Manifest.ShardEntry(shard.id, position, Arrays.stream(runs).map(Run::getReference).toList());
+            return new Manifest.ShardEntry(
+                    shard.id,
+                    position,
+                    Arrays.stream(runs).map(Run::getReference).toList());
         }
     }
 
     private final StoreContext context;
     private final StoreLock lock;
     private final List<Run> obsoleteRuns = new ArrayList<>();
+    private long obsoleteMemoryBytes;
     private long changeCount;
     private long awaitedChangeCount;
     private long committedChangeCount;
@@ -40,6 +45,12 @@ final class Committer {
     void recordChange(List<Run> removedRuns) {
         obsoleteRuns.addAll(removedRuns);
         changeCount++;
+        for (Run run : removedRuns) {
+            obsoleteMemoryBytes += run.getDirectoryMemoryBytes() + run.getFilterBytes();
+        }
+        if (obsoleteMemoryBytes > context.budget().getMaxObsoleteBytes()) {
+            requestCommit();
+        }
     }
 
     /** Has the recorded changes committed without delay. The caller holds the lock. */
@@ -58,7 +69,9 @@ final class Committer {
     private void waitForDueChanges() {
         lock.waitUntil(() -> changeCount > committedChangeCount);
         BooleanSupplier isAwaited = () -> awaitedChangeCount > committedChangeCount;
-        for (int interval = 1; !lock.waitUntil(isAwaited, SYNC_INTERVAL_NANOS) && interval < SYNC_INTERVALS_PER_COMMIT; interval++) {
+        for (int interval = 1;
+                !lock.waitUntil(isAwaited, SYNC_INTERVAL_NANOS) && interval < SYNC_INTERVALS_PER_COMMIT;
+                interval++) {
             context.disk().syncData();
         }
     }
@@ -77,9 +90,12 @@ final class Committer {
                     .toList();
             releasedRuns = List.copyOf(obsoleteRuns);
             obsoleteRuns.clear();
+            obsoleteMemoryBytes = 0;
             capturedChangeCount = changeCount;
         }
-        Manifest manifest = new Manifest(context.hasher().seed(), states.stream().map(ShardState::toManifestEntry).toList());
+        Manifest manifest = new Manifest(
+                context.hasher().seed(),
+                states.stream().map(ShardState::toManifestEntry).toList());
         context.disk().syncData();
         context.disk().replaceManifest(manifest.encode());
         context.runs().releaseRuns(releasedRuns);

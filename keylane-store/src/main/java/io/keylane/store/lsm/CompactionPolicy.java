@@ -1,9 +1,10 @@
 package io.keylane.store.lsm;
 
-import java.util.Arrays;
-import java.util.List;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunStatistics;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * Chooses how many of a shard's newest runs to merge. Runs are tiered: an entry is rewritten only when that puts it
  * into a run several times as large, or when a merge of all runs frees much space.
@@ -13,13 +14,13 @@ final class CompactionPolicy {
     static final int MAX_RUN_COUNT = 48;
 
     /** The lowest ratio of a merge's input to its largest run. */
-    private static final int SIZE_RATIO = 5;
+    private static final int SIZE_RATIO = 8;
 
     /** Smaller runs count as this large, because their cost is mostly fixed. */
     private static final long MIN_RUN_BYTES = 16 << 10;
 
     /** From this many runs on, the newer half is merged whatever their sizes. */
-    private static final int FORCED_MERGE_RUN_COUNT = 24;
+    private static final int FORCED_MERGE_RUN_COUNT = 32;
 
     /** Below this count, a shard is only a few memtables large, and overwritten values do not justify a merge. */
     private static final int MIN_SPACE_MERGE_RUN_COUNT = 4;
@@ -34,7 +35,7 @@ final class CompactionPolicy {
      * @param idleCount how many of the newest runs are not inputs of another merge
      */
     static int chooseRunCount(List<RunStatistics> runs, int idleCount, long watermark) {
-        if (idleCount == runs.size() && (hasExcessGarbage(runs, watermark) || mayHaveDoubledSpace(runs))) {
+        if (idleCount == runs.size() && (hasExcessGarbage(runs, watermark) || hasExcessOverwrites(runs))) {
             return idleCount;
         }
         int chosenCount = 0;
@@ -64,8 +65,9 @@ final class CompactionPolicy {
         return garbageBytes >= MAX_GARBAGE_FRACTION * sumDataBytes(runs);
     }
 
-    private static boolean mayHaveDoubledSpace(List<RunStatistics> runs) {
-        return runs.size() >= MIN_SPACE_MERGE_RUN_COUNT && sumDataBytes(runs) >= 2 * runs.get(runs.size() - 1).dataBytes();
+    private static boolean hasExcessOverwrites(List<RunStatistics> runs) {
+        return runs.size() >= MIN_SPACE_MERGE_RUN_COUNT
+                && 2 * runs.stream().mapToLong(RunStatistics::overwrittenBytes).sum() >= sumDataBytes(runs);
     }
 
     static long sumDataBytes(List<RunStatistics> runs) {

@@ -1,18 +1,19 @@
 package io.keylane.store.lsm;
 
-import java.util.Arrays;
+import io.keylane.store.StoreException;
 import io.keylane.store.key.Keys;
-import java.util.LinkedHashSet;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
+import io.keylane.store.key.SortedCursor;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunStatistics;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
-import io.keylane.store.key.SortedCursor;
-import io.keylane.store.StoreException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Merges adjacent runs of one shard at a time, on several threads. One thread is kept free of large merges, so that the
  * run counts stay low while a merge of gigabytes proceeds. The {@link StoreLock} guards all fields.
@@ -57,9 +58,15 @@ final class Compactor {
             return;
         }
         try {
-            List<SortedCursor> sources = merge.inputs().stream().map(run -> run.openCursor(Keys.EMPTY)).toList();
-            long maxEntryCount = merge.inputs().stream().mapToLong(run -> run.getStatistics().entryCount()).sum();
-            installOutput(merge, merger.mergeSources(merge.shard(), sources, maxEntryCount, merge.olderRuns(), merge.watermark()));
+            List<SortedCursor> sources = merge.inputs().stream()
+                    .map(run -> run.openCursor(Keys.EMPTY))
+                    .toList();
+            long maxEntryCount = merge.inputs().stream()
+                    .mapToLong(run -> run.getStatistics().entryCount())
+                    .sum();
+            installOutput(
+                    merge,
+                    merger.mergeSources(merge.shard(), sources, maxEntryCount, merge.olderRuns(), merge.watermark()));
         } catch (StoreException e) {
             if (!e.isCorruption()) {
                 throw e;
@@ -97,9 +104,16 @@ final class Compactor {
         List<Run> inputs = List.of(Arrays.copyOf(runs, inputCount));
         inputs.forEach(Run::addReference);
         shard.compactingRuns.addAll(inputs);
-        boolean isLarge = CompactionPolicy.sumDataBytes(CompactionPolicy.getStatistics(runs).subList(0, inputCount)) >= LARGE_MERGE_BYTES;
+        boolean isLarge = CompactionPolicy.sumDataBytes(
+                        CompactionPolicy.getStatistics(runs).subList(0, inputCount))
+                >= LARGE_MERGE_BYTES;
         largeMergeCount += isLarge ? 1 : 0;
-        return new Merge(shard, inputs, Arrays.copyOfRange(runs, inputCount, runs.length), shard.flushedPosition.watermark(), isLarge);
+        return new Merge(
+                shard,
+                inputs,
+                Arrays.copyOfRange(runs, inputCount, runs.length),
+                shard.flushedPosition.watermark(),
+                isLarge);
     }
 
     private void installOutput(Merge merge, @Nullable Run output) {

@@ -1,11 +1,12 @@
 package io.keylane.store.lsm;
 
 import io.keylane.store.key.Keys;
-import java.util.List;
-import io.keylane.store.memtable.Memtable;
-import java.util.Objects;
-import io.keylane.store.run.Run;
 import io.keylane.store.key.SortedCursor;
+import io.keylane.store.memtable.Memtable;
+import io.keylane.store.run.Run;
+import java.util.List;
+import java.util.Objects;
+
 /** Writes sealed memtables as runs, each shard's in order. The {@link StoreLock} guards the mutable field. */
 final class Flusher {
     private final StoreContext context;
@@ -52,7 +53,12 @@ final class Flusher {
         Memtable memtable = sealed.memtable();
         memtable.prefetchAllEntries();
         List<SortedCursor> sources = List.of(memtable.openCursor(Keys.EMPTY, Keys.EMPTY));
-        Run run = merger.mergeSources(shard, sources, memtable.getSize().keyCount(), shard.view.runs(), sealed.position().watermark());
+        Run run = merger.mergeSources(
+                shard,
+                sources,
+                memtable.getSize().keyCount(),
+                shard.view.runs(),
+                sealed.position().watermark());
         try (var unused = lock.acquire()) {
             shard.view = shard.view.replaceOldestMemtable(run);
             shard.flushedPosition = sealed.position();

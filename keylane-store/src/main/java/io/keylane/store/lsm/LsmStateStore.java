@@ -1,20 +1,21 @@
 package io.keylane.store.lsm;
 
-import java.util.Arrays;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.store.disk.DataFile;
-import io.keylane.store.key.Keys;
-import java.util.List;
-import java.util.Map;
-import io.micrometer.core.instrument.MeterRegistry;
-import java.util.Objects;
-import io.keylane.store.memtable.ParsedSegment;
 import io.keylane.store.ReadBatch;
 import io.keylane.store.ScanRange;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
+import io.keylane.store.disk.DataFile;
 import io.keylane.store.disk.StoreDisk;
+import io.keylane.store.key.Keys;
+import io.keylane.store.memtable.ParsedSegment;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
 /**
  * A store with one small log-structured merge tree per shard, all in one data file. Closing does not flush: as after a
  * crash, the shards reopen at their durable positions.
@@ -23,7 +24,8 @@ public final class LsmStateStore implements StateStore {
     /** Keeps the addresses of a memtable within 31 bits. */
     private static final int MAX_SEGMENT_BYTES = 256 << 20;
 
-    private static final int COMPACTION_THREAD_COUNT = Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+    private static final int COMPACTION_THREAD_COUNT =
+            Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
     private static final ThreadLocal<BatchReader> BATCH_READER = ThreadLocal.withInitial(BatchReader::new);
 
     private final StoreContext context;
@@ -92,7 +94,11 @@ public final class LsmStateStore implements StateStore {
 
     @Override
     public long[] listShards() {
-        return shards.listShards().stream().filter(shard -> !shard.position.equals(ShardPosition.INITIAL)).mapToLong(shard -> shard.id).sorted().toArray();
+        return shards.listShards().stream()
+                .filter(shard -> !shard.position.equals(ShardPosition.INITIAL))
+                .mapToLong(shard -> shard.id)
+                .sorted()
+                .toArray();
     }
 
     @Override
@@ -110,7 +116,8 @@ public final class LsmStateStore implements StateStore {
     @Override
     public void applySegment(long shardId, ShardPosition position, byte[] entries) {
         if (entries.length > MAX_SEGMENT_BYTES) {
-            throw new IllegalArgumentException("segmentBytes=%d of shard=%d must not exceed %d".formatted(entries.length, shardId, MAX_SEGMENT_BYTES));
+            throw new IllegalArgumentException("segmentBytes=%d of shard=%d must not exceed %d"
+                    .formatted(entries.length, shardId, MAX_SEGMENT_BYTES));
         }
         parsedSegment.parseEntries(entries);
         try (var unused = lock.acquire()) {
@@ -150,7 +157,8 @@ public final class LsmStateStore implements StateStore {
     public void importEntries(long shardId, byte[] entries) {
         ShardPosition position = getPosition(shardId);
         if (!position.equals(ShardPosition.INITIAL)) {
-            throw new IllegalStateException("Cannot import into shard=%d: position=%s, expected the initial position".formatted(shardId, position));
+            throw new IllegalStateException("Cannot import into shard=%d: position=%s, expected the initial position"
+                    .formatted(shardId, position));
         }
         applySegment(shardId, position, entries);
     }
@@ -159,7 +167,8 @@ public final class LsmStateStore implements StateStore {
     public void finishImport(Map<Long, ShardPosition> positions) {
         positions.forEach((shardId, position) -> applySegment(shardId, position, Keys.EMPTY));
         try (var unused = lock.acquire()) {
-            flushShards(positions.keySet().stream().map(shards::getOrCreateShard).toList());
+            flushShards(
+                    positions.keySet().stream().map(shards::getOrCreateShard).toList());
             committer.waitForCommit();
         }
     }

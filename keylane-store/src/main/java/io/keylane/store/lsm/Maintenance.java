@@ -1,8 +1,9 @@
 package io.keylane.store.lsm;
 
-import java.util.List;
 import io.keylane.store.run.RunStatistics;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+
 /** The periodic work that no write triggers: expiry in shards that get few writes, filter memory, and the file's end. */
 final class Maintenance {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);

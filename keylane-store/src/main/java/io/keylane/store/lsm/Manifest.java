@@ -1,15 +1,16 @@
 package io.keylane.store.lsm;
 
-import java.util.ArrayList;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.protocol.CheckpointId;
-import io.keylane.store.disk.Checksums;
-import java.util.List;
 import io.keylane.api.serialization.MalformedBytesException;
-import io.keylane.store.run.RunReference;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.StoreException;
+import io.keylane.store.disk.Checksums;
+import io.keylane.store.run.RunReference;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The durable state of a store: each shard's position and runs, newest first.
  *
@@ -53,7 +54,8 @@ record Manifest(long hashSeed, List<ShardEntry> shards) {
         try {
             Checksums.verifyChecksum(bytes, 0, bytes.length, MAGIC, 0);
         } catch (StoreException e) {
-            throw StoreException.createCorruption("the manifest of length=%d has a wrong checksum".formatted(bytes.length));
+            throw StoreException.createCorruption(
+                    "the manifest of length=%d has a wrong checksum".formatted(bytes.length));
         }
         try {
             return readManifest(new ByteReader(bytes, 0, bytes.length - Checksums.BYTES));
@@ -66,13 +68,18 @@ record Manifest(long hashSeed, List<ShardEntry> shards) {
         int magic = reader.readInt();
         int version = reader.readInt();
         if (magic != MAGIC || version != FORMAT_VERSION) {
-            throw new StoreException("Cannot read a store with magic=%x, formatVersion=%d: expected magic=%x, formatVersion=%d".formatted(magic, version, MAGIC, FORMAT_VERSION), false, null);
+            throw new StoreException(
+                    "Cannot read a store with magic=%x, formatVersion=%d: expected magic=%x, formatVersion=%d"
+                            .formatted(magic, version, MAGIC, FORMAT_VERSION),
+                    false,
+                    null);
         }
         long hashSeed = reader.readLong();
         List<ShardEntry> shards = new ArrayList<>();
         for (int shardCount = reader.readVarInt(); shardCount > 0; shardCount--) {
             long id = reader.readVarLong();
-            ShardPosition position = new ShardPosition(new CheckpointId(reader.readInt(), reader.readVarLong()), reader.readLong());
+            ShardPosition position =
+                    new ShardPosition(new CheckpointId(reader.readInt(), reader.readVarLong()), reader.readLong());
             List<RunReference> runs = new ArrayList<>();
             for (int runCount = reader.readVarInt(); runCount > 0; runCount--) {
                 runs.add(new RunReference(reader.readVarLong(), reader.readVarInt(), reader.readInt()));

@@ -2,6 +2,7 @@ package io.keylane.store.lsm;
 
 import io.keylane.store.memtable.ChunkPool;
 import io.keylane.store.run.RunLayout;
+
 /**
  * Divides a store's memory. Filters may take 50% and indexes 20%; 10% is for buffers, and memtables get the rest. As the
  * data grows, new runs get larger blocks and fewer filter bits, so that their metadata still fits.
@@ -21,7 +22,8 @@ record MemoryBudget(long totalBytes) {
 
     MemoryBudget {
         if (totalBytes < MIN_TOTAL_BYTES) {
-            throw new IllegalArgumentException("cacheBytes=%d must be at least %d".formatted(totalBytes, MIN_TOTAL_BYTES));
+            throw new IllegalArgumentException(
+                    "cacheBytes=%d must be at least %d".formatted(totalBytes, MIN_TOTAL_BYTES));
         }
     }
 
@@ -38,6 +40,11 @@ record MemoryBudget(long totalBytes) {
         return Math.max(totalBytes / 8, totalBytes - totalBytes / 10 - metadataBytes);
     }
 
+    /** Returns the metadata of replaced runs at which a commit, which frees it, is no longer delayed. */
+    long getMaxObsoleteBytes() {
+        return totalBytes / 64;
+    }
+
     /** Bounds the time and scratch space of one sort or rehash. */
     long getMaxShardMemtableBytes() {
         return Math.min(64 << 20, totalBytes / 64);
@@ -45,7 +52,7 @@ record MemoryBudget(long totalBytes) {
 
     ChunkPool createChunkPool() {
         long chunkBytes = Math.max(256, Math.min(32 << 10, totalBytes >> 15));
-        return new ChunkPool(Integer.highestOneBit((int) chunkBytes), totalBytes / 20);
+        return new ChunkPool(Integer.highestOneBit((int) chunkBytes));
     }
 
     /**
@@ -56,6 +63,8 @@ record MemoryBudget(long totalBytes) {
         double blockBytes = (double) storeDataBytes * INDEX_BYTES_PER_BLOCK / (TARGET_UTILIZATION * getMaxIndexBytes());
         double averageBits = TARGET_UTILIZATION * getMaxFilterBytes() * Byte.SIZE / Math.max(1, storeEntryCount);
         double bits = averageBits - LARGEST_RUN_PENALTY_BITS - Math.log(shardFraction) / Math.pow(Math.log(2), 2);
-        return new RunLayout((int) Math.max(MIN_BLOCK_BYTES, Math.min(MAX_BLOCK_BYTES, blockBytes)), Math.min(MAX_FILTER_BITS_PER_KEY, bits));
+        return new RunLayout(
+                (int) Math.max(MIN_BLOCK_BYTES, Math.min(MAX_BLOCK_BYTES, blockBytes)),
+                Math.min(MAX_FILTER_BITS_PER_KEY, bits));
     }
 }

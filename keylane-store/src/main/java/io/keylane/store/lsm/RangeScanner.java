@@ -1,14 +1,15 @@
 package io.keylane.store.lsm;
 
-import java.util.ArrayList;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.store.key.CursorMerger;
 import io.keylane.protocol.format.Entries;
-import java.util.List;
+import io.keylane.store.ScanRange;
+import io.keylane.store.key.CursorMerger;
+import io.keylane.store.key.SortedCursor;
 import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.Run;
-import io.keylane.store.ScanRange;
-import io.keylane.store.key.SortedCursor;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Reads one page of a range from the memtables and runs of a view. */
 final class RangeScanner {
     private RangeScanner() {}

@@ -3,6 +3,7 @@ package io.keylane.store.lsm;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Defers the reuse of memory and extents until every read that could have seen them has ended. A batch of reads costs
  * one entry and one exit, instead of a reference count for each memtable and run. Thread-safe.

@@ -1,27 +1,26 @@
 package io.keylane.store.lsm;
 
-import java.util.Arrays;
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
-import io.micrometer.core.instrument.Counter;
+import io.keylane.api.state.State;
 import io.keylane.store.key.CursorMerger;
-import io.keylane.protocol.format.EntryCursor;
-import io.keylane.store.key.Keys;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.keylane.store.key.SortedCursor;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunLayout;
 import io.keylane.store.run.RunWriter;
-import io.keylane.store.key.SortedCursor;
+import io.micrometer.core.instrument.Counter;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Merges memtables or runs into a new run, and drops what no read can need. Each background thread has its own. */
 final class RunMerger {
     private static final int BUFFER_BYTES = 288 << 10;
     private static final int CANCELLATION_CHECK_MASK = 1023;
+    private static final int SAMPLING_INTERVAL = 32;
+    private static final int MAX_SAMPLED_ENTRY_BYTES = 1024;
 
     private final StoreContext context;
     private final Counter writtenBytes;
-    private final ByteReader cellReader = new ByteReader(Keys.EMPTY);
-    private final EntryCursor cell = new EntryCursor();
     private ByteWriter buffer = new ByteWriter();
 
     RunMerger(StoreContext context, String meterName) {
@@ -35,8 +34,11 @@ final class RunMerger {
      * @param olderRuns all runs of the shard that are older than the sources; only their filters are used
      * @param watermark a watermark that is durable whenever the new run is
      */
-    @Nullable Run mergeSources(Shard shard, List<SortedCursor> sources, long maxEntryCount, Run[] olderRuns, long watermark) {
-        long olderEntryCount = Arrays.stream(olderRuns).mapToLong(run -> run.getStatistics().entryCount()).sum();
+    @Nullable
+    Run mergeSources(Shard shard, List<SortedCursor> sources, long maxEntryCount, Run[] olderRuns, long watermark) {
+        long olderEntryCount = Arrays.stream(olderRuns)
+                .mapToLong(run -> run.getStatistics().entryCount())
+                .sum();
         RunLayout layout = context.runs().planLayout(maxEntryCount, maxEntryCount + olderEntryCount);
         RunWriter writer = new RunWriter(context.file(), context.indexes(), layout, maxEntryCount, buffer);
         Run run = null;
@@ -75,9 +77,14 @@ final class RunMerger {
 
     private void copyEntry(SortedCursor entry, RunWriter writer, Run[] olderRuns, long watermark) {
         long hash = context.hasher().hashKey(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
-        cell.readCell(cellReader.reset(entry.getCellArray(), entry.getCellOffset(), entry.getCellLength()));
-        if (cell.isLive(watermark)) {
-            writer.addEntry(entry, hash, cell.getExpiry());
+        long expiry = entry.getExpiry();
+        if (!entry.isTombstone() && (expiry > watermark || expiry == State.NO_EXPIRY)) {
+            int entryBytes = writer.addEntry(entry, hash, expiry);
+            // A sample of the small entries is enough to estimate how much older data the run overwrites.
+            int weight = entryBytes < MAX_SAMPLED_ENTRY_BYTES ? SAMPLING_INTERVAL : 1;
+            if ((hash & (weight - 1)) == 0 && mayContainKey(olderRuns, hash)) {
+                writer.addOverwrittenBytes((long) weight * entryBytes);
+            }
         } else if (mayContainKey(olderRuns, hash)) {
             // A deleted or expired entry must go on hiding older values of its key.
             writer.addTombstone(entry, hash);

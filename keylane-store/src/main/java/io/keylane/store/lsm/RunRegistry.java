@@ -1,19 +1,20 @@
 package io.keylane.store.lsm;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
-import java.util.Comparator;
-import java.util.HashSet;
+import io.keylane.store.StoreException;
 import io.keylane.store.run.IndexCache;
-import java.util.LinkedHashSet;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunLayout;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
-import io.keylane.store.StoreException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * All runs that are still referenced, and the memory of their metadata. A run is referenced by its shard until a
  * manifest without it is durable, by snapshots, and by compactions. Thread-safe.
@@ -73,7 +74,8 @@ final class RunRegistry {
     }
 
     synchronized RunLayout planLayout(long runEntryCount, long shardEntryCount) {
-        return budget.planLayout(Math.max(entryCount, shardEntryCount), dataBytes, (runEntryCount + 1.0) / (shardEntryCount + 1.0));
+        return budget.planLayout(
+                Math.max(entryCount, shardEntryCount), dataBytes, (runEntryCount + 1.0) / (shardEntryCount + 1.0));
     }
 
     long getMetadataBytes() {
@@ -119,7 +121,9 @@ final class RunRegistry {
         }
         // The remainder is for new runs, until the next balancing.
         long availableBytes = budget.getMaxFilterBytes() - budget.getMaxFilterBytes() / 16;
-        for (Run run : runs.stream().sorted(Comparator.comparingLong(Run::getFilterBytes)).toList()) {
+        for (Run run : runs.stream()
+                .sorted(Comparator.comparingLong(Run::getFilterBytes))
+                .toList()) {
             availableBytes -= run.getFilterBytes();
             if (availableBytes < 0) {
                 unloadFilter(run);

@@ -1,12 +1,13 @@
 package io.keylane.store.lsm;
 
-import java.util.Arrays;
 import io.keylane.api.serialization.ByteWriter;
-import org.jspecify.annotations.Nullable;
-import io.keylane.store.run.Run;
 import io.keylane.store.ScanRange;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
+import io.keylane.store.run.Run;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A snapshot that consists of runs only, so it never holds memtable memory. If its shard has memtables, they are
  * sealed, and the first scan waits for their flush. The {@link StoreLock} guards the mutable fields.

@@ -1,12 +1,13 @@
 package io.keylane.store.lsm;
 
-import java.util.HashSet;
-import io.keylane.store.memtable.Memtable;
-import org.jspecify.annotations.Nullable;
-import io.keylane.store.run.Run;
-import java.util.Set;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.StoreException;
+import io.keylane.store.memtable.Memtable;
+import io.keylane.store.run.Run;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** The state of one shard. Changes hold the {@link StoreLock}; readers use only the volatile fields. */
 final class Shard {
     final long id;
@@ -18,7 +19,8 @@ final class Shard {
     ShardPosition flushedPosition = ShardPosition.INITIAL;
 
     /** The memtable that receives writes, which is the first of the view. */
-    @Nullable Memtable activeMemtable;
+    @Nullable
+    Memtable activeMemtable;
 
     /** The size of the last sealed memtable, as a forecast for the next. */
     Memtable.Size previousMemtableSize = Memtable.Size.ZERO;

@@ -1,19 +1,18 @@
 package io.keylane.store.lsm;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.keylane.store.StoreException;
-import java.util.concurrent.TimeUnit;
+
 /** The shards of a store. Changes hold the {@link StoreLock}. */
 final class ShardTable {
     /** Copied on write, so that readers take no lock. */
     @SuppressWarnings("NonApiType") // Only the implementation class has a typed clone().
     private volatile Long2ObjectOpenHashMap<Shard> shards = new Long2ObjectOpenHashMap<>();
 
-    @Nullable Shard findShard(long id) {
+    @Nullable
+    Shard findShard(long id) {
         return shards.get(id);
     }
 

@@ -1,11 +1,12 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.memtable.Memtable;
+import io.keylane.store.run.Run;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import io.keylane.store.memtable.Memtable;
 import org.jspecify.annotations.Nullable;
-import io.keylane.store.run.Run;
+
 /** The immutable lists of a shard's memtables and runs, newest first. Every memtable is newer than every run. */
 record ShardView(Memtable[] memtables, Run[] runs) {
     static final ShardView EMPTY = new ShardView(new Memtable[0], new Run[0]);

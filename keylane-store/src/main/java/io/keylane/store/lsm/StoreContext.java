@@ -1,17 +1,29 @@
 package io.keylane.store.lsm;
 
 import io.keylane.store.disk.DataFile;
-import io.keylane.store.run.IndexCache;
-import io.keylane.store.key.KeyHasher;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.keylane.store.disk.StoreDisk;
+import io.keylane.store.key.KeyHasher;
+import io.keylane.store.run.IndexCache;
+import io.micrometer.core.instrument.MeterRegistry;
+
 /** The parts of a store that its components share. */
-record StoreContext(StoreDisk disk, DataFile file, IndexCache indexes, KeyHasher hasher, MemoryBudget budget, StoreLock lock, ShardTable shards, RunRegistry runs, ReadEpochs readEpochs, MeterRegistry meters) {
+record StoreContext(
+        StoreDisk disk,
+        DataFile file,
+        IndexCache indexes,
+        KeyHasher hasher,
+        MemoryBudget budget,
+        StoreLock lock,
+        ShardTable shards,
+        RunRegistry runs,
+        ReadEpochs readEpochs,
+        MeterRegistry meters) {
     static StoreContext create(StoreDisk disk, KeyHasher hasher, MemoryBudget budget, MeterRegistry meters) {
         DataFile file = new DataFile(disk, meters);
         IndexCache indexes = new IndexCache(file, budget.getMaxIndexBytes());
         ReadEpochs readEpochs = new ReadEpochs();
         RunRegistry runs = new RunRegistry(budget, indexes, readEpochs);
-        return new StoreContext(disk, file, indexes, hasher, budget, new StoreLock(), new ShardTable(), runs, readEpochs, meters);
+        return new StoreContext(
+                disk, file, indexes, hasher, budget, new StoreLock(), new ShardTable(), runs, readEpochs, meters);
     }
 }

@@ -1,13 +1,14 @@
 package io.keylane.store.lsm;
 
-import java.util.Arrays;
-import io.keylane.store.key.KeyHasher;
-import java.util.List;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.keylane.store.run.Run;
-import java.security.SecureRandom;
-import io.keylane.store.disk.StoreDisk;
 import io.keylane.store.StoreException;
+import io.keylane.store.disk.StoreDisk;
+import io.keylane.store.key.KeyHasher;
+import io.keylane.store.run.Run;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
+
 /** Restores the shards of the durable manifest. Whatever else the data file holds is free space. */
 final class StoreLoader {
     private StoreLoader() {}
@@ -16,7 +17,9 @@ final class StoreLoader {
         Manifest manifest = readOrCreateManifest(disk);
         StoreContext context = StoreContext.create(disk, new KeyHasher(manifest.hashSeed()), budget, meters);
         for (Manifest.ShardEntry entry : manifest.shards()) {
-            Run[] runs = entry.runs().stream().map(reference -> Run.openRun(context.file(), context.indexes(), reference)).toArray(Run[]::new);
+            Run[] runs = entry.runs().stream()
+                    .map(reference -> Run.openRun(context.file(), context.indexes(), reference))
+                    .toArray(Run[]::new);
             Arrays.stream(runs).forEach(context.runs()::registerRun);
             try (var unused = context.lock().acquire()) {
                 Shard shard = context.shards().getOrCreateShard(entry.id());

@@ -1,12 +1,13 @@
 package io.keylane.store.lsm;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.locks.Condition;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.locks.ReentrantLock;
 import io.keylane.store.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The one lock under which a store's structure changes. No thread does I/O while it holds it. Releasing the lock wakes
  * exactly the threads whose conditions have become true, so no change needs to signal, and no thread wakes in vain.

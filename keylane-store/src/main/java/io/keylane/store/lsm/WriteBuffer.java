@@ -1,16 +1,17 @@
 package io.keylane.store.lsm;
 
-import java.util.ArrayDeque;
+import io.keylane.store.ShardPosition;
 import io.keylane.store.memtable.ChunkPool;
+import io.keylane.store.memtable.Memtable;
+import io.keylane.store.memtable.ParsedSegment;
 import io.micrometer.core.instrument.Counter;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.keylane.store.memtable.Memtable;
-import org.jspecify.annotations.Nullable;
-import io.keylane.store.memtable.ParsedSegment;
 import java.util.Set;
-import io.keylane.store.ShardPosition;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The memtables of all shards, within one budget. When it is nearly used up, the oldest memtable is sealed and queued
  * for flushing. Shards thus flush in turn: the load is even, and a memtable reaches twice the average size.
@@ -60,11 +61,16 @@ final class WriteBuffer {
 
     /** Seals memtables until an eighth of the budget is left for flushes in progress. Returns whether a write fits. */
     private boolean makeRoom() {
-        long maxBytes = context.budget().getMaxMemtableBytes(context.runs().getReservedBytes());
+        long maxBytes = getMaxBytes();
         while (activeBytes > maxBytes - maxBytes / 8) {
             sealMemtable(activeShards.iterator().next());
         }
+        chunks.limitFreeBytes(maxBytes - getMemoryBytes());
         return getMemoryBytes() <= maxBytes;
+    }
+
+    private long getMaxBytes() {
+        return context.budget().getMaxMemtableBytes(context.runs().getReservedBytes());
     }
 
     private Memtable getActiveMemtable(Shard shard) {
@@ -102,7 +108,8 @@ final class WriteBuffer {
     }
 
     /** Returns the oldest sealed memtable whose shard may get another run. It stays queued until it is flushed. */
-    @Nullable SealedMemtable findFlushableMemtable() {
+    @Nullable
+    SealedMemtable findFlushableMemtable() {
         for (SealedMemtable sealed : flushQueue) {
             Shard shard = sealed.shard();
             if (shard.view.runs().length < CompactionPolicy.MAX_RUN_COUNT || shard.corruption != null) {
@@ -124,6 +131,7 @@ final class WriteBuffer {
     void removeFlushedMemtable(SealedMemtable sealed) {
         flushQueue.remove(sealed);
         sealedBytes -= sealed.memtable().getMemoryBytes();
+        chunks.limitFreeBytes(getMaxBytes() - getMemoryBytes());
     }
 
     long getMemoryBytes() {

@@ -1,6 +1,7 @@
 package io.keylane.store.memtable;
 
 import java.util.Arrays;
+
 /** The address and partition of each entry of a memtable, oldest first. One thread appends; any reads what is published. */
 final class AppendOrder {
     private volatile int[] addresses = {};

@@ -1,8 +1,9 @@
 package io.keylane.store.memtable;
 
-import java.util.Arrays;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.store.key.Keys;
+import java.util.Arrays;
+
 /**
  * Append-only memory for entries. An entry's address is its chunk index and offset. A large entry has its own chunk.
  * One thread appends; another may read an entry once its address has been safely published.
@@ -107,7 +108,8 @@ final class EntryArena {
     /** Loads the start of the entry into the CPU cache. The caller must consume the result. */
     long prefetchEntry(int address) {
         byte[] chunk = getChunk(address);
-        return chunk[getOffset(address)] + chunk[Math.min(chunk.length - 1, getOffset(address) + CACHE_LINE_BYTES)];
+        return (long) chunk[getOffset(address)]
+                + chunk[Math.min(chunk.length - 1, getOffset(address) + CACHE_LINE_BYTES)];
     }
 
     /** The caller must consume the result. */

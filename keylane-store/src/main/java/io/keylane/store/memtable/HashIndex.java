@@ -2,6 +2,7 @@ package io.keylane.store.memtable;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+
 /**
  * Maps each key of an arena to the address of its newest entry, by linear probing. A slot holds the high half of the
  * key's hash and the address plus one. One thread writes, and any thread reads without a lock.

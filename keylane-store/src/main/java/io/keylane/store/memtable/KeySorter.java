@@ -1,8 +1,9 @@
 package io.keylane.store.memtable;
 
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.keylane.store.key.Keys;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
 /**
  * Sorts entry addresses by key with a stable most-significant-digit radix sort. It works on an array of
  * {@link Keys#readWord key words}, and reads the keys again only for a range whose words are all equal.

@@ -2,6 +2,7 @@ package io.keylane.store.memtable;
 
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+
 /**
  * The key order of one partition of a memtable. A scan sorts the entries that were appended since the previous scan and
  * merges them in, so each entry is sorted once, by a scan or by the flush. A returned array is never modified.
@@ -40,10 +41,16 @@ final class LazySortedIndex {
             // An exponential search costs the logarithm of the distance from the previous addition.
             int low = next;
             int step = 1;
-            for (; low + step <= sorted.length && arena.compareEntries(sorted[low + step - 1], address) < 0; step *= 2) {
+            for (;
+                    low + step <= sorted.length && arena.compareEntries(sorted[low + step - 1], address) < 0;
+                    step *= 2) {
                 low += step;
             }
-            int end = findFirstNotBelow(sorted, low, Math.min(low + step - 1, sorted.length), other -> arena.compareEntries(other, address) < 0);
+            int end = findFirstNotBelow(
+                    sorted,
+                    low,
+                    Math.min(low + step - 1, sorted.length),
+                    other -> arena.compareEntries(other, address) < 0);
             System.arraycopy(sorted, next, merged, mergedCount, end - next);
             mergedCount += end - next;
             merged[mergedCount++] = address;

@@ -1,11 +1,12 @@
 package io.keylane.store.memtable;
 
-import java.util.Arrays;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
+import java.util.Arrays;
+
 /**
  * The entries that one shard received since its last flush, with a hash index for lookups. The key order is computed
  * only on demand, separately for each first key byte, so a scan of timers or of one state sorts nothing else.
@@ -115,7 +116,11 @@ public final class Memtable {
 
     /** Includes the key order, as if all partitions were sorted. For the appending thread, or after the last append. */
     public long getMemoryBytes() {
-        return FIXED_MEMORY_BYTES + arena.getAllocatedBytes() + hashIndex.getMemoryBytes() + appendOrder.getMemoryBytes() + (long) Integer.BYTES * hashIndex.getKeyCount();
+        return FIXED_MEMORY_BYTES
+                + arena.getAllocatedBytes()
+                + hashIndex.getMemoryBytes()
+                + appendOrder.getMemoryBytes()
+                + (long) Integer.BYTES * hashIndex.getKeyCount();
     }
 
     public void recycleMemory() {
@@ -138,7 +143,16 @@ public final class Memtable {
             this.lastPartition = lastPartition;
             partition = fromKey.length == 0 ? 0 : getPartition(fromKey[0]);
             addresses = partitions[partition].getSortedAddresses();
-            nextIndex = LazySortedIndex.findFirstNotBelow(addresses, 0, addresses.length, address -> arena.compareKey(address, fromKey, 0, fromKey.length) < 0);
+            nextIndex = LazySortedIndex.findFirstNotBelow(
+                    addresses,
+                    0,
+                    addresses.length,
+                    address -> arena.compareKey(address, fromKey, 0, fromKey.length) < 0);
+        }
+
+        @Override
+        public long getExpiry() {
+            return entry.getExpiry();
         }
 
         @Override

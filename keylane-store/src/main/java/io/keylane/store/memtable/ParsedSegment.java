@@ -1,9 +1,10 @@
 package io.keylane.store.memtable;
 
-import java.util.Arrays;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.store.key.KeyHasher;
+import java.util.Arrays;
+
 /** The entry boundaries and key hashes of a segment. Parsing comes first, so a malformed segment changes nothing. */
 public final class ParsedSegment {
     private static final int INITIAL_CAPACITY = 1024;
@@ -37,7 +38,8 @@ public final class ParsedSegment {
             cursor.readEntry(reader);
             endOffsets[count] = reader.getPosition();
             hashes[count] = hasher.hashKey(entries, cursor.getKeyOffset(), cursor.getKeyLength());
-            partitions[count] = (byte) (cursor.getKeyLength() == 0 ? 0 : Memtable.getPartition(entries[cursor.getKeyOffset()]));
+            partitions[count] =
+                    (byte) (cursor.getKeyLength() == 0 ? 0 : Memtable.getPartition(entries[cursor.getKeyOffset()]));
         }
         entryCount = count;
     }

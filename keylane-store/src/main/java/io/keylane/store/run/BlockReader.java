@@ -5,6 +5,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.key.Keys;
+
 /**
  * Reads blocks into a reusable buffer, and decodes their entries. Not thread-safe.
  *
@@ -77,7 +78,11 @@ final class BlockReader {
         while (readEntry() && sharedLength >= matchedLength) {
             if (sharedLength == matchedLength) {
                 int index = 0;
-                for (; index < suffixLength && matchedLength < length && buffer[suffixOffset + index] == key[offset + matchedLength]; index++) {
+                for (;
+                        index < suffixLength
+                                && matchedLength < length
+                                && buffer[suffixOffset + index] == key[offset + matchedLength];
+                        index++) {
                     matchedLength++;
                 }
                 if (matchedLength == length) {
@@ -86,7 +91,8 @@ final class BlockReader {
                     }
                     return index == suffixLength;
                 }
-                if (index < suffixLength && Byte.compareUnsigned(buffer[suffixOffset + index], key[offset + matchedLength]) > 0) {
+                if (index < suffixLength
+                        && Byte.compareUnsigned(buffer[suffixOffset + index], key[offset + matchedLength]) > 0) {
                     return false;
                 }
             }

@@ -1,9 +1,10 @@
 package io.keylane.store.run;
 
-import java.nio.ByteBuffer;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
+import java.nio.ByteBuffer;
+
 /** A Bloom filter in which all bits of a key are in two adjacent words, so that a query takes one cache miss. */
 final class BloomFilter {
     /** The filter of a run whose filter is not in memory. */
@@ -78,8 +79,10 @@ final class BloomFilter {
 
     /** On disk, a filter is a sequence of pages, each with its words and a checksum. */
     static long getDiskBytes(int wordCount) {
-        long fullPageCount = (wordCount - 1) / PAGE_WORD_COUNT;
-        return fullPageCount * PAGE_BYTES + (wordCount - fullPageCount * PAGE_WORD_COUNT) * Long.BYTES + Checksums.BYTES;
+        long fullPageCount = (wordCount - 1L) / PAGE_WORD_COUNT;
+        return fullPageCount * PAGE_BYTES
+                + (wordCount - fullPageCount * PAGE_WORD_COUNT) * Long.BYTES
+                + Checksums.BYTES;
     }
 
     void writeTo(DataFile file, long address, int salt, ByteWriter buffer) {
@@ -97,7 +100,8 @@ final class BloomFilter {
         long[] words = new long[wordCount];
         for (int start = 0, page = 0; start < wordCount; start += PAGE_WORD_COUNT, page++) {
             int count = Math.min(PAGE_WORD_COUNT, wordCount - start);
-            byte[] bytes = file.readVerifiedBytes(address + (long) page * PAGE_BYTES, count * Long.BYTES + Checksums.BYTES, salt + page);
+            byte[] bytes = file.readVerifiedBytes(
+                    address + (long) page * PAGE_BYTES, count * Long.BYTES + Checksums.BYTES, salt + page);
             ByteBuffer.wrap(bytes).asLongBuffer().get(words, start, count);
         }
         return new BloomFilter(words, bitsPerWord);

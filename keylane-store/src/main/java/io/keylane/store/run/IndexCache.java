@@ -1,9 +1,10 @@
 package io.keylane.store.run;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.keylane.store.disk.DataFile;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
 /** Keeps table indexes in memory within a budget, with second-chance eviction. A hit takes no lock. Thread-safe. */
 public final class IndexCache {
     private final DataFile file;
@@ -24,7 +25,8 @@ public final class IndexCache {
     byte[] getIndex(Table table) {
         byte[] index = table.getCachedIndex();
         if (index == null) {
-            index = file.readVerifiedBytes(table.address + table.dataBytes, table.indexBytes, table.getSalt(table.dataBytes));
+            index = file.readVerifiedBytes(
+                    table.address + table.dataBytes, table.indexBytes, table.getSalt(table.dataBytes));
             addIndex(table, index);
         }
         return index;

@@ -1,12 +1,12 @@
 package io.keylane.store.run;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.keylane.api.serialization.ByteReader;
-import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.disk.DataFile;
-import java.util.List;
 import io.keylane.store.key.SortedCursor;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
 /** An immutable sorted sequence of one shard's entries. Any thread may read it, until {@link #freeExtents}. */
 public final class Run {
     /** Approximate heap sizes of the objects of a run and of a table. */
@@ -87,7 +87,12 @@ public final class Run {
     }
 
     public void loadFilter() {
-        filter = BloomFilter.readFrom(file, getFilterAddress(reference), ~reference.salt(), directory.filterWordCount(), directory.filterBitsPerWord());
+        filter = BloomFilter.readFrom(
+                file,
+                getFilterAddress(reference),
+                ~reference.salt(),
+                directory.filterWordCount(),
+                directory.filterBitsPerWord());
     }
 
     static long getFilterAddress(RunReference reference) {

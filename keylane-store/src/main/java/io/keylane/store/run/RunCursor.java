@@ -1,14 +1,18 @@
 package io.keylane.store.run;
 
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.store.key.SortedCursor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import io.keylane.store.key.SortedCursor;
+
 /** Iterates over a run. Its first read is one block, and each further read is larger, up to a limit. */
 final class RunCursor extends SortedCursor {
     private static final int MAX_READ_BYTES = 64 << 10;
 
     private final Run run;
     private final BlockReader blocks = new BlockReader();
+    private final EntryCursor cell = new EntryCursor();
     private byte @Nullable [] lowerBound;
     private int tableNumber;
     private byte[] index;
@@ -48,6 +52,12 @@ final class RunCursor extends SortedCursor {
             }
         }
         return false;
+    }
+
+    @Override
+    public long getExpiry() {
+        cell.readCell(new ByteReader(cellArray, cellOffset, cellLength));
+        return cell.getExpiry();
     }
 
     private boolean openNextBlock() {

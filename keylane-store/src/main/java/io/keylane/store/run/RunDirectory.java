@@ -4,8 +4,10 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.disk.DataFile;
 import java.util.stream.IntStream;
+
 /** The part of a run that is always in memory. On disk it has a checksum, and the filter starts on the next page. */
-record RunDirectory(Table[] tables, byte[] tableIndex, RunStatistics statistics, int filterWordCount, int filterBitsPerWord) {
+record RunDirectory(
+        Table[] tables, byte[] tableIndex, RunStatistics statistics, int filterWordCount, int filterBitsPerWord) {
     void writeTo(ByteWriter writer) {
         writer.writeVarLong(tables.length);
         for (Table table : tables) {
@@ -21,13 +23,23 @@ record RunDirectory(Table[] tables, byte[] tableIndex, RunStatistics statistics,
 
     static RunDirectory readFrom(ByteReader reader, int runSalt) {
         Table[] tables = IntStream.range(0, reader.readVarInt())
-                .mapToObj(index -> new Table(reader.readVarLong(), reader.readVarInt(), reader.readVarInt(), Table.computeSalt(runSalt, index)))
+                .mapToObj(index -> new Table(
+                        reader.readVarLong(),
+                        reader.readVarInt(),
+                        reader.readVarInt(),
+                        Table.computeSalt(runSalt, index)))
                 .toArray(Table[]::new);
-        return new RunDirectory(tables, reader.readSizedBytes(), RunStatistics.readFrom(reader), reader.readVarInt(), reader.readVarInt());
+        return new RunDirectory(
+                tables,
+                reader.readSizedBytes(),
+                RunStatistics.readFrom(reader),
+                reader.readVarInt(),
+                reader.readVarInt());
     }
 
     /** Returns the length of the extent that holds the directory and the filter. */
     long getExtentBytes(int directoryBytes) {
-        return DataFile.roundToPages(directoryBytes) + (filterWordCount == 0 ? 0 : BloomFilter.getDiskBytes(filterWordCount));
+        return DataFile.roundToPages(directoryBytes)
+                + (filterWordCount == 0 ? 0 : BloomFilter.getDiskBytes(filterWordCount));
     }
 }

@@ -1,9 +1,10 @@
 package io.keylane.store.run;
 
 import io.keylane.api.serialization.ByteWriter;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Point lookups in runs. Those of a group of keys can be announced first, so that their index searches overlap their
  * cache misses. Announcing reads nothing from the disk. Not thread-safe.

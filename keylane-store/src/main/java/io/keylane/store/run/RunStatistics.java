@@ -1,19 +1,22 @@
 package io.keylane.store.run;
 
-import java.util.Arrays;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
-import java.util.stream.LongStream;
 import io.keylane.api.state.State;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
 /**
  * What compaction needs to know about a run. {@code expirySamples} holds the expiry times of the entries at evenly
- * spaced byte offsets, in ascending order.
+ * spaced byte offsets, in ascending order. {@code overwrittenBytes} estimates the older values that the run's values replace.
  */
-public record RunStatistics(long entryCount, long tombstoneCount, long dataBytes, long[] expirySamples) {
+public record RunStatistics(
+        long entryCount, long tombstoneCount, long dataBytes, long overwrittenBytes, long[] expirySamples) {
     /** Estimates the bytes of the entries that are expired at {@code watermark}. */
     public long estimateExpiredBytes(long watermark) {
         int expiredCount = 0;
-        while (expiredCount < expirySamples.length && expirySamples[expiredCount] <= Math.min(watermark, State.NO_EXPIRY - 1)) {
+        while (expiredCount < expirySamples.length
+                && expirySamples[expiredCount] <= Math.min(watermark, State.NO_EXPIRY - 1)) {
             expiredCount++;
         }
         return dataBytes * expiredCount / expirySamples.length;
@@ -23,12 +26,20 @@ public record RunStatistics(long entryCount, long tombstoneCount, long dataBytes
         writer.writeVarLong(entryCount);
         writer.writeVarLong(tombstoneCount);
         writer.writeVarLong(dataBytes);
+        writer.writeVarLong(overwrittenBytes);
         writer.writeVarLong(expirySamples.length);
         Arrays.stream(expirySamples).forEach(writer::writeLong);
     }
 
     static RunStatistics readFrom(ByteReader reader) {
-        return new RunStatistics(reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), LongStream.range(0, reader.readVarInt()).map(index -> reader.readLong()).toArray());
+        return new RunStatistics(
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                LongStream.range(0, reader.readVarInt())
+                        .map(index -> reader.readLong())
+                        .toArray());
     }
 
     static final class Builder {
@@ -38,6 +49,11 @@ public record RunStatistics(long entryCount, long tombstoneCount, long dataBytes
         private long entryCount;
         private long tombstoneCount;
         private long dataBytes;
+        private long overwrittenBytes;
+
+        void addOverwrittenBytes(long byteCount) {
+            overwrittenBytes += byteCount;
+        }
 
         void addEntry(int entryBytes, long expiry, boolean isTombstone) {
             entryCount++;
@@ -57,7 +73,12 @@ public record RunStatistics(long entryCount, long tombstoneCount, long dataBytes
         }
 
         RunStatistics build() {
-            return new RunStatistics(entryCount, tombstoneCount, dataBytes, Arrays.stream(samples, 0, sampleCount).sorted().toArray());
+            return new RunStatistics(
+                    entryCount,
+                    tombstoneCount,
+                    dataBytes,
+                    overwrittenBytes,
+                    Arrays.stream(samples, 0, sampleCount).sorted().toArray());
         }
     }
 }

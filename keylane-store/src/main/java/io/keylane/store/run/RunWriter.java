@@ -1,22 +1,20 @@
 package io.keylane.store.run;
 
-import java.util.ArrayList;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.state.State;
+import io.keylane.protocol.format.Entries;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
-import io.keylane.protocol.format.Entries;
 import io.keylane.store.key.Keys;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.keylane.store.key.SortedCursor;
-import io.keylane.api.state.State;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
 /** Writes one run from entries with ascending keys. It does not sync. Not thread-safe. */
 public final class RunWriter {
     private static final int TABLE_BYTES = 248 << 10;
-
-    /** A table of this size also ends where the first key byte changes, which keeps the index's common prefix long. */
-    private static final int MIN_TABLE_BYTES = 32 << 10;
 
     private final DataFile file;
     private final IndexCache indexes;
@@ -42,11 +40,17 @@ public final class RunWriter {
         buffer.truncate(0);
     }
 
-    /** Adds the current entry of {@code source}. {@code hash} and {@code expiry} are those of its key and cell. */
-    public void addEntry(SortedCursor source, long hash, long expiry) {
+    /** Adds the current entry of {@code source}, whose key has {@code hash}, and returns the bytes that it takes. */
+    public int addEntry(SortedCursor source, long hash, long expiry) {
         int start = writeKey(source, hash, source.getCellLength());
         buffer.writeBytes(source.getCellArray(), source.getCellOffset(), source.getCellLength());
         statistics.addEntry(buffer.getSize() - start, expiry, false);
+        return buffer.getSize() - start;
+    }
+
+    /** Adds to the estimate of the bytes in older runs that this run's values replace. */
+    public void addOverwrittenBytes(long byteCount) {
+        statistics.addOverwrittenBytes(byteCount);
     }
 
     /** Adds a tombstone for the current key of {@code source}. */
@@ -63,7 +67,8 @@ public final class RunWriter {
         int length = source.getKeyLength();
         int sharedLength = Keys.getCommonPrefixLength(previousKey, 0, previousKeyLength, key, offset, length);
         int size = buffer.getSize();
-        boolean isTableFull = size >= (sharedLength == 0 ? MIN_TABLE_BYTES : TABLE_BYTES);
+        // A table also ends where the first key byte changes, which keeps the common prefix of its index long.
+        boolean isTableFull = size >= (sharedLength == 0 ? layout.blockBytes() : TABLE_BYTES);
         if (size == 0 || isTableFull || size - blockStart + cellLength > layout.blockBytes()) {
             // The separator is the shortest prefix of the key that is above the previous key.
             startBlock(key, offset, Math.min(length, sharedLength + 1), isTableFull);
@@ -116,7 +121,11 @@ public final class RunWriter {
         int dataBytes = buffer.getSize();
         byte[] index = blockIndex.buildIndex(dataBytes);
         int indexBytes = index.length + Checksums.BYTES;
-        Table table = new Table(file.allocateExtent((long) dataBytes + indexBytes), dataBytes, indexBytes, Table.computeSalt(salt, tables.size()));
+        Table table = new Table(
+                file.allocateExtent((long) dataBytes + indexBytes),
+                dataBytes,
+                indexBytes,
+                Table.computeSalt(salt, tables.size()));
         tables.add(table);
         buffer.writeBytes(index);
         Checksums.appendChecksum(buffer, dataBytes, table.getSalt(dataBytes));
@@ -132,12 +141,20 @@ public final class RunWriter {
         }
         finishTable();
         RunStatistics runStatistics = statistics.build();
-        BloomFilter finalFilter = filter == null ? BloomFilter.MATCH_ALL : filter.shrinkTo(0.75 * layout.filterBitsPerKey() * runStatistics.entryCount());
-        RunDirectory directory = new RunDirectory(tables.toArray(new Table[0]), tableIndex.buildIndex(0), runStatistics, filter == null ? 0 : finalFilter.getWordCount(), finalFilter.getBitsPerWord());
+        BloomFilter finalFilter = filter == null
+                ? BloomFilter.MATCH_ALL
+                : filter.shrinkTo(0.75 * layout.filterBitsPerKey() * runStatistics.entryCount());
+        RunDirectory directory = new RunDirectory(
+                tables.toArray(new Table[0]),
+                tableIndex.buildIndex(0),
+                runStatistics,
+                filter == null ? 0 : finalFilter.getWordCount(),
+                finalFilter.getBitsPerWord());
         directory.writeTo(buffer);
         Checksums.appendChecksum(buffer, 0, salt);
         int directoryBytes = buffer.getSize();
-        RunReference reference = new RunReference(file.allocateExtent(directory.getExtentBytes(directoryBytes)), directoryBytes, salt);
+        RunReference reference =
+                new RunReference(file.allocateExtent(directory.getExtentBytes(directoryBytes)), directoryBytes, salt);
         file.writePages(reference.address(), buffer);
         if (filter != null) {
             finalFilter.writeTo(file, Run.getFilterAddress(reference), ~salt, buffer);

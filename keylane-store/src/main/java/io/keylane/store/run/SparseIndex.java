@@ -1,11 +1,12 @@
 package io.keylane.store.run;
 
-import java.nio.ByteOrder;
 import io.keylane.api.serialization.ByteWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.keylane.store.key.Keys;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /**
  * Finds the part (a block of a table, or a table of a run) that may hold a key. Part {@code i} holds the keys from
  * separator {@code i} on; the first separator is ignored. An index is one array, in memory as on disk:
@@ -48,7 +49,8 @@ final class SparseIndex {
     static int findPart(byte[] index, byte[] key, int offset, int length) {
         int partCount = getPartCount(index);
         int prefixLength = getPrefixLength(index);
-        int comparison = Keys.compareKeys(key, offset, Math.min(length, prefixLength), index, HEADER_BYTES, prefixLength);
+        int comparison =
+                Keys.compareKeys(key, offset, Math.min(length, prefixLength), index, HEADER_BYTES, prefixLength);
         if (comparison != 0) {
             return comparison < 0 ? 0 : partCount - 1;
         }
@@ -58,7 +60,7 @@ final class SparseIndex {
         for (int high = partCount; high - low > 1; ) {
             int middle = (low + high) >>> 1;
             long word = (long) LONG_VIEW.get(index, HEADER_BYTES + prefixLength + middle * Long.BYTES);
-            boolean isAtOrAfter = word == keyWord && Keys.hasTail(word)
+            boolean isAtOrAfter = (word == keyWord && Keys.hasTail(word))
                     ? compareTail(index, middle, key, offset + prefixLength + Keys.WORD_KEY_BYTES, end) <= 0
                     : word + Long.MIN_VALUE <= keyWord + Long.MIN_VALUE;
             if (isAtOrAfter) {
@@ -105,7 +107,8 @@ final class SparseIndex {
             int prefixLength = 0;
             if (partCount > 1) {
                 int lastStart = separatorEnds.getInt(partCount - 2);
-                prefixLength = Keys.getCommonPrefixLength(keys, 0, separatorEnds.getInt(1), keys, lastStart, separators.getSize() - lastStart);
+                prefixLength = Keys.getCommonPrefixLength(
+                        keys, 0, separatorEnds.getInt(1), keys, lastStart, separators.getSize() - lastStart);
             }
             int tailsOffset = HEADER_BYTES + prefixLength + (2 * partCount + 1) * Long.BYTES;
             ByteWriter index = new ByteWriter(tailsOffset + separators.getSize());

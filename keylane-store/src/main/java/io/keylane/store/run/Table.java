@@ -1,6 +1,7 @@
 package io.keylane.store.run;
 
 import org.jspecify.annotations.Nullable;
+
 /** One extent of a run: blocks, then their {@link SparseIndex} with a checksum. The index is paged in and out. */
 final class Table {
     final long address;
@@ -14,8 +15,11 @@ final class Table {
     /** Written under the monitor of the {@link IndexCache}, as are the list links. */
     volatile byte @Nullable [] cachedIndex;
 
-    @Nullable Table older;
-    @Nullable Table newer;
+    @Nullable
+    Table older;
+
+    @Nullable
+    Table newer;
 
     /** A hint for eviction, so races are harmless. */
     boolean isReferenced;

@@ -1,13 +1,15 @@
 package io.keylane.store.disk;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.store.StoreException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
-import io.keylane.store.StoreException;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class ExtentAllocatorTest {
     private static final int PAGE_BYTES = ExtentAllocator.PAGE_BYTES;
 
@@ -23,7 +25,8 @@ class ExtentAllocatorTest {
             if (random.nextInt(200) >= extents.size()) {
                 int pageCount = 1 + random.nextInt(random.nextBoolean() ? 8 : 300);
                 int firstPage = findFreeRange(usedPages, pageCount);
-                assertThat(allocator.allocateExtent((long) pageCount * PAGE_BYTES - 1)).isEqualTo((long) firstPage * PAGE_BYTES);
+                assertThat(allocator.allocateExtent((long) pageCount * PAGE_BYTES - 1))
+                        .isEqualTo((long) firstPage * PAGE_BYTES);
                 usedPages.set(firstPage, firstPage + pageCount);
                 extents.add(new Extent(firstPage, pageCount));
             } else {
@@ -37,7 +40,9 @@ class ExtentAllocatorTest {
 
     private static int findFreeRange(BitSet usedPages, int pageCount) {
         int start = usedPages.nextClearBit(0);
-        for (int end = usedPages.nextSetBit(start); end >= 0 && end - start < pageCount; end = usedPages.nextSetBit(start)) {
+        for (int end = usedPages.nextSetBit(start);
+                end >= 0 && end - start < pageCount;
+                end = usedPages.nextSetBit(start)) {
             start = usedPages.nextClearBit(end);
         }
         return start;
@@ -48,6 +53,7 @@ class ExtentAllocatorTest {
         ExtentAllocator allocator = new ExtentAllocator();
         allocator.reserveExtent(2L * PAGE_BYTES, PAGE_BYTES);
 
-        assertThatThrownBy(() -> allocator.reserveExtent(PAGE_BYTES, PAGE_BYTES + 1)).isInstanceOf(StoreException.class);
+        assertThatThrownBy(() -> allocator.reserveExtent(PAGE_BYTES, PAGE_BYTES + 1))
+                .isInstanceOf(StoreException.class);
     }
 }

@@ -1,15 +1,17 @@
 package io.keylane.store.lsm;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.keylane.store.run.RunStatistics;
-import io.keylane.api.state.State;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.state.State;
+import io.keylane.store.run.RunStatistics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class CompactionPolicyTest {
     private static RunStatistics createRun(long dataBytes) {
-        return new RunStatistics(dataBytes / 50, 0, dataBytes, new long[] {State.NO_EXPIRY});
+        return new RunStatistics(dataBytes / 50, 0, dataBytes, 0, new long[] {State.NO_EXPIRY});
     }
 
     @Test
@@ -26,20 +28,23 @@ class CompactionPolicyTest {
                 runs.add(0, createRun(mergedBytes));
                 writtenBytes += mergedBytes;
             }
-            assertThat(runs).hasSizeLessThan(18);
+            assertThat(runs).hasSizeLessThan(24);
         }
-        assertThat(writtenBytes).isLessThan(6 * 1000 * flushBytes);
+        assertThat(writtenBytes).isLessThan(9 * 500 * flushBytes);
     }
 
     @Test
     void mergesManyRunsWhoseSizesNeverMeetTheRatio() {
-        List<RunStatistics> runs = IntStream.range(0, 30).mapToObj(age -> createRun((1L << 20) << age)).toList();
+        List<RunStatistics> runs = IntStream.range(0, 34)
+                .mapToObj(age -> createRun((1L << 20) << age))
+                .toList();
 
-        assertThat(CompactionPolicy.chooseRunCount(runs, 29, 0)).isEqualTo(14);
+        assertThat(CompactionPolicy.chooseRunCount(runs, 33, 0)).isEqualTo(16);
     }
 
     @Test
     void neverExpiresEntriesWithoutExpiryAtFinalWatermark() {
-        assertThat(CompactionPolicy.hasExcessGarbage(List.of(createRun(1 << 20)), Long.MAX_VALUE)).isFalse();
+        assertThat(CompactionPolicy.hasExcessGarbage(List.of(createRun(1 << 20)), Long.MAX_VALUE))
+                .isFalse();
     }
 }

@@ -1,24 +1,26 @@
 package io.keylane.store.lsm;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import io.keylane.store.disk.FileStoreDisk;
-import java.util.concurrent.Future;
-import java.util.stream.IntStream;
-import java.nio.file.Path;
-import io.keylane.store.StoreFixtures.Segment;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.keylane.store.StateStore;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.flushShard;
 import static io.keylane.store.StoreFixtures.readValue;
 import static io.keylane.store.StoreFixtures.scanShard;
 import static io.keylane.store.StoreFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.store.StateStore;
+import io.keylane.store.StoreFixtures.Segment;
+import io.keylane.store.disk.FileStoreDisk;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class LsmConcurrencyTest {
     private static final int KEY_COUNT = 2000;
     private static final int KEYS_PER_SEGMENT = 100;
@@ -47,7 +49,8 @@ class LsmConcurrencyTest {
         ExecutorService executor = Executors.newCachedThreadPool();
         AtomicBoolean isDone = new AtomicBoolean();
         AtomicReference<Thread> interruptedThread = new AtomicReference<>();
-        try (StateStore store = LsmStateStore.open(new FileStoreDisk(directory), 512 << 10, new SimpleMeterRegistry())) {
+        try (StateStore store =
+                LsmStateStore.open(new FileStoreDisk(directory), 512 << 10, new SimpleMeterRegistry())) {
             IntStream.rangeClosed(1, CYCLE_EPOCH_COUNT).forEach(epoch -> applyEpoch(store, epoch));
             Future<?> pointReader = executor.submit(() -> {
                 interruptedThread.set(Thread.currentThread());
@@ -60,7 +63,9 @@ class LsmConcurrencyTest {
             Future<?> scanner = executor.submit(() -> {
                 while (!isDone.get()) {
                     long epoch = store.getPosition(0).checkpoint().epoch();
-                    assertThat(scanShard(store, 0)).hasSize(KEY_COUNT).allSatisfy((key, value) -> checkValue(key, value, epoch));
+                    assertThat(scanShard(store, 0))
+                            .hasSize(KEY_COUNT)
+                            .allSatisfy((key, value) -> checkValue(key, value, epoch));
                 }
             });
             waitUntil(() -> interruptedThread.get() != null);

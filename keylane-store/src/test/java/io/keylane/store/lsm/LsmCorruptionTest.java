@@ -1,26 +1,5 @@
 package io.keylane.store.lsm;
 
-import java.util.Arrays;
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.api.serialization.ByteWriter;
-import io.keylane.store.disk.Checksums;
-import io.keylane.store.disk.FileStoreDisk;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import io.keylane.api.serialization.MalformedBytesException;
-import java.util.Map;
-import java.nio.file.Path;
-import java.io.RandomAccessFile;
-import io.keylane.store.StoreFixtures.Segment;
-import io.keylane.store.ShardPosition;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.util.SplittableRandom;
-import io.keylane.store.StateStore;
-import io.keylane.store.disk.StoreDisk;
-import io.keylane.store.StoreException;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.flushShard;
 import static io.keylane.store.StoreFixtures.readValue;
@@ -28,6 +7,29 @@ import static io.keylane.store.StoreFixtures.scanShard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.StateStore;
+import io.keylane.store.StoreException;
+import io.keylane.store.StoreFixtures.Segment;
+import io.keylane.store.disk.Checksums;
+import io.keylane.store.disk.FileStoreDisk;
+import io.keylane.store.disk.StoreDisk;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class LsmCorruptionTest {
     private static final long CACHE_BYTES = 4 << 20;
 
@@ -55,7 +57,8 @@ class LsmCorruptionTest {
     }
 
     private static void assertCorruption(Throwable failure) {
-        assertThat(failure).isInstanceOfSatisfying(StoreException.class, e -> assertThat(e.isCorruption()).isTrue());
+        assertThat(failure).isInstanceOfSatisfying(StoreException.class, e -> assertThat(e.isCorruption())
+                .isTrue());
     }
 
     @Test
@@ -67,7 +70,8 @@ class LsmCorruptionTest {
             SimulatedStoreDisk disk = original.copyAfterPowerLoss(random);
             disk.flipBit(address, random.nextInt(Byte.SIZE));
             try (StateStore store = openStore(disk)) {
-                expectedValues.forEach((key, value) -> assertThat(readValue(store, 0, key)).isEqualTo(value));
+                expectedValues.forEach(
+                        (key, value) -> assertThat(readValue(store, 0, key)).isEqualTo(value));
                 assertThat(scanShard(store, 0)).isEqualTo(expectedValues);
             } catch (StoreException e) {
                 assertCorruption(e);
@@ -83,7 +87,10 @@ class LsmCorruptionTest {
         SimulatedStoreDisk otherDisk = new SimulatedStoreDisk();
         for (SimulatedStoreDisk target : List.of(disk, otherDisk)) {
             try (StateStore store = openStore(target)) {
-                store.applySegment(0, createPosition(1), new Segment().put("a", target == disk ? "new" : "old").encode());
+                store.applySegment(
+                        0,
+                        createPosition(1),
+                        new Segment().put("a", target == disk ? "new" : "old").encode());
                 flushShard(store, 0);
             }
         }
@@ -103,7 +110,8 @@ class LsmCorruptionTest {
         disk.flipBit(3000, 0);
         try (StateStore store = openStore(disk)) {
             for (int epoch = 3; epoch < 3 + 2 * CompactionPolicy.MAX_RUN_COUNT; epoch++) {
-                store.applySegment(0, createPosition(epoch), new Segment().put("z", "1").encode());
+                store.applySegment(
+                        0, createPosition(epoch), new Segment().put("z", "1").encode());
                 flushShard(store, 0);
             }
             store.applySegment(1, createPosition(1), new Segment().put("a", "1").encode());
@@ -120,7 +128,8 @@ class LsmCorruptionTest {
     @Test
     void refusesTruncatedDataFile(@TempDir Path directory) throws IOException {
         fillStore(new FileStoreDisk(directory));
-        try (RandomAccessFile file = new RandomAccessFile(directory.resolve("data").toFile(), "rw")) {
+        try (RandomAccessFile file =
+                new RandomAccessFile(directory.resolve("data").toFile(), "rw")) {
             for (long length = file.length() - 1; length >= 0; length -= 1000) {
                 file.setLength(length);
                 assertCorruption(catchThrowable(() -> openStore(new FileStoreDisk(directory))));
@@ -164,7 +173,9 @@ class LsmCorruptionTest {
             disk.replaceManifest(mutated.toByteArray());
 
             Throwable failure = catchThrowable(() -> openStore(disk).close());
-            assertThat(failure == null || failure instanceof StoreException).as("failure=%s", failure).isTrue();
+            assertThat(failure == null || failure instanceof StoreException)
+                    .as("failure=%s", failure)
+                    .isTrue();
         }
     }
 
@@ -172,7 +183,9 @@ class LsmCorruptionTest {
     void appliesNothingOfMalformedSegment() {
         byte[] segment = new Segment().put("a", "1").put("b", "2", 1000).encode();
         try (StateStore store = openStore(new SimulatedStoreDisk())) {
-            assertThatThrownBy(() -> store.applySegment(0, createPosition(1), Arrays.copyOf(segment, segment.length - 1))).isInstanceOf(MalformedBytesException.class);
+            assertThatThrownBy(
+                            () -> store.applySegment(0, createPosition(1), Arrays.copyOf(segment, segment.length - 1)))
+                    .isInstanceOf(MalformedBytesException.class);
 
             assertThat(store.getPosition(0)).isEqualTo(ShardPosition.INITIAL);
             assertThat(readValue(store, 0, "a")).isNull();

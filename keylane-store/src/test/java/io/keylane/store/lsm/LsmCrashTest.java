@@ -1,21 +1,23 @@
 package io.keylane.store.lsm;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.keylane.store.testing.MemoryStateStore;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.keylane.store.ShardPosition;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.util.SplittableRandom;
-import io.keylane.store.StateStore;
 import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.scanShard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.store.ShardPosition;
+import io.keylane.store.StateStore;
+import io.keylane.store.testing.MemoryStateStore;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** Stops the disk at a random operation, drops unsynced writes, and reopens the store. */
 class LsmCrashTest {
     private static final int SHARD_COUNT = 3;
@@ -37,8 +39,11 @@ class LsmCrashTest {
             try (StateStore store = LsmStateStore.open(disk, CACHE_BYTES, new SimpleMeterRegistry())) {
                 checkRecoveredState(store, durablePositions);
                 disk.failAfter(random.nextInt(600));
-                assertThatThrownBy(() -> writeUntilFailure(store, random)).hasMessageContaining("Injected disk failure");
-                durablePositions = IntStream.range(0, SHARD_COUNT).mapToObj(store::getDurablePosition).toList();
+                assertThatThrownBy(() -> writeUntilFailure(store, random))
+                        .hasMessageContaining("Injected disk failure");
+                durablePositions = IntStream.range(0, SHARD_COUNT)
+                        .mapToObj(store::getDurablePosition)
+                        .toList();
             }
             disk = disk.copyAfterPowerLoss(random);
         }
@@ -49,7 +54,8 @@ class LsmCrashTest {
         RandomEntries entries = new RandomEntries(random);
         while (true) {
             epoch++;
-            var segment = new AppliedSegment(random.nextInt(SHARD_COUNT), createPosition(epoch), entries.drawSegment(epoch));
+            var segment =
+                    new AppliedSegment(random.nextInt(SHARD_COUNT), createPosition(epoch), entries.drawSegment(epoch));
             history.add(segment);
             store.applySegment(segment.shard(), segment.position(), segment.entries());
             if (random.nextInt(10) == 0) {
@@ -62,12 +68,15 @@ class LsmCrashTest {
     }
 
     private void checkRecoveredState(StateStore store, List<ShardPosition> durablePositions) {
-        history.removeIf(segment -> segment.position().checkpoint().isAfter(store.getPosition(segment.shard()).checkpoint()));
+        history.removeIf(segment -> segment.position()
+                .checkpoint()
+                .isAfter(store.getPosition(segment.shard()).checkpoint()));
         MemoryStateStore model = new MemoryStateStore();
         history.forEach(segment -> model.applySegment(segment.shard(), segment.position(), segment.entries()));
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
             assertThat(store.getPosition(shard)).isEqualTo(model.getPosition(shard));
-            assertThat(store.getPosition(shard).checkpoint()).isGreaterThanOrEqualTo(durablePositions.get(shard).checkpoint());
+            assertThat(store.getPosition(shard).checkpoint())
+                    .isGreaterThanOrEqualTo(durablePositions.get(shard).checkpoint());
             assertThat(scanShard(store, shard)).isEqualTo(scanShard(model, shard));
         }
     }

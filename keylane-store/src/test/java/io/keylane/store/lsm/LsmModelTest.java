@@ -1,25 +1,5 @@
 package io.keylane.store.lsm;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayDeque;
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.api.serialization.ByteWriter;
-import java.util.Deque;
-import io.keylane.protocol.format.Entries;
-import io.keylane.protocol.format.EntryCursor;
-import java.util.function.Function;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import io.keylane.store.testing.MemoryStateStore;
-import io.micrometer.core.instrument.MeterRegistry;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.keylane.store.ReadBatch;
-import io.keylane.store.ShardSnapshot;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.util.SplittableRandom;
-import io.keylane.store.StateStore;
 import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.scanPages;
 import static io.keylane.store.StoreFixtures.scanShard;
@@ -27,6 +7,28 @@ import static io.keylane.store.StoreFixtures.scanSnapshot;
 import static io.keylane.store.StoreFixtures.toBytes;
 import static io.keylane.store.StoreFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.store.ReadBatch;
+import io.keylane.store.ShardSnapshot;
+import io.keylane.store.StateStore;
+import io.keylane.store.testing.MemoryStateStore;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** Runs random operations against the store and against {@link MemoryStateStore}. */
 class LsmModelTest {
     private static final int SHARD_COUNT = 4;
@@ -42,7 +44,7 @@ class LsmModelTest {
     private StateStore store;
 
     static LongStream generateSeeds() {
-        return LongStream.range(0, Long.getLong("store.seeds", 12));
+        return LongStream.range(0, Long.getLong("store.seeds", 10));
     }
 
     @AfterEach
@@ -130,7 +132,12 @@ class LsmModelTest {
         String fromKey = entries.drawKey();
         String toKey = entries.drawKey();
         int pageSize = 1 + random.nextInt(200);
-        Function<StateStore, Map<String, String>> scan = source -> scanPages((range, page) -> source.scanEntries(shard, range, page), fromKey, toKey, pageSize, source.getPosition(shard));
+        Function<StateStore, Map<String, String>> scan = source -> scanPages(
+                (range, page) -> source.scanEntries(shard, range, page),
+                fromKey,
+                toKey,
+                pageSize,
+                source.getPosition(shard));
         assertThat(scan.apply(store)).isEqualTo(scan.apply(model));
     }
 

@@ -1,19 +1,21 @@
 package io.keylane.store.lsm;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.stream.IntStream;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.keylane.store.StoreFixtures.Segment;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.keylane.api.state.State;
-import io.keylane.store.StateStore;
-import org.junit.jupiter.api.Test;
 import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.flushShard;
 import static io.keylane.store.StoreFixtures.readValue;
 import static io.keylane.store.StoreFixtures.scanShard;
 import static io.keylane.store.StoreFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.state.State;
+import io.keylane.store.StateStore;
+import io.keylane.store.StoreFixtures.Segment;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
 /** The store's use of disk space, memory and disk reads. */
 class LsmResourceTest {
     private static final String VALUE = "v".repeat(40);
@@ -83,6 +85,21 @@ class LsmResourceTest {
     }
 
     @Test
+    void keepsAboutTwoVersionsOfOverwrittenValues() {
+        openStore(64 << 20);
+        IntStream.rangeClosed(1, 20).forEach(epoch -> insertKeys(epoch, State.NO_EXPIRY));
+        flushShard(store, 0);
+        long liveBytes = getGauge("disk.used.bytes");
+
+        for (int epoch = 1; epoch <= 40; epoch++) {
+            insertKeys(1 + epoch % 20, State.NO_EXPIRY);
+            flushShard(store, 0);
+        }
+
+        waitUntil(() -> getGauge("disk.used.bytes") < 5 * liveBytes / 2);
+    }
+
+    @Test
     void staysWithinMemoryBudgetWithFarMoreData() {
         long cacheBytes = 512 << 10;
         openStore(cacheBytes);
@@ -109,8 +126,10 @@ class LsmResourceTest {
         waitUntil(() -> getGauge("filter.bytes") == filterBytes);
 
         long initialReadCount = disk.getReadCount();
-        IntStream.range(0, 1000).forEach(index -> assertThat(readValue(store, 0, index + "-1")).isEqualTo(VALUE));
-        IntStream.range(0, 1000).forEach(index -> assertThat(readValue(store, 0, index + "-9")).isNull());
+        IntStream.range(0, 1000)
+                .forEach(index -> assertThat(readValue(store, 0, index + "-1")).isEqualTo(VALUE));
+        IntStream.range(0, 1000)
+                .forEach(index -> assertThat(readValue(store, 0, index + "-9")).isNull());
         assertThat(disk.getReadCount() - initialReadCount).isBetween(1000L, 1100L);
     }
 }

@@ -1,9 +1,11 @@
 package io.keylane.store.lsm;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ReadEpochsTest {
     @Test
     void runsActionWhenEarlierReadsHaveEndedRegardlessOfLaterReads() {

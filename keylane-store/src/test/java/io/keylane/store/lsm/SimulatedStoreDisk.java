@@ -1,11 +1,12 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.StoreException;
+import io.keylane.store.disk.StoreDisk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import io.keylane.store.disk.StoreDisk;
-import io.keylane.store.StoreException;
+
 /** A disk in memory. In a power loss, each sector of each unsynced write survives or not, at random. */
 final class SimulatedStoreDisk implements StoreDisk {
     private static final int SECTOR_BYTES = 512;
@@ -76,7 +77,8 @@ final class SimulatedStoreDisk implements StoreDisk {
     @Override
     public synchronized void syncData() {
         countOperation();
-        unsyncedWrites.forEach(write -> System.arraycopy(write.bytes(), 0, syncedData, write.address(), write.bytes().length));
+        unsyncedWrites.forEach(
+                write -> System.arraycopy(write.bytes(), 0, syncedData, write.address(), write.bytes().length));
         unsyncedWrites.clear();
         syncedLength = length;
     }

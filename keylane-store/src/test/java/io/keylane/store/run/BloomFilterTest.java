@@ -1,17 +1,19 @@
 package io.keylane.store.run;
 
+import static io.keylane.store.StoreFixtures.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.disk.FileStoreDisk;
-import java.util.stream.IntStream;
 import io.keylane.store.key.KeyHasher;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static io.keylane.store.StoreFixtures.toBytes;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class BloomFilterTest {
     private static final int KEY_COUNT = 100_000;
 
@@ -26,7 +28,9 @@ class BloomFilterTest {
     }
 
     private long countMatches(BloomFilter filter, int firstNumber) {
-        return IntStream.range(firstNumber, firstNumber + KEY_COUNT).filter(number -> filter.getMissingBits(hashKey(number)) == 0).count();
+        return IntStream.range(firstNumber, firstNumber + KEY_COUNT)
+                .filter(number -> filter.getMissingBits(hashKey(number)) == 0)
+                .count();
     }
 
     @ParameterizedTest
@@ -40,7 +44,8 @@ class BloomFilterTest {
             filter.writeTo(file, 0, 5, new ByteWriter());
             BloomFilter loaded = BloomFilter.readFrom(file, 0, 5, filter.getWordCount(), filter.getBitsPerWord());
 
-            assertThat(disk.getDataBytes()).isEqualTo(DataFile.roundToPages(BloomFilter.getDiskBytes(filter.getWordCount())));
+            assertThat(disk.getDataBytes())
+                    .isEqualTo(DataFile.roundToPages(BloomFilter.getDiskBytes(filter.getWordCount())));
             assertThat(loaded.getWordCount() * Long.SIZE).isLessThanOrEqualTo(14 * KEY_COUNT);
             assertThat(countMatches(loaded, 0)).isEqualTo(KEY_COUNT);
             assertThat(countMatches(loaded, KEY_COUNT)).isLessThan(KEY_COUNT / 100);

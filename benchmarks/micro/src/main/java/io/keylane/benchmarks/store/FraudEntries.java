@@ -1,11 +1,11 @@
 package io.keylane.benchmarks.store;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import io.keylane.api.serialization.ByteWriter;
-import it.unimi.dsi.fastutil.HashCommon;
 import io.keylane.protocol.format.StorageKeys;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HexFormat;
 
 /** The keys and values of the fraud job's states. A value is a function of its size and one number. */
@@ -23,35 +23,38 @@ final class FraudEntries {
     private static final int SEEN_CARD_STATE = 4;
 
     /** A storage key and its shard. */
-    record Key(int shard, byte[] bytes) {}
+    record ShardKey(int shard, byte[] bytes) {}
 
     private FraudEntries() {}
 
-    static Key createProfileKey(int card) {
+    static ShardKey createProfileKey(int card) {
         return createKey(PROFILE_STATE, formatCard(card), new byte[0]);
     }
 
-    static Key createHoldKey(int card, long event) {
+    static ShardKey createHoldKey(int card, long event) {
         return createKey(HOLD_STATE, formatCard(card), formatEvent(event));
     }
 
-    static Key createTransactionKey(int card, long event) {
+    static ShardKey createTransactionKey(int card, long event) {
         return createKey(TRANSACTION_STATE, formatCard(card), formatEvent(event));
     }
 
-    static Key createWindowKey(int merchant, long window) {
-        return createKey(WINDOW_STATE, formatMerchant(merchant), ByteBuffer.allocate(Long.BYTES).putLong(window).array());
+    static ShardKey createWindowKey(int merchant, long window) {
+        return createKey(
+                WINDOW_STATE,
+                formatMerchant(merchant),
+                ByteBuffer.allocate(Long.BYTES).putLong(window).array());
     }
 
-    static Key createSeenCardKey(int merchant, int card) {
+    static ShardKey createSeenCardKey(int merchant, int card) {
         return createKey(SEEN_CARD_STATE, formatMerchant(merchant), formatCard(card));
     }
 
-    static Key createTimerKey(int card, long event, long timeMillis) {
+    static ShardKey createTimerKey(int card, long event, long timeMillis) {
         ByteWriter writer = new ByteWriter();
         StorageKeys.writeTimerPrefix(writer, timeMillis, HOLD_STATE, formatCard(card));
         writer.writeBytes(formatEvent(event));
-        return new Key(getShard(formatCard(card)), writer.toByteArray());
+        return new ShardKey(getShard(formatCard(card)), writer.toByteArray());
     }
 
     static byte[] createValue(int length, long number) {
@@ -62,11 +65,11 @@ final class FraudEntries {
         return value;
     }
 
-    private static Key createKey(int stateId, byte[] key, byte[] mapKey) {
+    private static ShardKey createKey(int stateId, byte[] key, byte[] mapKey) {
         ByteWriter writer = new ByteWriter();
         StorageKeys.writeStatePrefix(writer, stateId, key);
         writer.writeBytes(mapKey);
-        return new Key(getShard(key), writer.toByteArray());
+        return new ShardKey(getShard(key), writer.toByteArray());
     }
 
     private static int getShard(byte[] key) {

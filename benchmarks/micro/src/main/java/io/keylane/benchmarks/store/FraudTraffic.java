@@ -1,15 +1,15 @@
 package io.keylane.benchmarks.store;
 
-import java.util.Arrays;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.state.State;
+import io.keylane.benchmarks.store.FraudEntries.ShardKey;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.Entries;
-import org.jspecify.annotations.Nullable;
 import io.keylane.store.ShardPosition;
-import java.util.SplittableRandom;
-import io.keylane.api.state.State;
-import io.keylane.benchmarks.store.FraudEntries.Key;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates what one replica receives from the fraud job, and knows the right answer to each read. An event writes 0.95
@@ -26,7 +26,7 @@ final class FraudTraffic {
     private static final int MERCHANT_COUNT = 200_000;
 
     /** The expected value is null for a miss. */
-    record Read(Key key, byte @Nullable [] expectedValue) {}
+    record Read(ShardKey key, byte @Nullable [] expectedValue) {}
 
     private final long seed;
     private final int cardCount;
@@ -75,16 +75,28 @@ final class FraudTraffic {
         long expiry = getTime(event) + retentionMillis;
         boolean isPreload = event < cardCount;
         if (isPreload || !isHotCardEvent(event)) {
-            put(FraudEntries.createProfileKey(card), FraudEntries.PROFILE_BYTES, ++profileVersions[card], State.NO_EXPIRY);
+            put(
+                    FraudEntries.createProfileKey(card),
+                    FraudEntries.PROFILE_BYTES,
+                    ++profileVersions[card],
+                    State.NO_EXPIRY);
         }
         if (isSettled(event)) {
             put(FraudEntries.createTransactionKey(card, event), FraudEntries.TRANSACTION_BYTES, event, expiry);
         }
         if (isPreload || random.nextDouble() < 0.6) {
-            put(FraudEntries.createSeenCardKey(merchant, random.nextInt(cardCount)), FraudEntries.SEEN_CARD_BYTES, event, expiry);
+            put(
+                    FraudEntries.createSeenCardKey(merchant, random.nextInt(cardCount)),
+                    FraudEntries.SEEN_CARD_BYTES,
+                    event,
+                    expiry);
         }
         if (!isPreload && random.nextDouble() < 0.2) {
-            put(FraudEntries.createWindowKey(merchant, getTime(event) / WINDOW_MILLIS), FraudEntries.WINDOW_BYTES, event, getTime(event) + WINDOW_MILLIS);
+            put(
+                    FraudEntries.createWindowKey(merchant, getTime(event) / WINDOW_MILLIS),
+                    FraudEntries.WINDOW_BYTES,
+                    event,
+                    getTime(event) + WINDOW_MILLIS);
         }
         if (opensHold(event)) {
             put(FraudEntries.createHoldKey(card, event), FraudEntries.TRANSACTION_BYTES, event, State.NO_EXPIRY);
@@ -101,27 +113,31 @@ final class FraudTraffic {
     Read drawHit() {
         long event = random.nextLong(eventCount);
         if (random.nextDouble() < 0.25 && isSettled(event) && getTime(event) + retentionMillis > getTime(eventCount)) {
-            return new Read(FraudEntries.createTransactionKey(getCard(event), event), FraudEntries.createValue(FraudEntries.TRANSACTION_BYTES, event));
+            return new Read(
+                    FraudEntries.createTransactionKey(getCard(event), event),
+                    FraudEntries.createValue(FraudEntries.TRANSACTION_BYTES, event));
         }
         int card = toZipfCard(random.nextDouble());
-        return new Read(FraudEntries.createProfileKey(card), FraudEntries.createValue(FraudEntries.PROFILE_BYTES, profileVersions[card]));
+        return new Read(
+                FraudEntries.createProfileKey(card),
+                FraudEntries.createValue(FraudEntries.PROFILE_BYTES, profileVersions[card]));
     }
 
     Read drawMiss() {
         return new Read(FraudEntries.createSeenCardKey(drawMerchant(), cardCount + random.nextInt(cardCount)), null);
     }
 
-    private void put(Key key, int valueLength, long number, long expiry) {
+    private void put(ShardKey key, int valueLength, long number, long expiry) {
         Entries.writeCell(beginEntry(key), FraudEntries.createValue(valueLength, number), 0, valueLength, expiry);
     }
 
-    private ByteWriter beginEntry(Key key) {
+    private ByteWriter beginEntry(ShardKey key) {
         writeCount++;
         Entries.writeKey(segments[key.shard()], key.bytes(), 0, key.bytes().length);
         return segments[key.shard()];
     }
 
-    private Key createTimerKey(long event) {
+    private ShardKey createTimerKey(long event) {
         return FraudEntries.createTimerKey(getCard(event), event, getTime(event) + HOLD_MILLIS);
     }
 

@@ -1,6 +1,7 @@
 package io.keylane.benchmarks.store;
 
 import java.lang.management.ManagementFactory;
+
 /** The CPU time that the calling thread spent on one kind of operation, and the storage reads that it caused. */
 final class OperationCost {
     private long operationCount;
@@ -33,6 +34,10 @@ final class OperationCost {
 
     @Override
     public String toString() {
-        return "%.3f us, %.3f read calls, %.0f device bytes".formatted(getMicrosPerOperation(), (double) readCallCount / operationCount, (double) deviceBytes / operationCount);
+        return "%.3f us, %.3f read calls, %.0f device bytes"
+                .formatted(
+                        getMicrosPerOperation(),
+                        (double) readCallCount / operationCount,
+                        (double) deviceBytes / operationCount);
     }
 }

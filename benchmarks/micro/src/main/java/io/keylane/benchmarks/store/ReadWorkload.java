@@ -1,16 +1,16 @@
 package io.keylane.benchmarks.store;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.benchmarks.store.FraudTraffic.Read;
 import io.keylane.protocol.format.EntryCursor;
-import java.util.List;
 import io.keylane.store.ReadBatch;
 import io.keylane.store.StateStore;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
-import io.keylane.benchmarks.store.FraudTraffic.Read;
+import java.util.stream.Stream;
 
 /** Reads that are prepared in batches, so that only the store's work is timed. */
 final class ReadWorkload {
@@ -32,7 +32,7 @@ final class ReadWorkload {
         int[] lengths = new int[reads.size()];
         ByteWriter keys = new ByteWriter();
         for (int index = 0; index < reads.size(); index++) {
-            FraudEntries.Key key = reads.get(index).key();
+            FraudEntries.ShardKey key = reads.get(index).key();
             shards[index] = key.shard();
             offsets[index] = keys.getSize();
             lengths[index] = key.bytes().length;
@@ -53,9 +53,12 @@ final class ReadWorkload {
         EntryCursor cell = new EntryCursor();
         for (Read read : reads) {
             cell.readCell(reader);
-            byte[] value = cell.isPresent() ? Arrays.copyOfRange(cells.getArray(), cell.getValueOffset(), reader.getPosition()) : null;
+            byte[] value = cell.isPresent()
+                    ? Arrays.copyOfRange(cells.getArray(), cell.getValueOffset(), reader.getPosition())
+                    : null;
             if (!Arrays.equals(value, read.expectedValue())) {
-                throw new IllegalStateException("Wrong value for key=" + Arrays.toString(read.key().bytes()));
+                throw new IllegalStateException(
+                        "Wrong value for key=" + Arrays.toString(read.key().bytes()));
             }
         }
     }

@@ -1,32 +1,32 @@
 package io.keylane.benchmarks.store;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Arrays;
+import com.sun.management.OperatingSystemMXBean;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
-import java.util.concurrent.Callable;
-import java.time.Duration;
 import io.keylane.protocol.format.EntryCursor;
-import java.io.File;
-import io.keylane.store.disk.FileStoreDisk;
-import java.util.concurrent.locks.LockSupport;
-import io.keylane.store.lsm.LsmStateStore;
-import java.lang.management.ManagementFactory;
-import io.micrometer.core.instrument.MeterRegistry;
-import java.util.Objects;
-import java.nio.file.Path;
-import io.keylane.store.ScanRange;
-import java.security.SecureRandom;
-import io.keylane.store.ShardPosition;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.keylane.store.StateStore;
 import io.keylane.protocol.format.StorageKeys;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import com.sun.management.OperatingSystemMXBean;
+import io.keylane.store.ScanRange;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.StateStore;
+import io.keylane.store.disk.FileStoreDisk;
+import io.keylane.store.lsm.LsmStateStore;
 import io.keylane.store.rocksdb.RocksDbStateStore;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -101,7 +101,10 @@ public final class StoreBenchmark implements Callable<Integer> {
                 runCheckpoint(store, traffic, checkpoint);
             }
             flushStore(store);
-            printReport(traffic.getEventCount() - startEventCount, getBackgroundCpuNanos() - startBackgroundNanos, IoCounters.readProcessCounters().writtenBytes() - startWrittenBytes);
+            printReport(
+                    traffic.getEventCount() - startEventCount,
+                    getBackgroundCpuNanos() - startBackgroundNanos,
+                    IoCounters.readProcessCounters().writtenBytes() - startWrittenBytes);
             printLiveSize(store);
         }
         return 0;
@@ -111,7 +114,10 @@ public final class StoreBenchmark implements Callable<Integer> {
         return switch (storeName) {
             case "lsm" -> LsmStateStore.open(new FileStoreDisk(directory), cacheMib << 20, meters);
             case "rocksdb-leveled" -> new RocksDbStateStore(directory, cacheMib << 20, meters, options -> {});
-            case "rocksdb-universal" -> new RocksDbStateStore(directory, cacheMib << 20, meters, options -> options.setCompactionStyle(org.rocksdb.CompactionStyle.UNIVERSAL).setLevel0FileNumCompactionTrigger(8));
+            case "rocksdb-universal" ->
+                new RocksDbStateStore(directory, cacheMib << 20, meters, options -> options.setCompactionStyle(
+                                org.rocksdb.CompactionStyle.UNIVERSAL)
+                        .setLevel0FileNumCompactionTrigger(8));
             default -> throw new IllegalArgumentException("Unknown store=" + storeName);
         };
     }
@@ -119,14 +125,23 @@ public final class StoreBenchmark implements Callable<Integer> {
     private void runCheckpoint(StateStore store, FraudTraffic traffic, int checkpoint) {
         long previousWriteCount = traffic.getWriteCount();
         byte[][] segments = traffic.generateCheckpoint();
-        writes.measureOperations(traffic.getWriteCount() - previousWriteCount, () -> applySegments(store, segments, traffic.getPosition()));
+        writes.measureOperations(
+                traffic.getWriteCount() - previousWriteCount,
+                () -> applySegments(store, segments, traffic.getPosition()));
         measureReads(store, hits, traffic::drawHit, HITS_PER_EVENT);
         measureReads(store, misses, traffic::drawMiss, MISSES_PER_EVENT);
         long watermark = traffic.getPosition().watermark();
-        ScanRange timers = new ScanRange(StorageKeys.getTimerUpperBound(watermark + 17_000), StorageKeys.getTimerUpperBound(Long.MAX_VALUE), 64, 1 << 16);
+        ScanRange timers = new ScanRange(
+                StorageKeys.getTimerUpperBound(watermark + 17_000),
+                StorageKeys.getTimerUpperBound(Long.MAX_VALUE),
+                64,
+                1 << 16);
         scans.measureOperations(TIMER_SCANS_PER_CHECKPOINT, () -> {
             for (int index = 0; index < TIMER_SCANS_PER_CHECKPOINT; index++) {
-                store.scanEntries((checkpoint * TIMER_SCANS_PER_CHECKPOINT + index) % FraudEntries.SHARD_COUNT, timers, new ByteWriter());
+                store.scanEntries(
+                        (checkpoint * TIMER_SCANS_PER_CHECKPOINT + index) % FraudEntries.SHARD_COUNT,
+                        timers,
+                        new ByteWriter());
             }
         });
         if (checkpoint % flushInterval == 0) {
@@ -143,7 +158,8 @@ public final class StoreBenchmark implements Callable<Integer> {
         applyMicros.recordValue((System.nanoTime() - startNanos) / 1000);
     }
 
-    private void measureReads(StateStore store, OperationCost cost, Supplier<FraudTraffic.Read> generator, double readsPerEvent) {
+    private void measureReads(
+            StateStore store, OperationCost cost, Supplier<FraudTraffic.Read> generator, double readsPerEvent) {
         int readCount = (int) (readsPerEvent * FraudTraffic.EVENTS_PER_CHECKPOINT / REPLICA_COUNT);
         ReadWorkload reads = new ReadWorkload(generator, readCount, batchSize);
         cost.measureOperations(readCount, () -> reads.executeReads(store));
@@ -157,11 +173,15 @@ public final class StoreBenchmark implements Callable<Integer> {
         do {
             writtenBytes = IoCounters.readProcessCounters().writtenBytes();
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500));
-        } while (IoCounters.readProcessCounters().writtenBytes() > writtenBytes || Arrays.stream(store.listShards()).anyMatch(shard -> !store.getDurablePosition(shard).equals(store.getPosition(shard))));
+        } while (IoCounters.readProcessCounters().writtenBytes() > writtenBytes
+                || Arrays.stream(store.listShards())
+                        .anyMatch(shard -> !store.getDurablePosition(shard).equals(store.getPosition(shard))));
     }
 
     private static long getBackgroundCpuNanos() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() - OperationCost.getThreadCpuNanos() - getCompilerCpuNanos();
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime()
+                - OperationCost.getThreadCpuNanos()
+                - getCompilerCpuNanos();
     }
 
     private static long getCompilerCpuNanos() {
@@ -169,7 +189,8 @@ public final class StoreBenchmark implements Callable<Integer> {
         for (File task : Objects.requireNonNull(new File("/proc/self/task").listFiles())) {
             try {
                 if (Files.readString(task.toPath().resolve("comm")).contains("Compiler")) {
-                    cpuNanos += Long.parseLong(Files.readString(task.toPath().resolve("schedstat")).split(" ", 2)[0]);
+                    cpuNanos += Long.parseLong(
+                            Files.readString(task.toPath().resolve("schedstat")).split(" ", 2)[0]);
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -183,12 +204,27 @@ public final class StoreBenchmark implements Callable<Integer> {
         double writeMicros = writes.getMicrosPerOperation() + backgroundMicros;
         double writesPerEvent = (double) writes.getOperationCount() / measuredEventCount;
         double scansPerEvent = (double) scans.getOperationCount() / measuredEventCount;
-        double eventMicros = REPLICA_COUNT * (writesPerEvent * writeMicros + scansPerEvent * scans.getMicrosPerOperation()) + HITS_PER_EVENT * hits.getMicrosPerOperation() + MISSES_PER_EVENT * misses.getMicrosPerOperation();
-        System.out.printf("seed %d: %.2f writes per event, %.1f bytes per write%n", seed, writesPerEvent, (double) segmentBytes / writes.getOperationCount());
-        System.out.printf("write: %.3f us (%.3f apply, %.3f background), amplification %.2f%n", writeMicros, writes.getMicrosPerOperation(), backgroundMicros, (double) writtenBytes / segmentBytes);
+        double eventMicros =
+                REPLICA_COUNT * (writesPerEvent * writeMicros + scansPerEvent * scans.getMicrosPerOperation())
+                        + HITS_PER_EVENT * hits.getMicrosPerOperation()
+                        + MISSES_PER_EVENT * misses.getMicrosPerOperation();
+        System.out.printf(
+                "seed %d: %.2f writes per event, %.1f bytes per write%n",
+                seed, writesPerEvent, (double) segmentBytes / writes.getOperationCount());
+        System.out.printf(
+                "write: %.3f us (%.3f apply, %.3f background), amplification %.2f%n",
+                writeMicros, writes.getMicrosPerOperation(), backgroundMicros, (double) writtenBytes / segmentBytes);
         System.out.printf("hit: %s%nmiss: %s%ntimer scan: %s%n", hits, misses, scans);
-        System.out.printf("apply of a whole checkpoint: p50 %d us, p99 %d us, max %d us%n", applyMicros.getValueAtPercentile(50), applyMicros.getValueAtPercentile(99), applyMicros.getMaxValue());
-        meters.getMeters().stream().map(meter -> "%s=%.1f".formatted(meter.getId().getName(), meter.measure().iterator().next().getValue())).sorted().forEach(System.out::println);
+        System.out.printf(
+                "apply of a whole checkpoint: p50 %d us, p99 %d us, max %d us%n",
+                applyMicros.getValueAtPercentile(50), applyMicros.getValueAtPercentile(99), applyMicros.getMaxValue());
+        meters.getMeters().stream()
+                .map(meter -> "%s=%.1f"
+                        .formatted(
+                                meter.getId().getName(),
+                                meter.measure().iterator().next().getValue()))
+                .sorted()
+                .forEach(System.out::println);
         System.out.printf("per event, over three replicas: %.2f us%n", eventMicros);
     }
 
@@ -200,8 +236,10 @@ public final class StoreBenchmark implements Callable<Integer> {
         for (long shard : store.listShards()) {
             long watermark = store.getPosition(shard).watermark();
             page.truncate(0);
-            store.scanEntries(shard, new ScanRange(new byte[0], new byte[0], Integer.MAX_VALUE, Integer.MAX_VALUE), page);
-            for (ByteReader reader = new ByteReader(page.getArray(), 0, page.getSize()); reader.getRemainingBytes() > 0; ) {
+            store.scanEntries(
+                    shard, new ScanRange(new byte[0], new byte[0], Integer.MAX_VALUE, Integer.MAX_VALUE), page);
+            for (ByteReader reader = new ByteReader(page.getArray(), 0, page.getSize());
+                    reader.getRemainingBytes() > 0; ) {
                 int start = reader.getPosition();
                 entry.readEntry(reader);
                 if (entry.isLive(watermark)) {
@@ -210,7 +248,11 @@ public final class StoreBenchmark implements Callable<Integer> {
                 }
             }
         }
-        long diskBytes = Arrays.stream(Objects.requireNonNull(directory.toFile().listFiles())).mapToLong(File::length).sum();
-        System.out.printf("live: %d entries, %d MB; space amplification %.2f%n", entryCount, liveBytes / 1_000_000, (double) diskBytes / liveBytes);
+        long diskBytes = Arrays.stream(Objects.requireNonNull(directory.toFile().listFiles()))
+                .mapToLong(File::length)
+                .sum();
+        System.out.printf(
+                "live: %d entries, %d MB; space amplification %.2f%n",
+                entryCount, liveBytes / 1_000_000, (double) diskBytes / liveBytes);
     }
 }
