@@ -1,9 +1,17 @@
 package io.keylane.engine.timer;
 
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.StorageKeys;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.TreeSet;
 
-/** The loaded timers of one shard: all that are below {@code bound} and not yet due. */
+/**
+ * The loaded timers of one shard: all that are below {@code bound} and not yet due. Changes wait in a log until the
+ * cursor is about to reach them, so most timers are inserted in bulk, and one that is deleted in time costs little.
+ */
 final class ShardTimers {
     static final long NO_SCAN = Long.MAX_VALUE;
 
@@ -11,48 +19,138 @@ final class ShardTimers {
     static final int TIMER_OVERHEAD_BYTES = 64;
 
     final int shard;
-    final TreeSet<byte[]> timers = new TreeSet<>(Arrays::compareUnsigned);
-    byte[] bound;
 
-    /** The first timer or, without one, the bound. The cursor cannot pass it. Sorts this object in its task. */
+    /** The sort key of this object in its task: the last value of {@link #computeHead}. */
     byte[] head;
-
-    long byteCount;
 
     /** The floor of the outstanding scan. */
     long scanFloorEpoch = NO_SCAN;
 
-    ShardTimers(int shard, byte[] bound) {
+    private final long budgetBytes;
+    private final TreeSet<byte[]> timers = new TreeSet<>(Arrays::compareUnsigned);
+    private byte[] bound;
+    private long sortedBytes;
+
+    /** Changes below {@code bound}, in the format of {@code Entries}. Empty whenever {@code bound} changes. */
+    private ByteWriter log = new ByteWriter(0);
+
+    /** The earliest time in {@code log}. */
+    private long logTimeMillis = Long.MAX_VALUE;
+
+    ShardTimers(int shard, byte[] bound, long budgetBytes) {
         this.shard = shard;
         this.bound = bound;
         this.head = bound;
+        this.budgetBytes = budgetBytes;
     }
 
-    boolean isLoaded(byte[] timerKey) {
-        return Arrays.compareUnsigned(timerKey, bound) < 0;
+    byte[] getBound() {
+        return bound;
     }
 
-    boolean addTimer(byte[] timerKey) {
-        boolean isAdded = timers.add(timerKey);
-        byteCount += isAdded ? getByteCount(timerKey) : 0;
-        return isAdded;
+    long getByteCount() {
+        return sortedBytes + log.getArray().length;
     }
 
-    boolean removeTimer(byte[] timerKey) {
-        boolean isRemoved = timers.remove(timerKey);
-        byteCount -= isRemoved ? getByteCount(timerKey) : 0;
-        return isRemoved;
+    /** Returns whether the next page should be loaded. */
+    boolean isLow() {
+        return sortedBytes <= budgetBytes / 4 && !Arrays.equals(bound, TimerCursor.END_BOUND);
     }
 
-    /** Unloads the latest timers, except for the first one. */
-    void trimTimers(long maxBytes) {
-        while (byteCount > maxBytes && timers.size() > 1) {
-            bound = timers.last();
-            removeTimer(bound);
+    /** Applies a change if the timer is in the loaded range. Returns whether the head may have changed. */
+    boolean changeTimer(byte[] timerKey, boolean isSet) {
+        if (Arrays.compareUnsigned(timerKey, bound) >= 0) {
+            return false;
         }
+        long timeMillis = StorageKeys.getTimerTime(timerKey);
+        boolean isEarliest = timeMillis < logTimeMillis || log.getSize() == 0;
+        logTimeMillis = Math.min(logTimeMillis, timeMillis);
+        TimerChanges.writeEntry(log, timerKey, isSet);
+        if (log.getSize() > budgetBytes / 4) {
+            applyLog();
+            return true;
+        }
+        return isEarliest;
+    }
+
+    /** Returns a key that the cursor cannot pass yet: the first timer, the start of the log's time, or the bound. */
+    byte[] computeHead() {
+        byte[] first = timers.isEmpty() ? bound : timers.first();
+        if (log.getSize() == 0) {
+            return first;
+        }
+        // A loaded timer is above the cursor, so its time is above the lowest possible one.
+        byte[] logStart = StorageKeys.getTimerUpperBound(logTimeMillis - 1);
+        return Arrays.compareUnsigned(logStart, first) < 0 ? logStart : first;
+    }
+
+    /** Applies the log if it determines the head, and returns whether it did. */
+    boolean applyLogAtHead() {
+        if (log.getSize() == 0 || logTimeMillis > StorageKeys.getTimerTime(head)) {
+            return false;
+        }
+        applyLog();
+        return true;
+    }
+
+    boolean hasSortedTimers() {
+        return !timers.isEmpty();
+    }
+
+    void removeFirstTimer() {
+        sortedBytes -= getByteCount(Objects.requireNonNull(timers.pollFirst()));
+    }
+
+    /** Extends the loaded range by a page that starts at {@code fromKey}, overlaid with later changes. */
+    void addPage(byte[] fromKey, byte[] entries, boolean isLast, Iterable<TimerChanges> laterChanges) {
+        applyLog();
+        // If timers were unloaded since the request, the page is not adjacent to the loaded range.
+        if (!Arrays.equals(fromKey, bound)) {
+            return;
+        }
+        byte[] lastKey = applyEntries(new ByteReader(entries));
+        // Appending a zero byte gives the next possible key.
+        bound = isLast ? TimerCursor.END_BOUND : Arrays.copyOf(lastKey, lastKey.length + 1);
+        for (TimerChanges changes : laterChanges) {
+            changes.getChanges(shard, fromKey, bound).forEach(this::applyChange);
+        }
+        trimTimers();
     }
 
     static int getByteCount(byte[] timerKey) {
         return TIMER_OVERHEAD_BYTES + timerKey.length;
+    }
+
+    private void applyLog() {
+        applyEntries(new ByteReader(log.getArray(), 0, log.getSize()));
+        log = new ByteWriter(0);
+        logTimeMillis = Long.MAX_VALUE;
+        trimTimers();
+    }
+
+    /** Returns the last key. */
+    private byte[] applyEntries(ByteReader reader) {
+        byte[] timerKey = bound;
+        EntryCursor entry = new EntryCursor();
+        while (reader.getRemainingBytes() > 0) {
+            entry.readEntry(reader);
+            timerKey = Arrays.copyOfRange(reader.getArray(), entry.getKeyOffset(), entry.getCellOffset());
+            applyChange(timerKey, entry.isPresent());
+        }
+        return timerKey;
+    }
+
+    private void applyChange(byte[] timerKey, boolean isSet) {
+        if (isSet ? timers.add(timerKey) : timers.remove(timerKey)) {
+            sortedBytes += isSet ? getByteCount(timerKey) : -getByteCount(timerKey);
+        }
+    }
+
+    /** Unloads the latest timers, except for the first one. */
+    private void trimTimers() {
+        while (sortedBytes > budgetBytes / 4 * 3 && timers.size() > 1) {
+            bound = timers.last();
+            applyChange(bound, false);
+        }
     }
 }

@@ -1,16 +1,13 @@
 package io.keylane.engine.timer;
 
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +62,8 @@ public final class TimerService {
         shardBudgetBytes = budgetBytes / shards.length;
         shardsByKeyGroup = new ShardTimers[keyGroupWatermarks.length];
         for (int shard : shards) {
-            ShardTimers timers = new ShardTimers(shard, StorageKeys.getTimerUpperBound(keyGroupWatermarks[shard]));
+            ShardTimers timers =
+                    new ShardTimers(shard, StorageKeys.getTimerUpperBound(keyGroupWatermarks[shard]), shardBudgetBytes);
             shardsByKeyGroup[shard] = timers;
             ownedShards.add(timers);
             shardsByHead.add(timers);
@@ -113,14 +111,13 @@ public final class TimerService {
     /** Sets or deletes a timer that is not due. */
     public void changeTimer(TimerChanges changes, int shard, byte[] timerKey, boolean isSet) {
         ShardTimers timers = Objects.requireNonNull(shardsByKeyGroup[shard]);
-        if (timers.isLoaded(timerKey)) {
-            long oldByteCount = timers.byteCount;
-            if (!(isSet ? timers.addTimer(timerKey) : timers.removeTimer(timerKey))) {
-                return;
-            }
-            updateShard(timers, oldByteCount);
-        }
         changes.recordChange(shard, timerKey, isSet);
+        loadedBytes -= timers.getByteCount();
+        boolean mayHaveNewHead = timers.changeTimer(timerKey, isSet);
+        loadedBytes += timers.getByteCount();
+        if (mayHaveNewHead) {
+            updateShard(timers, timers.getByteCount());
+        }
     }
 
     /** Moves the cursor toward the input watermark, as far as timers are loaded and {@code handler} accepts them. */
@@ -129,14 +126,17 @@ public final class TimerService {
         while (Arrays.compareUnsigned(shardsByHead.first().head, targetBound) < 0) {
             ShardTimers timers = shardsByHead.first();
             byte[] head = timers.head;
-            if (timers.timers.isEmpty() || !handler.canAcceptTimer()) {
+            long oldByteCount = timers.getByteCount();
+            if (timers.applyLogAtHead()) {
+                updateShard(timers, oldByteCount);
+            } else if (timers.hasSortedTimers() && handler.canAcceptTimer()) {
+                timers.removeFirstTimer();
+                updateShard(timers, oldByteCount);
+                handler.acceptTimer(timers.shard, head);
+            } else {
                 bound = head;
                 break;
             }
-            long oldByteCount = timers.byteCount;
-            timers.removeTimer(head);
-            updateShard(timers, oldByteCount);
-            handler.acceptTimer(timers.shard, head);
         }
         if (Arrays.compareUnsigned(bound, cursor.bound()) > 0) {
             cursor = TimerCursor.createAt(bound);
@@ -144,9 +144,8 @@ public final class TimerService {
     }
 
     private void updateShard(ShardTimers timers, long oldByteCount) {
-        timers.trimTimers(shardBudgetBytes);
-        loadedBytes += timers.byteCount - oldByteCount;
-        byte[] head = timers.timers.isEmpty() ? timers.bound : timers.timers.first();
+        loadedBytes += timers.getByteCount() - oldByteCount;
+        byte[] head = timers.computeHead();
         if (!Arrays.equals(head, timers.head)) {
             shardsByHead.remove(timers);
             timers.head = head;
@@ -156,49 +155,19 @@ public final class TimerService {
     }
 
     private void scanIfLow(ShardTimers timers) {
-        byte[] fromKey = timers.bound;
-        if (timers.byteCount > shardBudgetBytes / 4
-                || timers.scanFloorEpoch != ShardTimers.NO_SCAN
-                || Arrays.equals(fromKey, TimerCursor.END_BOUND)) {
+        if (timers.scanFloorEpoch != ShardTimers.NO_SCAN || !timers.isLow()) {
             return;
         }
+        byte[] fromKey = timers.getBound();
         timers.scanFloorEpoch = completed.epoch();
         int entryCount = (int) Math.max(1, Math.min(MAX_PAGE_ENTRY_COUNT, shardBudgetBytes / 2 / TYPICAL_TIMER_BYTES));
         client.scanEntries(timers.shard, completed, fromKey, TimerCursor.END_BOUND, entryCount, (entries, isLast) -> {
-            long oldByteCount = timers.byteCount;
+            long oldByteCount = timers.getByteCount();
             timers.scanFloorEpoch = ShardTimers.NO_SCAN;
-            // If timers were unloaded meanwhile, the page is not adjacent to the loaded range.
-            if (Arrays.equals(fromKey, timers.bound)) {
-                mergePage(timers, entries, isLast);
-            }
+            timers.addPage(fromKey, entries, isLast, retainedChanges);
             updateShard(timers, oldByteCount);
             onPageLoaded.run();
         });
-    }
-
-    private void mergePage(ShardTimers timers, byte[] entries, boolean isLast) {
-        byte[] fromKey = timers.bound;
-        byte[] timerKey = fromKey;
-        EntryCursor entry = new EntryCursor();
-        for (ByteReader reader = new ByteReader(entries); reader.getRemainingBytes() > 0; ) {
-            entry.readEntry(reader);
-            timerKey = Arrays.copyOfRange(entries, entry.getKeyOffset(), entry.getKeyOffset() + entry.getKeyLength());
-            timers.addTimer(timerKey);
-        }
-        // Appending a zero byte gives the next possible key.
-        timers.bound = isLast ? TimerCursor.END_BOUND : Arrays.copyOf(timerKey, timerKey.length + 1);
-        for (TimerChanges changes : retainedChanges) {
-            TreeMap<byte[], Boolean> shardChanges = changes.changesByShard.get(timers.shard);
-            if (shardChanges != null) {
-                shardChanges.subMap(fromKey, timers.bound).forEach((changedKey, isSet) -> {
-                    if (isSet) {
-                        timers.addTimer(changedKey);
-                    } else {
-                        timers.removeTimer(changedKey);
-                    }
-                });
-            }
-        }
     }
 
     private static int compareHeads(ShardTimers first, ShardTimers second) {
