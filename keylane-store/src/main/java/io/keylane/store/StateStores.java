@@ -1,6 +1,7 @@
 package io.keylane.store;
 
-import io.keylane.store.rocksdb.RocksDbStateStore;
+import io.keylane.store.disk.FileStoreDisk;
+import io.keylane.store.lsm.LsmStateStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 
@@ -11,10 +12,10 @@ public final class StateStores {
     /**
      * Opens or creates a store that owns {@code directory}.
      *
-     * @param cacheBytes the memory for memtables, caches, indexes and filters together
+     * @param cacheBytes the heap memory for memtables, indexes and filters together
      * @throws StoreException if the directory is unusable or its data is corrupt
      */
     public static StateStore open(Path directory, long cacheBytes, MeterRegistry meters) {
-        return new RocksDbStateStore(directory, cacheBytes, meters, options -> {});
+        return LsmStateStore.open(new FileStoreDisk(directory), cacheBytes, meters);
     }
 }

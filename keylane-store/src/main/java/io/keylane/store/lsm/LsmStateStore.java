@@ -6,15 +6,17 @@ import io.keylane.store.ScanRange;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
-import io.keylane.store.disk.DataFile;
 import io.keylane.store.disk.StoreDisk;
 import io.keylane.store.key.Keys;
 import io.keylane.store.memtable.ParsedSegment;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /**
  * A store with one small log-structured merge tree per shard, all in one data file. Closing does not flush: as after a
@@ -37,6 +39,7 @@ public final class LsmStateStore implements StateStore {
     private final Flusher flusher;
     private final ParsedSegment parsedSegment;
     private final BackgroundThreads threads;
+    private final List<Gauge> gauges = new ArrayList<>();
 
     private LsmStateStore(StoreContext context) {
         this.context = context;
@@ -77,13 +80,16 @@ public final class LsmStateStore implements StateStore {
     }
 
     private void registerGauges() {
-        MeterRegistry meters = context.meters();
-        meters.gauge("keylane.store.memtable.bytes", this, LsmStateStore::getMemtableBytes);
-        meters.gauge("keylane.store.metadata.bytes", context.runs(), RunRegistry::getMetadataBytes);
-        meters.gauge("keylane.store.filter.bytes", context.runs(), RunRegistry::getFilterBytes);
-        meters.gauge("keylane.store.runs", context.runs(), RunRegistry::getRunCount);
-        meters.gauge("keylane.store.disk.used.bytes", context.file(), DataFile::getAllocatedBytes);
-        meters.gauge("keylane.store.disk.file.bytes", context.disk(), StoreDisk::getDataBytes);
+        registerGauge("memtable.bytes", this::getMemtableBytes);
+        registerGauge("metadata.bytes", context.runs()::getMetadataBytes);
+        registerGauge("filter.bytes", context.runs()::getFilterBytes);
+        registerGauge("runs", context.runs()::getRunCount);
+        registerGauge("disk.used.bytes", context.file()::getAllocatedBytes);
+        registerGauge("disk.file.bytes", context.disk()::getDataBytes);
+    }
+
+    private void registerGauge(String name, Supplier<Number> value) {
+        gauges.add(Gauge.builder("keylane.store." + name, value).register(context.meters()));
     }
 
     private long getMemtableBytes() {
@@ -210,6 +216,8 @@ public final class LsmStateStore implements StateStore {
 
     @Override
     public void close() {
+        // The registry would otherwise keep this store reachable, and ignore the gauges of the next one.
+        gauges.forEach(context.meters()::remove);
         threads.stopThreads();
         context.disk().close();
     }

@@ -76,7 +76,9 @@ final class WriteBuffer {
     private Memtable getActiveMemtable(Shard shard) {
         Memtable memtable = shard.activeMemtable;
         if (memtable == null) {
-            memtable = new Memtable(chunks, shard.previousMemtableSize);
+            // After all shards were sealed together, their new indexes would not fit beside the unflushed memtables.
+            boolean isFlushBehind = sealedBytes > getMaxBytes() / 16;
+            memtable = new Memtable(chunks, isFlushBehind ? Memtable.Size.ZERO : shard.previousMemtableSize);
             shard.activeMemtable = memtable;
             shard.view = shard.view.addMemtable(memtable);
             activeShards.add(shard);

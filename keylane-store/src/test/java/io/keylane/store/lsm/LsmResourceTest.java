@@ -38,6 +38,12 @@ class LsmResourceTest {
         return (long) meters.get("keylane.store." + name).gauge().value();
     }
 
+    private long countReads(String key) {
+        long initialReadCount = disk.getReadCount();
+        readValue(store, 0, key);
+        return disk.getReadCount() - initialReadCount;
+    }
+
     /** Inserts 1,000 new keys, about 50 KB. */
     private void insertKeys(int epoch, long expiry) {
         Segment segment = new Segment();
@@ -124,6 +130,9 @@ class LsmResourceTest {
         store.close();
         openStore(64 << 20);
         waitUntil(() -> getGauge("filter.bytes") == filterBytes);
+
+        // Filter memory is reserved before the filter is read.
+        waitUntil(() -> IntStream.range(0, 10).anyMatch(index -> countReads("absent" + index) == 0));
 
         long initialReadCount = disk.getReadCount();
         IntStream.range(0, 1000)

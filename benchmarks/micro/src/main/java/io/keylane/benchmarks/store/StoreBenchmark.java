@@ -8,9 +8,7 @@ import io.keylane.protocol.format.StorageKeys;
 import io.keylane.store.ScanRange;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.StateStore;
-import io.keylane.store.disk.FileStoreDisk;
-import io.keylane.store.lsm.LsmStateStore;
-import io.keylane.store.rocksdb.RocksDbStateStore;
+import io.keylane.store.StateStores;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.File;
@@ -48,9 +46,6 @@ public final class StoreBenchmark implements Callable<Integer> {
     @Option(names = "--directory", required = true, description = "An empty directory for the store.")
     private Path directory;
 
-    @Option(names = "--store", description = "lsm, rocksdb-leveled or rocksdb-universal.")
-    private String storeName = "lsm";
-
     @Option(names = "--cache-mib", description = "The store's memory budget.")
     private long cacheMib = 680;
 
@@ -87,7 +82,7 @@ public final class StoreBenchmark implements Callable<Integer> {
     @Override
     public Integer call() {
         FraudTraffic traffic = new FraudTraffic(seed, cardCount, retentionMillis);
-        try (StateStore store = openStore()) {
+        try (StateStore store = StateStores.open(directory, cacheMib << 20, meters)) {
             while (traffic.getEventCount() < cardCount) {
                 applySegments(store, traffic.generateCheckpoint(), traffic.getPosition());
             }
@@ -108,18 +103,6 @@ public final class StoreBenchmark implements Callable<Integer> {
             printLiveSize(store);
         }
         return 0;
-    }
-
-    private StateStore openStore() {
-        return switch (storeName) {
-            case "lsm" -> LsmStateStore.open(new FileStoreDisk(directory), cacheMib << 20, meters);
-            case "rocksdb-leveled" -> new RocksDbStateStore(directory, cacheMib << 20, meters, options -> {});
-            case "rocksdb-universal" ->
-                new RocksDbStateStore(directory, cacheMib << 20, meters, options -> options.setCompactionStyle(
-                                org.rocksdb.CompactionStyle.UNIVERSAL)
-                        .setLevel0FileNumCompactionTrigger(8));
-            default -> throw new IllegalArgumentException("Unknown store=" + storeName);
-        };
     }
 
     private void runCheckpoint(StateStore store, FraudTraffic traffic, int checkpoint) {

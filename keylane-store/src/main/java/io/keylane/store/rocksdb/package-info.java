@@ -1,5 +1,0 @@
-/** A store on RocksDB. */
-@NullMarked
-package io.keylane.store.rocksdb;
-
-import org.jspecify.annotations.NullMarked;
