@@ -34,6 +34,10 @@ final class JvmOptions {
     /** A collector or a maximum heap size in {@code userOptions} replaces the whole corresponding group of defaults. */
     static List<String> selectOptions(NodeConfiguration node, List<String> userOptions) {
         List<String> options = new ArrayList<>();
+        if (node.role() == Role.COORDINATOR) {
+            // Saves a third of a coordinator's CPU time (journal/raft-transport.md).
+            options.add("-XX:TieredStopAtLevel=1");
+        }
         if (userOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(selectCollector(node.role()));
         }
