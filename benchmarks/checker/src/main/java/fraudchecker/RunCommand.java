@@ -76,7 +76,7 @@ final class RunCommand implements Callable<Integer> {
 
         System.err.println("verifying after " + Json.formatValue(watchResult.report()));
         VerifyReport verifyReport =
-                verifyOptions.createVerifier(topics, workload.job()).verifyOutput(watchResult.observation());
+                verifyOptions.createVerifier(topics, workload).verifyOutput(watchResult.observation());
         verifyReport.messages().forEach(System.out::println);
         boolean passed = watchResult.report().complete() && verifyReport.passed();
         System.out.println(passed ? "PASS" : "FAIL");

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The card operator, for the cards of one input partition.
@@ -61,7 +62,7 @@ public final class CardModel {
         Status status =
                 switch (payment.type()) {
                     case PURCHASE -> settlePayment(card, payment);
-                    case AUTHORIZATION -> openHold(card, payment);
+                    case AUTHORIZATION -> openHold(card.cardId, payment);
                     case CAPTURE -> captureHold(card, payment, watermark);
                     case REFUND -> refundTransaction(card, payment, watermark);
                 };
@@ -92,6 +93,15 @@ public final class CardModel {
                 transaction.card.cardId, eventId, transaction.refundable, transaction.settledAt));
     }
 
+    /** Applies the event of a card whose other state is not modeled. Holds do not depend on that state. */
+    void applyToHolds(Payment payment, long watermark) {
+        if (payment.type() == PaymentType.AUTHORIZATION) {
+            openHold(payment.cardId(), payment);
+        } else if (payment.type() == PaymentType.CAPTURE) {
+            closeHold(payment, watermark);
+        }
+    }
+
     public Collection<Hold> getOpenHolds() {
         return openHoldsByEventId.values();
     }
@@ -107,24 +117,34 @@ public final class CardModel {
         return Status.APPLIED;
     }
 
-    private Status openHold(CardState card, Payment payment) {
+    private Status openHold(String cardId, Payment payment) {
         long expiresAt = payment.eventTime() + parameters.holdTimeoutMs();
-        openHoldsByEventId.put(
-                payment.eventId(), new Hold(card.cardId, payment.eventId(), payment.amount(), expiresAt));
+        openHoldsByEventId.put(payment.eventId(), new Hold(cardId, payment.eventId(), payment.amount(), expiresAt));
         return Status.APPLIED;
     }
 
     private Status captureHold(CardState card, Payment payment, long watermark) {
-        Hold hold = openHoldsByEventId.get(payment.referenceId());
-        if (hold == null || !hold.cardId().equals(card.cardId) || payment.eventTime() >= hold.expiresAt()) {
+        Hold hold = closeHold(payment, watermark);
+        if (hold == null) {
             return Status.NO_HOLD;
         }
         if (hold.expiresAt() <= watermark) {
-            racingHolds.add(hold);
             card.deterministic = false;
         }
-        openHoldsByEventId.remove(payment.referenceId());
         return settlePayment(card, payment);
+    }
+
+    /** Returns the hold that the CAPTURE {@code payment} has closed, or null. */
+    private @Nullable Hold closeHold(Payment payment, long watermark) {
+        Hold hold = openHoldsByEventId.get(payment.referenceId());
+        if (hold == null || !hold.cardId().equals(payment.cardId()) || payment.eventTime() >= hold.expiresAt()) {
+            return null;
+        }
+        if (hold.expiresAt() <= watermark) {
+            racingHolds.add(hold);
+        }
+        openHoldsByEventId.remove(payment.referenceId());
+        return hold;
     }
 
     private Status refundTransaction(CardState card, Payment payment, long watermark) {

@@ -36,8 +36,7 @@ public final class MerchantModel {
     void applyPayment(String cardId, Payment payment, long watermark) {
         Merchant merchant = merchants.computeIfAbsent(
                 payment.merchantId(), id -> new Merchant(id, new Object2LongOpenHashMap<>(2)));
-        long windowStart = payment.eventTime() / parameters.windowMs() * parameters.windowMs();
-        MerchantWindow.Key key = new MerchantWindow.Key(merchant.merchantId(), windowStart);
+        MerchantWindow.Key key = createWindowKey(merchant.merchantId(), payment);
 
         long seenAt = merchant.seenAtByCardId().getOrDefault(cardId, NOT_SEEN);
         boolean isNewCard = seenAt == NOT_SEEN || payment.eventTime() - seenAt >= parameters.retentionMs();
@@ -48,11 +47,8 @@ public final class MerchantModel {
             merchant.seenAtByCardId().put(cardId, payment.eventTime());
         }
 
-        long refundCount = payment.type() == PaymentType.REFUND ? 1 : 0;
-        MerchantWindow increment =
-                new MerchantWindow(key.merchantId(), windowStart, 1, payment.amount(), refundCount, isNewCard ? 1 : 0);
-        windows.merge(key, increment, MerchantWindow::addAggregates);
-        if (windowStart + parameters.windowMs() - 1 <= watermark) {
+        addToWindow(key, payment, isNewCard);
+        if (key.windowStart() + parameters.windowMs() - 1 <= watermark) {
             reopenedWindows.add(key);
         }
     }
@@ -66,6 +62,13 @@ public final class MerchantModel {
         windows.values().forEach(visitor::visitWindow);
     }
 
+    /** The merchants outside the sample share one window, which is the sum of many rows and has no new_card_count. */
+    void addToOtherMerchants(Payment payment) {
+        MerchantWindow.Key key = createWindowKey(KeySample.OTHER_MERCHANTS, payment);
+        addToWindow(key, payment, false);
+        reopenedWindows.add(key);
+    }
+
     public Collection<MerchantWindow> getWindows() {
         return windows.values();
     }
@@ -77,5 +80,16 @@ public final class MerchantModel {
 
     public Set<MerchantWindow.Key> getWindowsWithUnknownNewCardCount() {
         return windowsWithUnknownNewCardCount;
+    }
+
+    private MerchantWindow.Key createWindowKey(String merchantId, Payment payment) {
+        return new MerchantWindow.Key(merchantId, payment.eventTime() / parameters.windowMs() * parameters.windowMs());
+    }
+
+    private void addToWindow(MerchantWindow.Key key, Payment payment, boolean isNewCard) {
+        long refundCount = payment.type() == PaymentType.REFUND ? 1 : 0;
+        MerchantWindow increment = new MerchantWindow(
+                key.merchantId(), key.windowStart(), 1, payment.amount(), refundCount, isNewCard ? 1 : 0);
+        windows.merge(key, increment, MerchantWindow::addAggregates);
     }
 }

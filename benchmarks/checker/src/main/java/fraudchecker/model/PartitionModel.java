@@ -6,6 +6,7 @@ import java.util.List;
 /** The sequential model of FRAUD_JOB.md for one input partition. */
 public final class PartitionModel {
     private final JobParameters parameters;
+    private final KeySample sample;
     private final int partition;
     private final ScoreListener scoreListener;
     private final CardModel cardModel;
@@ -15,6 +16,11 @@ public final class PartitionModel {
     private long lateEventCount;
 
     public PartitionModel(JobParameters parameters, int partition, ScoreListener scoreListener) {
+        this(parameters, KeySample.ALL, partition, scoreListener);
+    }
+
+    public PartitionModel(JobParameters parameters, KeySample sample, int partition, ScoreListener scoreListener) {
+        this.sample = sample;
         this.parameters = parameters;
         this.partition = partition;
         this.scoreListener = scoreListener;
@@ -34,10 +40,21 @@ public final class PartitionModel {
         if (payment.eventTime() <= watermark) {
             lateEventCount++;
         }
-        CardState card = cardModel.getCard(payment.cardId());
-        Score score = cardModel.applyPayment(card, payment, watermark);
-        scoreListener.acceptScore(score, card.deterministic);
-        merchantModel.applyPayment(card.cardId, payment, watermark);
+        String cardId = payment.cardId();
+        if (sample.containsKey(cardId)) {
+            CardState card = cardModel.getCard(cardId);
+            Score score = cardModel.applyPayment(card, payment, watermark);
+            scoreListener.acceptScore(score, card.deterministic);
+            cardId = card.cardId;
+        } else {
+            cardModel.applyToHolds(payment, watermark);
+            scoreListener.acceptUnsampledPayment(payment);
+        }
+        if (sample.containsKey(payment.merchantId())) {
+            merchantModel.applyPayment(cardId, payment, watermark);
+        } else {
+            merchantModel.addToOtherMerchants(payment);
+        }
         watermark = Math.max(watermark, payment.eventTime() - parameters.maxOutOfOrdernessMs() - 1);
     }
 

@@ -5,14 +5,16 @@ import fraudchecker.model.Payment;
 import fraudchecker.model.PaymentType;
 import fraudchecker.util.Utf8;
 import fraudchecker.workload.PaymentFormatter;
+import fraudchecker.workload.Workload;
 
 /** One PURCHASE per partition whose event_time advances the watermark past the timers of all earlier events. */
 final class ClosingEvents {
-    private final int partitionCount;
+    private final Workload workload;
     private final long eventTime;
 
-    ClosingEvents(JobParameters job, int partitionCount, long maxEventTime) {
-        this.partitionCount = partitionCount;
+    ClosingEvents(Workload workload, long maxEventTime) {
+        this.workload = workload;
+        JobParameters job = workload.job();
         long advanceMs = job.holdTimeoutMs() + job.windowMs() + job.maxOutOfOrdernessMs() + 86_400_000;
         this.eventTime = Math.min(Payment.MAX_EVENT_TIME, maxEventTime + advanceMs);
     }
@@ -28,7 +30,7 @@ final class ClosingEvents {
     private String findCardId(int partition) {
         for (int suffix = 0; ; suffix++) {
             String cardId = "card-closing-" + suffix;
-            if (InputWriter.computePartition(Utf8.encodeText(cardId), partitionCount) == partition) {
+            if (workload.computePartition(Utf8.encodeText(cardId)) == partition) {
                 return cardId;
             }
         }

@@ -7,7 +7,6 @@ import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Writes to the input topic. A failed send makes the next call to writeRecord or close throw. */
@@ -25,11 +24,6 @@ final class InputWriter implements AutoCloseable {
         this.topic = topics.getPayments();
         this.producer = Clients.createProducer(topics, producerOverrides);
         producer.partitionsFor(topic);
-    }
-
-    /** Returns the partition that Kafka's default partitioner assigns to {@code key}. */
-    static int computePartition(byte[] key, int partitionCount) {
-        return Utils.toPositive(Utils.murmur2(key)) % partitionCount;
     }
 
     /** A null {@code timestampMs} means the current time. */

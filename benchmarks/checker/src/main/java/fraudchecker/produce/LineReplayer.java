@@ -51,9 +51,9 @@ public final class LineReplayer {
                     maxLagMicros = Math.max(maxLagMicros, PhaseProducer.waitUntil(scheduledMicros));
                     timestampMs = scheduledMicros / 1000;
                 }
-                writer.writeRecord(InputWriter.computePartition(key, partitionCount), timestampMs, key, value);
+                writer.writeRecord(workload.computePartition(key), timestampMs, key, value);
             }
-            ClosingEvents closingEvents = new ClosingEvents(workload.job(), partitionCount, maxEventTime);
+            ClosingEvents closingEvents = new ClosingEvents(workload, maxEventTime);
             for (int partition = 0; partition < partitionCount; partition++) {
                 closingEvents.writeEvent(writer, partition);
             }

@@ -1,5 +1,6 @@
 package fraudchecker.produce;
 
+import fraudchecker.workload.Workload;
 import java.util.List;
 
 /**
@@ -17,9 +18,20 @@ public record Manifest(
         long validEventCount,
         long rate,
         long startEpochMicros,
-        List<Long> scoreStartOffsets) {
+        List<Long> scoreStartOffsets,
+        Workload workload) {
 
     public long getScheduledEpochMicros(long eventIndex) {
         return startEpochMicros + (eventIndex - startIndex) * 1_000_000 / rate;
+    }
+
+    public long computeLatencyMicros(long eventIndex, long visibleEpochMicros) {
+        return Math.max(0, visibleEpochMicros - getScheduledEpochMicros(eventIndex));
+    }
+
+    /** Returns whether the event is in the phase, and in neither its first nor its last 10%. */
+    public boolean isInSteadyState(long eventIndex) {
+        long trimmedCount = (endIndex - startIndex) / 10;
+        return eventIndex >= startIndex + trimmedCount && eventIndex < endIndex - trimmedCount;
     }
 }

@@ -72,7 +72,7 @@ public final class PhaseProducer {
     private void warmUpGenerator() {
         long startIndex = phase.getStartIndex(workload);
         for (long index = startIndex; index < startIndex + WARM_UP_EVENT_COUNT; index++) {
-            InputWriter.computePartition(Utf8.encodeText(generator.getCardId(index)), workload.partitionCount());
+            workload.computePartition(Utf8.encodeText(generator.getCardId(index)));
             generator.generateValue(index);
         }
     }
@@ -87,7 +87,8 @@ public final class PhaseProducer {
             InputTopic.prepareTopics(admin, topics, workload.partitionCount(), startIndex);
             List<Long> scoreOffsets = admin.getEndOffsets(topics.getScores(), IsolationLevel.READ_COMMITTED);
             long startEpochMicros = Clocks.getEpochMicros() + (rate > 0 ? START_DELAY_MICROS : 0);
-            return new Manifest(phase, startIndex, endIndex, validEventCount, rate, startEpochMicros, scoreOffsets);
+            return new Manifest(
+                    phase, startIndex, endIndex, validEventCount, rate, startEpochMicros, scoreOffsets, workload);
         }
     }
 
@@ -107,7 +108,7 @@ public final class PhaseProducer {
         try (InputWriter writer = new InputWriter(topics, rate > 0 ? Map.of("linger.ms", 2) : Map.of())) {
             for (long index = manifest.startIndex(); index < manifest.endIndex(); index++) {
                 byte[] key = Utf8.encodeText(generator.getCardId(index));
-                int partition = InputWriter.computePartition(key, workload.partitionCount());
+                int partition = workload.computePartition(key);
                 if (partition % threadCount != threadIndex) {
                     continue;
                 }
@@ -121,8 +122,8 @@ public final class PhaseProducer {
                 writer.writeRecord(partition, timestampMs, generator.hasNullKey(index) ? null : key, value);
             }
             if (phase != Phase.PRELOAD) {
-                ClosingEvents closingEvents = new ClosingEvents(
-                        workload.job(), workload.partitionCount(), generator.getNominalTime(manifest.endIndex()));
+                ClosingEvents closingEvents =
+                        new ClosingEvents(workload, generator.getNominalTime(manifest.endIndex()));
                 for (int partition = threadIndex; partition < workload.partitionCount(); partition += threadCount) {
                     closingEvents.writeEvent(writer, partition);
                 }

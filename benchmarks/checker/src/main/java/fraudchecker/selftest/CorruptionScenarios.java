@@ -41,7 +41,10 @@ final class CorruptionScenarios {
     }
 
     void corruptBalance(JobOutput output) {
-        int index = selectIndex(output.scores);
+        corruptBalance(output, selectIndex(output.scores));
+    }
+
+    static void corruptBalance(JobOutput output, int index) {
         Score score = output.scores.get(index);
         output.scores.set(
                 index,

@@ -2,6 +2,7 @@ package fraudchecker.selftest;
 
 import fraudchecker.kafka.TopicAdmin;
 import fraudchecker.kafka.Topics;
+import fraudchecker.model.KeySample;
 import fraudchecker.produce.LineReplayer;
 import fraudchecker.produce.Phase;
 import fraudchecker.produce.PhaseProducer;
@@ -10,6 +11,7 @@ import fraudchecker.verify.InputSnapshot;
 import fraudchecker.verify.Verifier;
 import fraudchecker.verify.VerifyReport;
 import fraudchecker.watch.Observation;
+import fraudchecker.watch.WatchSettings;
 import fraudchecker.watch.Watcher;
 import fraudchecker.workload.Workload;
 import java.io.ByteArrayInputStream;
@@ -41,6 +43,7 @@ final class Fixture implements AutoCloseable {
     private final TopicAdmin admin;
     private @Nullable OutputPublisher publisher;
     private @Nullable Observation observation;
+    private KeySample sample = KeySample.ALL;
 
     Fixture(Topics topics) {
         this.topics = topics;
@@ -73,7 +76,9 @@ final class Fixture implements AutoCloseable {
     }
 
     Observation watchScores() throws Exception {
-        Watcher.Result result = new Watcher(topics, Duration.ofSeconds(30), List.of()).watchPhase(Phase.MEASURED);
+        Watcher.Result result = new Watcher(
+                        topics, new WatchSettings(Duration.ofSeconds(30), List.of(), 1, List.of(), false))
+                .watchPhase(Phase.MEASURED);
         if (result.report().eventCount() != result.report().expectedEventCount()) {
             throw new IllegalStateException("watch did not count every score: " + result.report());
         }
@@ -85,8 +90,12 @@ final class Fixture implements AutoCloseable {
         observation = new Observation(topics.getScores(), source.partitions());
     }
 
+    void setSample(KeySample newSample) {
+        sample = newSample;
+    }
+
     VerifyReport verifyOutput() throws Exception {
-        return new Verifier(topics, WORKLOAD.job(), TIMEOUT, SETTLE_TIME).verifyOutput(observation);
+        return new Verifier(topics, WORKLOAD.job(), sample, TIMEOUT, SETTLE_TIME).verifyOutput(observation);
     }
 
     @Override
@@ -101,6 +110,6 @@ final class Fixture implements AutoCloseable {
 
     private JobOutput computeOutput() throws Exception {
         List<Long> endOffsets = admin.getEndOffsets(topics.getPayments(), IsolationLevel.READ_COMMITTED);
-        return JobOutput.computeOutput(new InputSnapshot(topics, WORKLOAD.job(), endOffsets));
+        return JobOutput.computeOutput(new InputSnapshot(topics, WORKLOAD.job(), KeySample.ALL, endOffsets));
     }
 }

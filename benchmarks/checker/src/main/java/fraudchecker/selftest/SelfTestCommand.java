@@ -33,6 +33,7 @@ public final class SelfTestCommand implements Callable<Integer> {
         List<Scenario> scenarios = new ArrayList<>(VisibilityScenarios.listScenarios(corruptions));
         scenarios.addAll(corruptions.listScenarios());
         scenarios.addAll(LateEventScenarios.listScenarios());
+        scenarios.addAll(SampleScenarios.listScenarios());
 
         Topics baseTopics = topicOptions.getTopics();
         String prefix = baseTopics.prefix() + "self-test-" + System.currentTimeMillis() + "-";

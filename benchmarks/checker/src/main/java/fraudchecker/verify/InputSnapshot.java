@@ -4,6 +4,7 @@ import fraudchecker.kafka.PartitionScanner;
 import fraudchecker.kafka.Topics;
 import fraudchecker.model.JobParameters;
 import fraudchecker.model.JobResult;
+import fraudchecker.model.KeySample;
 import fraudchecker.model.PartitionModel;
 import fraudchecker.model.ScoreListener;
 import fraudchecker.util.Tasks;
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
 /** The input topic up to {@code endOffsets}, over which the model runs with one task per partition. */
-public record InputSnapshot(Topics topics, JobParameters parameters, List<Long> endOffsets) {
+public record InputSnapshot(Topics topics, JobParameters parameters, KeySample sample, List<Long> endOffsets) {
     /** {@code listenerFactory} returns the score listener for an input partition. */
     public JobResult runModel(IntFunction<ScoreListener> listenerFactory) throws Exception {
         return runPartitions(IntStream.range(0, endOffsets.size()).boxed().toList(), key -> true, listenerFactory);
@@ -45,7 +46,7 @@ public record InputSnapshot(Topics topics, JobParameters parameters, List<Long> 
     }
 
     private PartitionModel runPartition(int partition, Predicate<byte[]> keyFilter, ScoreListener listener) {
-        PartitionModel model = new PartitionModel(parameters, partition, listener);
+        PartitionModel model = new PartitionModel(parameters, sample, partition, listener);
         PartitionScanner.scanPartition(
                 topics, new TopicPartition(topics.getPayments(), partition), endOffsets.get(partition), record -> {
                     if (keyFilter.test(record.key())) {

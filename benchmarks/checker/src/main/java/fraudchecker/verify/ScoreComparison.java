@@ -1,7 +1,9 @@
 package fraudchecker.verify;
 
 import fraudchecker.model.InvalidRecordException;
+import fraudchecker.model.Payment;
 import fraudchecker.model.Score;
+import fraudchecker.model.ScoreListener;
 import fraudchecker.util.Json;
 import java.util.HashSet;
 import java.util.Map;
@@ -23,6 +25,8 @@ final class ScoreComparison extends TopicComparison {
     private final LongAdder expectedCount = new LongAdder();
     private final LongAdder receivedCount = new LongAdder();
     private final LongAdder nondeterministicCount = new LongAdder();
+    private final ScoreTotals expectedUnsampled = new ScoreTotals();
+    private final ScoreTotals actualUnsampled = new ScoreTotals();
     private final Set<ScoreId> exampleIds = ConcurrentHashMap.newKeySet();
     private final Map<ScoreId, Score> exampleScores = new ConcurrentHashMap<>();
 
@@ -31,7 +35,21 @@ final class ScoreComparison extends TopicComparison {
         this.input = input;
     }
 
-    void addExpected(int inputPartition, Score score, boolean deterministic) {
+    ScoreListener createListener(int inputPartition) {
+        return new ScoreListener() {
+            @Override
+            public void acceptScore(Score score, boolean deterministic) {
+                addExpected(inputPartition, score, deterministic);
+            }
+
+            @Override
+            public void acceptUnsampledPayment(Payment payment) {
+                expectedUnsampled.addScore(payment.cardId(), payment.eventId());
+            }
+        };
+    }
+
+    private void addExpected(int inputPartition, Score score, boolean deterministic) {
         ExpectedCard card = cards.computeIfAbsent(score.cardId(), cardId -> new ExpectedCard(inputPartition));
         if (card.inputPartition != inputPartition) {
             throw new IllegalArgumentException("invalid input: card_id %s is in partitions %d and %d"
@@ -47,6 +65,10 @@ final class ScoreComparison extends TopicComparison {
     @Override
     void compareRecord(ConsumerRecord<byte[], byte[]> record) throws InvalidRecordException {
         Score actual = Score.parseValue(record.value());
+        if (!input.sample().containsKey(actual.cardId())) {
+            actualUnsampled.addScore(actual.cardId(), actual.eventId());
+            return;
+        }
         ExpectedCard card = cards.get(actual.cardId());
         if (card == null || actual.sequence() < 1 || actual.sequence() > card.getScoreCount()) {
             int eventCount = card == null ? 0 : card.getScoreCount();
@@ -77,12 +99,14 @@ final class ScoreComparison extends TopicComparison {
 
     @Override
     long getExpectedCount() {
-        return expectedCount.sum();
+        return expectedCount.sum() + expectedUnsampled.getCount();
     }
 
     @Override
     long getPendingCount() {
-        return expectedCount.sum() - receivedCount.sum();
+        return expectedCount.sum()
+                - receivedCount.sum()
+                + Math.max(0, expectedUnsampled.getCount() - actualUnsampled.getCount());
     }
 
     long getCardCount() {
@@ -95,6 +119,7 @@ final class ScoreComparison extends TopicComparison {
 
     @Override
     void finishComparison() throws Exception {
+        actualUnsampled.addDifference(expectedUnsampled, findings);
         if (getPendingCount() > 0) {
             cards.forEach(this::addMissingScores);
         }

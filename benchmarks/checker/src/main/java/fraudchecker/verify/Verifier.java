@@ -4,6 +4,7 @@ import fraudchecker.kafka.TopicAdmin;
 import fraudchecker.kafka.Topics;
 import fraudchecker.model.JobParameters;
 import fraudchecker.model.JobResult;
+import fraudchecker.model.KeySample;
 import fraudchecker.util.Clocks;
 import fraudchecker.verify.VerifyReport.TopicReport;
 import fraudchecker.watch.Observation;
@@ -19,7 +20,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the model over the input topic and compares the four output topics with its result. */
-public record Verifier(Topics topics, JobParameters parameters, Duration timeout, Duration settleTime) {
+public record Verifier(
+        Topics topics, JobParameters parameters, KeySample sample, Duration timeout, Duration settleTime) {
     /** {@code observation} may be null. */
     public VerifyReport verifyOutput(@Nullable Observation observation) throws Exception {
         if (observation != null && !observation.topic().equals(topics.getScores())) {
@@ -30,12 +32,11 @@ public record Verifier(Topics topics, JobParameters parameters, Duration timeout
         try (TopicAdmin admin = new TopicAdmin(topics)) {
             InputSnapshot input = takeInputSnapshot(admin);
             ScoreComparison scores = new ScoreComparison(topics.getScores(), input);
-            JobResult result = input.runModel(
-                    partition -> (score, deterministic) -> scores.addExpected(partition, score, deterministic));
+            JobResult result = input.runModel(scores::createListener);
             List<TopicComparison> comparisons = List.of(
                     scores,
                     new HoldComparison(topics.getExpiredHolds(), result),
-                    new WindowComparison(topics.getMerchantWindows(), result),
+                    new WindowComparison(topics.getMerchantWindows(), result, sample),
                     new RejectionComparison(topics.getRejectedPayments(), result));
             double modelSeconds = Clocks.getElapsedSeconds(startNanos);
 
@@ -58,6 +59,7 @@ public record Verifier(Topics topics, JobParameters parameters, Duration timeout
                     result.getLateEventCount(),
                     scores.getNondeterministicCount(),
                     observation != null,
+                    sample.share(),
                     topicReports,
                     modelSeconds,
                     Clocks.getElapsedSeconds(startNanos),
@@ -70,7 +72,7 @@ public record Verifier(Topics topics, JobParameters parameters, Duration timeout
         if (endOffsets.stream().allMatch(offset -> offset == 0)) {
             throw new IllegalArgumentException("topic " + topics.getPayments() + " is empty");
         }
-        return new InputSnapshot(topics, parameters, endOffsets);
+        return new InputSnapshot(topics, parameters, sample, endOffsets);
     }
 
     private void readOutput(TopicAdmin admin, List<TopicComparison> comparisons, ObservationCheck observationCheck)

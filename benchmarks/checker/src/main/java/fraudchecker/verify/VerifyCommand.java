@@ -32,8 +32,7 @@ public final class VerifyCommand implements Callable<Integer> {
         Observation observation = observationFile == null
                 ? null
                 : Json.parseValue(Files.readAllBytes(observationFile), Observation.class);
-        Verifier verifier = verifyOptions.createVerifier(
-                topicOptions.getTopics(), workloadOptions.loadWorkload().job());
+        Verifier verifier = verifyOptions.createVerifier(topicOptions.getTopics(), workloadOptions.loadWorkload());
         VerifyReport report = verifier.verifyOutput(observation);
         report.messages().forEach(System.out::println);
         System.out.println(report.passed() ? "PASS" : "FAIL");

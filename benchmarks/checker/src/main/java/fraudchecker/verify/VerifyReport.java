@@ -6,6 +6,7 @@ import java.util.Map;
 
 /**
  * @param partiallyCheckedScoreCount scores of which late events leave only event_id, sequence and digest determined
+ * @param sampleShare the share of the keys whose records were compared one by one
  * @param topics keyed by topic name without the prefix
  * @param messages warnings and examples of defects
  */
@@ -16,6 +17,7 @@ public record VerifyReport(
         long lateEventCount,
         long partiallyCheckedScoreCount,
         boolean observationChecked,
+        double sampleShare,
         Map<String, TopicReport> topics,
         double modelSeconds,
         double totalSeconds,

@@ -2,6 +2,7 @@ package fraudchecker.verify;
 
 import fraudchecker.model.InvalidRecordException;
 import fraudchecker.model.JobResult;
+import fraudchecker.model.KeySample;
 import fraudchecker.model.MerchantWindow;
 import fraudchecker.util.Json;
 import java.util.HashMap;
@@ -15,8 +16,11 @@ final class WindowComparison extends KeyedComparison<MerchantWindow.Key, Merchan
     private final Map<MerchantWindow.Key, MerchantWindow> actualSums = new HashMap<>();
     private final Set<MerchantWindow.Key> windowsWithUnknownNewCardCount;
 
-    WindowComparison(String topic, JobResult result) {
+    private final KeySample sample;
+
+    WindowComparison(String topic, JobResult result, KeySample sample) {
         super(topic);
+        this.sample = sample;
         windowsWithUnknownNewCardCount = result.getWindowsWithUnknownNewCardCount();
         for (MerchantWindow closedWindow : result.getClosedWindows()) {
             MerchantWindow window = clearUnknownNewCardCount(closedWindow);
@@ -31,7 +35,16 @@ final class WindowComparison extends KeyedComparison<MerchantWindow.Key, Merchan
     @Override
     void compareRecord(ConsumerRecord<byte[], byte[]> record) throws InvalidRecordException {
         MerchantWindow actual = parseRecord(record);
-        if (!expectedSums.containsKey(actual.toKey())) {
+        MerchantWindow summand = sample.containsKey(actual.merchantId())
+                ? actual
+                : new MerchantWindow(
+                        KeySample.OTHER_MERCHANTS,
+                        actual.windowStart(),
+                        actual.count(),
+                        actual.amount(),
+                        actual.refundCount(),
+                        0);
+        if (!expectedSums.containsKey(summand.toKey())) {
             compareValue(actual, record);
             return;
         }
@@ -40,7 +53,7 @@ final class WindowComparison extends KeyedComparison<MerchantWindow.Key, Merchan
                     Defect.WRONG_VALUE, () -> describeRecord(record) + ", expected count >= 1 and key merchant_id");
         }
         synchronized (this) {
-            actualSums.merge(actual.toKey(), actual, MerchantWindow::addAggregates);
+            actualSums.merge(summand.toKey(), summand, MerchantWindow::addAggregates);
         }
     }
 

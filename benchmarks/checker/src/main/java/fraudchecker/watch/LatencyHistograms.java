@@ -1,5 +1,7 @@
 package fraudchecker.watch;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,18 @@ record LatencyHistograms(Histogram hotCard, Histogram otherCards) {
 
     WatchReport.Latencies summarizeLatencies() {
         return new WatchReport.Latencies(summarizeHistogram(hotCard), summarizeHistogram(otherCards));
+    }
+
+    /** Omits the empty histograms. */
+    static Map<String, WatchReport.Percentiles> summarizeHistograms(Map<String, Histogram> histograms) {
+        Map<String, WatchReport.Percentiles> summaries = new LinkedHashMap<>();
+        histograms.forEach((name, histogram) -> {
+            WatchReport.Percentiles percentiles = summarizeHistogram(histogram);
+            if (percentiles != null) {
+                summaries.put(name, percentiles);
+            }
+        });
+        return summaries;
     }
 
     /** Returns null for an empty histogram. */

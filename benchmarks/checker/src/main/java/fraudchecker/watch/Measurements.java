@@ -3,10 +3,15 @@ package fraudchecker.watch;
 import fraudchecker.produce.Manifest;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
 
 /** Accumulates the score batches of all consumer threads. */
 final class Measurements {
+    private record Window(LatencyWindow range, Histogram latencies) {}
+
     final Timeline timeline;
     final PartitionGaps partitionGaps;
     final LatencyHistograms latencies = new LatencyHistograms(3);
@@ -14,14 +19,21 @@ final class Measurements {
     /** Excludes the events scheduled in the first and last 10% of the phase. */
     final LatencyHistograms steadyLatencies = new LatencyHistograms(3);
 
+    final LatencyGroups steadyGroups;
     final List<ProgressCurve.Arrival> arrivals = new ArrayList<>();
 
     private final Manifest manifest;
+    private final List<Window> windows;
     private volatile long eventCount;
     private volatile long lastProgressEpochMicros;
 
-    Measurements(Manifest manifest, long startEpochMicros) {
+    Measurements(Manifest manifest, long startEpochMicros, WatchSettings settings) {
         this.manifest = manifest;
+        this.steadyGroups = new LatencyGroups(
+                manifest.workload(), manifest.scoreStartOffsets().size(), settings.taskCount());
+        this.windows = settings.latencyWindows().stream()
+                .map(range -> new Window(range, new Histogram(3)))
+                .toList();
         this.timeline = new Timeline(startEpochMicros);
         this.partitionGaps = new PartitionGaps(manifest.scoreStartOffsets().size());
         this.lastProgressEpochMicros = startEpochMicros;
@@ -39,8 +51,8 @@ final class Measurements {
         row.eventCount += batch.getEventCount();
         row.hotCardEventCount += batch.hotCardIndexes().size();
         if (manifest.rate() > 0) {
-            addLatencies(row, batch.epochMicros(), true, batch.hotCardIndexes());
-            addLatencies(row, batch.epochMicros(), false, batch.otherCardIndexes());
+            addLatencies(row, batch, true);
+            addLatencies(row, batch, false);
         }
     }
 
@@ -57,15 +69,32 @@ final class Measurements {
         return eventCount >= manifest.validEventCount();
     }
 
-    private void addLatencies(Timeline.Row row, long visibleEpochMicros, boolean isHotCard, LongList eventIndexes) {
-        long trimmedCount = (manifest.endIndex() - manifest.startIndex()) / 10;
+    /** Returns the latencies of all cards in each window that has a score, by its range. */
+    Map<String, WatchReport.Percentiles> summarizeWindows() {
+        Map<String, Histogram> histograms = new LinkedHashMap<>();
+        windows.forEach(window -> histograms.put(window.range().formatRange(), window.latencies()));
+        return LatencyHistograms.summarizeHistograms(histograms);
+    }
+
+    private void addLatencies(Timeline.Row row, ScoreBatch batch, boolean isHotCard) {
+        LongList eventIndexes = isHotCard ? batch.hotCardIndexes() : batch.otherCardIndexes();
         for (int position = 0; position < eventIndexes.size(); position++) {
             long eventIndex = eventIndexes.getLong(position);
-            long latencyMicros = Math.max(0, visibleEpochMicros - manifest.getScheduledEpochMicros(eventIndex));
+            long latencyMicros = manifest.computeLatencyMicros(eventIndex, batch.epochMicros());
             latencies.addLatency(isHotCard, latencyMicros);
             row.latencies.addLatency(isHotCard, latencyMicros);
-            if (eventIndex >= manifest.startIndex() + trimmedCount && eventIndex < manifest.endIndex() - trimmedCount) {
+            if (manifest.isInSteadyState(eventIndex)) {
                 steadyLatencies.addLatency(isHotCard, latencyMicros);
+                if (!isHotCard) {
+                    steadyGroups.addLatency(
+                            eventIndex, batch.otherCardLocations().get(position), latencyMicros);
+                }
+            }
+            for (Window window : windows) {
+                if (window.range()
+                        .containsOffset(manifest.getScheduledEpochMicros(eventIndex) - manifest.startEpochMicros())) {
+                    window.latencies().recordValue(latencyMicros);
+                }
             }
         }
     }

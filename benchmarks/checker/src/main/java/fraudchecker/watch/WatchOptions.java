@@ -22,12 +22,31 @@ public final class WatchOptions {
     @Nullable
     Path outputDirectory;
 
+    @Option(names = "--tasks", defaultValue = "1", description = "The job's task count, for the latency per task.")
+    int taskCount;
+
+    @Option(
+            names = "--latency-window",
+            paramLabel = "START-END",
+            description = "Also reports the latency of the events scheduled in these seconds. Repeatable.")
+    List<String> latencyWindows = new ArrayList<>();
+
+    @Option(names = "--timers", description = "Also reports the latency of expired holds and merchant windows.")
+    boolean measuresTimers;
+
     /** Creates the output directory first, so that an unusable path fails before the measurement. */
     public Watcher createWatcher(Topics topics) throws IOException {
         if (outputDirectory != null) {
             Files.createDirectories(outputDirectory);
         }
-        return new Watcher(topics, Duration.ofSeconds(idleTimeoutSeconds), processAssignments);
+        return new Watcher(
+                topics,
+                new WatchSettings(
+                        Duration.ofSeconds(idleTimeoutSeconds),
+                        processAssignments,
+                        taskCount,
+                        latencyWindows.stream().map(LatencyWindow::parseRange).toList(),
+                        measuresTimers));
     }
 
     public void writeOutputFiles(Watcher.Result result) throws IOException {

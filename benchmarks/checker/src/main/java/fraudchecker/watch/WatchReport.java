@@ -20,6 +20,7 @@ public record WatchReport(
         @Nullable Long longestPartitionGapMs,
         @Nullable List<Long> partitionGapsMs,
         @Nullable Latencies latencyMs,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Percentiles> windowLatencyMs,
         @Nullable SteadyState steadyState) {
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -28,6 +29,8 @@ public record WatchReport(
             long eventCount,
             double seconds,
             @Nullable Latencies latencyMs,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Percentiles> groupLatencyMs,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Percentiles> timerLatencyMs,
             @Nullable Map<String, CpuUsage> cpu) {}
 
     public record Latencies(

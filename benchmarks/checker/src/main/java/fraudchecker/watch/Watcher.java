@@ -7,11 +7,13 @@ import fraudchecker.produce.Phase;
 import fraudchecker.util.Clocks;
 import fraudchecker.util.Tasks;
 import fraudchecker.watch.Observation.Range;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import org.HdrHistogram.Histogram;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
@@ -23,31 +25,39 @@ public final class Watcher {
     public record Result(WatchReport report, Observation observation, List<String> timelineCsv) {}
 
     private final Topics topics;
-    private final Duration idleTimeout;
+    private final WatchSettings settings;
     private final CpuSampler cpuSampler;
     private volatile boolean finished;
 
-    /** {@code processAssignments} has entries of the form NAME=PID. */
-    public Watcher(Topics topics, Duration idleTimeout, List<String> processAssignments) {
+    public Watcher(Topics topics, WatchSettings settings) {
         this.topics = topics;
-        this.idleTimeout = idleTimeout;
-        this.cpuSampler = new CpuSampler(processAssignments);
+        this.settings = settings;
+        this.cpuSampler = new CpuSampler(settings.processAssignments());
     }
 
     public Result watchPhase(Phase phase) throws Exception {
         Manifest manifest;
         List<TopicPartition> partitions;
         boolean startedLate;
+        Map<String, TimerConsumer> timerConsumers = new LinkedHashMap<>();
         try (TopicAdmin admin = new TopicAdmin(topics)) {
-            manifest = ManifestReader.waitForManifest(admin, topics, phase, idleTimeout);
+            manifest = ManifestReader.waitForManifest(admin, topics, phase, settings.idleTimeout());
             partitions = admin.getPartitions(topics.getScores());
+            if (settings.measuresTimers() && manifest.rate() > 0) {
+                timerConsumers.put(
+                        "expired_holds",
+                        new TimerConsumer(topics, manifest, admin.getPartitions(topics.getExpiredHolds())));
+                timerConsumers.put(
+                        "merchant_windows",
+                        new TimerConsumer(topics, manifest, admin.getPartitions(topics.getMerchantWindows())));
+            }
             List<Long> endOffsets = admin.getEndOffsets(topics.getScores(), IsolationLevel.READ_COMMITTED);
             startedLate = manifest.rate() > 0
                     ? Clocks.getEpochMicros() > manifest.startEpochMicros()
                     : !endOffsets.equals(manifest.scoreStartOffsets());
         }
         long startEpochMicros = manifest.rate() > 0 ? manifest.startEpochMicros() : Clocks.getEpochMicros();
-        Measurements measurements = new Measurements(manifest, startEpochMicros);
+        Measurements measurements = new Measurements(manifest, startEpochMicros, settings);
         Range[] ranges =
                 manifest.scoreStartOffsets().stream().map(Range::createEmpty).toArray(Range[]::new);
         ScoreConsumer consumer = new ScoreConsumer(topics, manifest, measurements, ranges);
@@ -57,20 +67,24 @@ public final class Watcher {
         for (var assignment : Tasks.splitRoundRobin(partitions, MAX_CONSUMER_COUNT)) {
             tasks.add(() -> consumer.consumePartitions(assignment, () -> finished));
         }
+        for (TimerConsumer timerConsumer : timerConsumers.values()) {
+            tasks.add(() -> timerConsumer.consumeTimers(() -> finished));
+        }
         finished = false;
         cpuSampler.takeSample();
         Tasks.runInParallel(tasks.size(), tasks);
         cpuSampler.takeSample();
 
         return new Result(
-                createReport(manifest, measurements, startEpochMicros, startedLate),
+                createReport(manifest, measurements, startEpochMicros, startedLate, timerConsumers),
                 new Observation(topics.getScores(), List.of(ranges)),
                 measurements.timeline.formatCsv());
     }
 
     private Void sampleUntilFinished(Measurements measurements) throws InterruptedException {
         try {
-            while (!measurements.isComplete() && getIdleMicros(measurements) < idleTimeout.toMillis() * 1000) {
+            while (!measurements.isComplete()
+                    && getIdleMicros(measurements) < settings.idleTimeout().toMillis() * 1000) {
                 Thread.sleep(CPU_SAMPLE_INTERVAL_MS);
                 cpuSampler.takeSample();
             }
@@ -81,7 +95,11 @@ public final class Watcher {
     }
 
     private WatchReport createReport(
-            Manifest manifest, Measurements measurements, long startEpochMicros, boolean startedLate) {
+            Manifest manifest,
+            Measurements measurements,
+            long startEpochMicros,
+            boolean startedLate,
+            Map<String, TimerConsumer> timerConsumers) {
         boolean complete = measurements.isComplete();
         if (measurements.arrivals.isEmpty()) {
             return new WatchReport(
@@ -96,6 +114,7 @@ public final class Watcher {
                     null,
                     null,
                     null,
+                    Map.of(),
                     null);
         }
         if (!complete) {
@@ -118,6 +137,7 @@ public final class Watcher {
                 Collections.max(partitionGapsMs),
                 partitionGapsMs,
                 hasSchedule ? measurements.latencies.summarizeLatencies() : null,
+                measurements.summarizeWindows(),
                 steady == null
                         ? null
                         : new WatchReport.SteadyState(
@@ -125,7 +145,20 @@ public final class Watcher {
                                 steady.eventCount(),
                                 steady.getSeconds(),
                                 hasSchedule ? measurements.steadyLatencies.summarizeLatencies() : null,
+                                measurements.steadyGroups.summarizeGroups(),
+                                summarizeTimers(manifest, timerConsumers),
                                 cpuSampler.computeUsage(steady)));
+    }
+
+    private static Map<String, WatchReport.Percentiles> summarizeTimers(
+            Manifest manifest, Map<String, TimerConsumer> consumers) {
+        if (consumers.isEmpty()) {
+            return Map.of();
+        }
+        WatermarkCurve curve = new WatermarkCurve(manifest.workload(), manifest.startIndex(), manifest.endIndex());
+        Map<String, Histogram> latencies = new LinkedHashMap<>();
+        consumers.forEach((name, consumer) -> latencies.put(name, consumer.computeLatencies(curve)));
+        return LatencyHistograms.summarizeHistograms(latencies);
     }
 
     private static long getIdleMicros(Measurements measurements) {

@@ -42,7 +42,15 @@ public final class EventGenerator {
     }
 
     public long getNominalTime(long index) {
-        return START_TIME + index * 1000 / workload.eventTimeRate();
+        boolean isAfterJump = index >= workload.getPreloadEventCount() + workload.timeJumpAfterEvents();
+        return START_TIME + index * 1000 / workload.eventTimeRate() + (isAfterJump ? workload.timeJumpMs() : 0);
+    }
+
+    /** Generates the whole event only where its event_time depends on another event. */
+    public long getEventTime(long index) {
+        return schedule.getCaptureTiming(index) == CaptureTiming.AT_EXPIRY
+                ? generatePayment(index).eventTime()
+                : drawEventTime(index);
     }
 
     public String getCardId(long index) {
@@ -77,10 +85,10 @@ public final class EventGenerator {
         String eventId = Identifiers.formatEventId(index);
         String cardId = Identifiers.formatCardId(plan.card());
         String country = drawCountry(index, plan.card());
-        long eventTime = getNominalTime(index) - random.drawLong(Stream.DISORDER, index, workload.disorderMs() + 1);
+        long eventTime = drawEventTime(index);
         if (plan.targetIndex() == ReferencePlanner.NO_TARGET) {
-            String merchantId =
-                    Identifiers.formatMerchantId(merchants.selectKey(random.drawDouble(Stream.MERCHANT, index)));
+            String merchantId = Identifiers.formatMerchantId(
+                    merchants.selectKey(random.drawDouble(Stream.MERCHANT, index), workload.getHotKey(index)));
             String referenceId = plan.type().requiresReference() ? "unknown-" + index : null;
             return new Payment(
                     eventId, plan.type(), cardId, merchantId, country, drawAmount(index), eventTime, referenceId);
@@ -99,6 +107,10 @@ public final class EventGenerator {
         }
         return new Payment(
                 eventId, plan.type(), cardId, target.merchantId(), country, amount, eventTime, target.eventId());
+    }
+
+    private long drawEventTime(long index) {
+        return getNominalTime(index) - random.drawLong(Stream.DISORDER, index, workload.disorderMs() + 1);
     }
 
     /** Returns a time within 1 ms of expires_at, or {@code defaultTime} if that time exceeds the disorder bound. */

@@ -18,10 +18,10 @@ final class KeyDistribution {
         this.upperIntegral = integrateDensity(firstRank + keyCount);
     }
 
-    /** Maps {@code uniform}, a value in [0, 1), to a key in [0, keyCount) or to {@link Identifiers#HOT_KEY}. */
-    int selectKey(double uniform) {
+    /** Maps {@code uniform}, a value in [0, 1), to a key in [0, keyCount) or to {@code hotKey}. */
+    int selectKey(double uniform, int hotKey) {
         if (uniform < hotShare) {
-            return Identifiers.HOT_KEY;
+            return hotKey;
         }
         double integral = lowerIntegral + (uniform - hotShare) / (1 - hotShare) * (upperIntegral - lowerIntegral);
         // StrictMath gives the same key in every thread and invocation, whether interpreted or compiled.

@@ -21,6 +21,9 @@ final class PreloadLayout {
     }
 
     long getPurchaseCount(int card) {
+        if (card < Identifiers.HOT_KEY) {
+            return 0;
+        }
         return card == Identifiers.HOT_KEY ? hotCount : workload.preloadPurchasesPerCard();
     }
 

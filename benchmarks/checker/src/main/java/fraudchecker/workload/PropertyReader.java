@@ -1,5 +1,6 @@
 package fraudchecker.workload;
 
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -35,6 +36,15 @@ final class PropertyReader {
             throw new IllegalArgumentException(name + "=" + value + " is not in the range 0 to " + maximum);
         }
         return value;
+    }
+
+    Partitioner readPartitioner(String name) {
+        String text = unreadProperties.remove(name);
+        try {
+            return text == null ? Partitioner.MURMUR2 : Partitioner.valueOf(text.toUpperCase(Locale.ROOT));
+        } catch (IllegalArgumentException exception) {
+            throw new IllegalArgumentException(name + "=" + text + " is neither murmur2 nor crc32", exception);
+        }
     }
 
     void rejectUnknownProperties() {

@@ -10,6 +10,7 @@ final class ReferencePlanner {
     /** {@code targetIndex} is the index of the referenced event, or NO_TARGET if the reference does not exist. */
     record Plan(PaymentType type, int card, long targetIndex) {}
 
+    private final Workload workload;
     private final EventRandom random;
     private final TypeSchedule schedule;
     private final PreloadLayout preloadLayout;
@@ -17,6 +18,7 @@ final class ReferencePlanner {
     private final long preloadCount;
 
     ReferencePlanner(Workload workload, EventRandom random, TypeSchedule schedule) {
+        this.workload = workload;
         this.random = random;
         this.schedule = schedule;
         this.preloadLayout = new PreloadLayout(workload);
@@ -100,7 +102,7 @@ final class ReferencePlanner {
     }
 
     private int drawCard(long index) {
-        return cards.selectKey(random.drawDouble(Stream.CARD, index));
+        return cards.selectKey(random.drawDouble(Stream.CARD, index), workload.getHotKey(index));
     }
 
     private static boolean isSettlement(PaymentType type) {

@@ -1,5 +1,6 @@
 package fraudchecker.workload;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import fraudchecker.model.JobParameters;
 import java.io.IOException;
 import java.io.Reader;
@@ -28,6 +29,10 @@ public record Workload(
         long preloadHotCardPurchases,
         long eventTimeRate,
         long disorderMs,
+        Partitioner partitioner,
+        long hotKeyPeriodEvents,
+        long timeJumpAfterEvents,
+        long timeJumpMs,
         JobParameters job) {
 
     public Workload {
@@ -84,11 +89,26 @@ public record Workload(
                 reader.readLong("preload_hot_card_purchases", 0, 0),
                 reader.readLong("event_time_rate", 2000, 1),
                 reader.readLong("disorder_ms", job.maxOutOfOrdernessMs() / 2, 0),
+                reader.readPartitioner("partitioner"),
+                reader.readLong("hot_key_period_events", 0, 0),
+                reader.readLong("time_jump_after_events", 0, 0),
+                reader.readLong("time_jump_ms", 0, 0),
                 job);
         reader.rejectUnknownProperties();
         return workload;
     }
 
+    public int computePartition(byte[] key) {
+        return partitioner.computePartition(key, partitionCount);
+    }
+
+    /** Returns the card and merchant that is hot at {@code eventIndex}: HOT_KEY, and then one less in each period. */
+    public int getHotKey(long eventIndex) {
+        long measuredIndex = Math.max(0, eventIndex - getPreloadEventCount());
+        return Identifiers.HOT_KEY - (hotKeyPeriodEvents == 0 ? 0 : (int) (measuredIndex / hotKeyPeriodEvents));
+    }
+
+    @JsonIgnore
     public long getPreloadEventCount() {
         return (long) cardCount * preloadPurchasesPerCard + preloadHotCardPurchases;
     }
