@@ -23,6 +23,7 @@
     <module>examples/fraud</module>
     <module>benchmarks/checker</module>
     <module>keylane-chaos</module>
+    <module>benchmarks/runner</module>
     <module>keylane-distribution</module>
     <module>keylane-end-to-end</module>
     <module>benchmarks/micro</module>

@@ -19,7 +19,13 @@ import org.junit.jupiter.api.Test;
 class MeasurementsTest {
     /** 10 events per second, and a hot key that moves at index 50. */
     private static final Manifest MANIFEST = new Manifest(
-            Phase.MEASURED, 0, 100, 100, 10, 0, Collections.nCopies(8, 0L),
+            Phase.MEASURED,
+            0,
+            100,
+            100,
+            10,
+            0,
+            Collections.nCopies(8, 0L),
             Workload.parseProperties(Map.of("events", 100, "hot_key_period_events", 50)));
 
     private final Measurements measurements = new Measurements(
@@ -75,6 +81,7 @@ class MeasurementsTest {
 
     private void addScore(long eventIndex, LatencyGroups.Location location, long latencyMs) {
         long epochMicros = MANIFEST.getScheduledEpochMicros(eventIndex) + latencyMs * 1000;
-        measurements.addBatch(new ScoreBatch(0, epochMicros, LongList.of(), LongList.of(eventIndex), List.of(location)));
+        measurements.addBatch(
+                new ScoreBatch(0, epochMicros, LongList.of(), LongList.of(eventIndex), List.of(location)));
     }
 }

@@ -18,8 +18,18 @@ class WatermarkCurveTest {
     @ValueSource(strings = {"murmur2", "crc32"})
     void findsEventThatRaisesWatermarkOfModel(String partitioner) {
         Workload workload = Workload.parseProperties(Map.of(
-                "events", 30_000, "invalid_share", 0.05, "hold-timeout-ms", 3000, "partitioner", partitioner,
-                "time_jump_after_events", 20_000, "time_jump_ms", 60_000));
+                "events",
+                30_000,
+                "invalid_share",
+                0.05,
+                "hold-timeout-ms",
+                3000,
+                "partitioner",
+                partitioner,
+                "time_jump_after_events",
+                20_000,
+                "time_jump_ms",
+                60_000));
         EventGenerator generator = new EventGenerator(workload);
         WatermarkCurve curve = new WatermarkCurve(workload, 0, workload.eventCount());
         List<PartitionModel> models = IntStream.range(0, workload.partitionCount())
@@ -31,7 +41,10 @@ class WatermarkCurveTest {
             byte[] key = Utf8.encodeText(generator.getCardId(index));
             models.get(workload.computePartition(key))
                     .applyRecord(index, generator.hasNullKey(index) ? null : key, generator.generateValue(index));
-            long newWatermark = models.stream().mapToLong(PartitionModel::getWatermark).min().orElseThrow();
+            long newWatermark = models.stream()
+                    .mapToLong(PartitionModel::getWatermark)
+                    .min()
+                    .orElseThrow();
             if (newWatermark > watermark) {
                 assertEquals(index, curve.findTriggerIndex(watermark + 1));
                 assertEquals(index, curve.findTriggerIndex(newWatermark));

@@ -14,15 +14,39 @@ class WorkloadVariantsTest {
     @Test
     void movesHotKeysInEachPeriod() {
         EventGenerator generator = new EventGenerator(Workload.parseProperties(Map.of(
-                "preload", 1, "hot_card_share", 0.2, "hot_merchant_share", 0.2, "hot_key_period_events", 20_000,
-                "capture_share", 0, "refund_share", 0)));
+                "preload",
+                1,
+                "hot_card_share",
+                0.2,
+                "hot_merchant_share",
+                0.2,
+                "hot_key_period_events",
+                20_000,
+                "capture_share",
+                0,
+                "refund_share",
+                0)));
         List<String> suffixes = List.of("", "-1", "-2");
         for (int period = 0; period < suffixes.size(); period++) {
             String suffix = suffixes.get(period);
             long startIndex = 10_000 + period * 20_000L;
-            List<Payment> payments = LongStream.range(startIndex, startIndex + 20_000).mapToObj(generator::generatePayment).toList();
-            assertEquals(4000, payments.stream().map(Payment::cardId).filter(("card-hot" + suffix)::equals).count(), 200.0);
-            assertEquals(4000, payments.stream().map(Payment::merchantId).filter(("merchant-hot" + suffix)::equals).count(), 200.0);
+            List<Payment> payments = LongStream.range(startIndex, startIndex + 20_000)
+                    .mapToObj(generator::generatePayment)
+                    .toList();
+            assertEquals(
+                    4000,
+                    payments.stream()
+                            .map(Payment::cardId)
+                            .filter(("card-hot" + suffix)::equals)
+                            .count(),
+                    200.0);
+            assertEquals(
+                    4000,
+                    payments.stream()
+                            .map(Payment::merchantId)
+                            .filter(("merchant-hot" + suffix)::equals)
+                            .count(),
+                    200.0);
         }
     }
 

@@ -3,6 +3,7 @@ package io.keylane.chaos;
 import fraudchecker.kafka.PartitionScanner;
 import fraudchecker.kafka.TopicAdmin;
 import fraudchecker.kafka.Topics;
+import fraudchecker.model.KeySample;
 import fraudchecker.verify.Verifier;
 import fraudchecker.verify.VerifyReport;
 import fraudchecker.watch.EventIndexParser;
@@ -115,7 +116,11 @@ final class Recorder {
         }
         log.logEvent("Comparing all output with the model");
         VerifyReport report = new Verifier(
-                        topics, workload.job(), violations.isEmpty() ? OUTPUT_TIMEOUT : SETTLE_TIME, SETTLE_TIME)
+                        topics,
+                        workload.job(),
+                        KeySample.ALL,
+                        violations.isEmpty() ? OUTPUT_TIMEOUT : SETTLE_TIME,
+                        SETTLE_TIME)
                 .verifyOutput(observer.getObservation());
         report.messages().forEach(log::logEvent);
         OutputCheck.addDefects(report, violations);

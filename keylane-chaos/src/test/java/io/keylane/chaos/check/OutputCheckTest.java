@@ -24,7 +24,7 @@ class OutputCheckTest {
         Violations violations = new Violations(example -> {});
         var topics = Map.of(topic, new VerifyReport.TopicReport(5, 5, Map.of(defect, 1L)));
 
-        OutputCheck.addDefects(new VerifyReport(false, 5, 1, 0, 0, true, topics, 0, 0, List.of()), violations);
+        OutputCheck.addDefects(new VerifyReport(false, 5, 1, 0, 0, true, 1, topics, 0, 0, List.of()), violations);
 
         assertThat(violations.getCount(expectedPromise)).isOne();
     }

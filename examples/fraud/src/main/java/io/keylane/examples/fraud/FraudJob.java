@@ -3,6 +3,7 @@ package io.keylane.examples.fraud;
 import io.keylane.api.DataStream;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
+import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.Output;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.serialization.Serializer;
@@ -19,6 +20,7 @@ import io.keylane.kafka.KafkaSink;
 import io.keylane.kafka.KafkaSource;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Scores each payment against its card's history, and sums the payments of each merchant in windows. */
@@ -26,6 +28,17 @@ public final class FraudJob implements Job {
     private static final SideOutput<RejectedPayment> REJECTED_PAYMENTS = new SideOutput<>("rejected-payments");
     private static final Serializer<Payment> PAYMENT = Serializers.forRecord(Payment.class);
     private static final Serializer<MerchantEvent> MERCHANT_EVENT = Serializers.forRecord(MerchantEvent.class);
+
+    private final UnaryOperator<KeyedFunction<String, Payment, Score>> cardDecorator;
+
+    public FraudJob() {
+        this(UnaryOperator.identity());
+    }
+
+    /** Creates a variant whose card operator runs what {@code cardDecorator} returns for the card function. */
+    public FraudJob(UnaryOperator<KeyedFunction<String, Payment, Score>> cardDecorator) {
+        this.cardDecorator = cardDecorator;
+    }
 
     @Override
     public String getName() {
@@ -47,7 +60,9 @@ public final class FraudJob implements Job {
                 parsed.withEventTime(Payment::eventTime, Duration.ofMillis(options.maxOutOfOrdernessMillis));
 
         DataStream<Score> scores = payments.keyBy(Payment::cardId, Serializers.STRING, PAYMENT)
-                .process("card", new CardFunction(options.holdTimeoutMillis, options.retentionMillis));
+                .process(
+                        "card",
+                        cardDecorator.apply(new CardFunction(options.holdTimeoutMillis, options.retentionMillis)));
         scores.writeTo(KafkaSink.create(kafka, prefix + "scores", encoders::encodeScore));
         scores.getSideOutput(CardFunction.EXPIRED_HOLDS)
                 .writeTo(KafkaSink.create(kafka, prefix + "expired-holds", encoders::encodeExpiredHold));

@@ -1,0 +1,55 @@
+package io.keylane.benchmark.report;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** A figure of the measured phase of one run. README.md defines each. */
+public enum Metric {
+    EVENTS_PER_SECOND,
+    EVENTS_PER_CPU_SECOND,
+    P50_MS,
+    P99_MS,
+    P99_9_MS,
+    OVERALL_EVENTS_PER_SECOND,
+    WORKER_EVENTS_PER_CPU_SECOND,
+    STORAGE_EVENTS_PER_CPU_SECOND,
+    COORDINATOR_EVENTS_PER_CPU_SECOND,
+    KAFKA_EVENTS_PER_CPU_SECOND,
+    CORES,
+    EFFICIENCY_TREND,
+    HOT_CARD_P99_MS,
+    OTHER_CARDS_P99_MS,
+    HOT_CARD_PARTITION_P99_MS,
+    HOT_CARD_TASK_P99_MS,
+    HOT_MERCHANT_TASK_P99_MS,
+    WINDOW_P99_MS,
+    RECOVERY_SECONDS,
+    LONGEST_PARTITION_GAP_MS,
+    EXPIRED_HOLDS_P99_MS,
+    EXPIRED_HOLDS_MAX_MS,
+    MERCHANT_WINDOWS_P99_MS,
+    MERCHANT_WINDOWS_MAX_MS,
+    REMOTE_READS_PER_EVENT,
+    REMOTE_WRITES_PER_EVENT,
+    HEDGES_PER_EVENT,
+    PEAK_READS_IN_FLIGHT,
+    CHECKPOINT_P50_MS,
+    CHECKPOINT_P99_MS,
+    CHECKPOINT_MAX_MS,
+    DECLINED_CHECKPOINTS,
+    ATTEMPT_CHANGES,
+    PEAK_WORKER_OLD_HEAP_MIB,
+    PEAK_TASK_CACHE_MIB,
+    DISK_READ_BYTES_PER_EVENT,
+    DISK_WRITE_BYTES_PER_EVENT,
+    STORED_MIB,
+    STORAGE_MEMORY_PERCENT,
+    PRODUCER_LAG_MS,
+    WATCH_STARTED_LATE;
+
+    @JsonValue
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

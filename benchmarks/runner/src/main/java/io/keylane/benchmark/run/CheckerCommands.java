@@ -1,0 +1,131 @@
+package io.keylane.benchmark.run;
+
+import fraudchecker.kafka.TopicAdmin;
+import fraudchecker.kafka.Topics;
+import fraudchecker.produce.Phase;
+import fraudchecker.verify.VerifyReport;
+import fraudchecker.watch.ManifestReader;
+import fraudchecker.watch.WatchReport;
+import io.keylane.benchmark.process.ChildProcess;
+import io.keylane.benchmark.process.CoreSet;
+import io.keylane.benchmark.process.ProcessGroup;
+import io.keylane.benchmark.scenario.Load;
+import io.keylane.cli.process.Polling;
+import io.keylane.node.StartupException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the broker and the checker's commands for one run. */
+final class CheckerCommands {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final Path script;
+    private final ProcessGroup processes;
+    private final Slot slot;
+    private final Load load;
+    private @Nullable ChildProcess broker;
+
+    CheckerCommands(Path script, ProcessGroup processes, Slot slot, Load load) {
+        this.script = script;
+        this.processes = processes;
+        this.slot = slot;
+        this.load = load;
+    }
+
+    String getBootstrapServers() {
+        return "127.0.0.1:" + slot.getBrokerPort();
+    }
+
+    long getBrokerPid() {
+        return Objects.requireNonNull(broker).process().pid();
+    }
+
+    /** Returns when the broker accepts clients and has the job's topics. */
+    void startBroker() throws InterruptedException {
+        ChildProcess process = processes.startProcess(
+                "broker",
+                slot.clientCores(),
+                List.of(
+                        script.toString(),
+                        "broker",
+                        "--port=" + slot.getBrokerPort(),
+                        "--data=" + slot.getDataDirectory().resolve("kafka")));
+        broker = process;
+        Polling.waitUntil(
+                TIMEOUT,
+                () -> !process.process().isAlive() || !process.findReportLine().isEmpty());
+        if (!process.findReportLine().contains("\"ready\"")) {
+            throw process.createFailure();
+        }
+        startProducer("--topics-only").waitForSuccess();
+    }
+
+    void stopBroker() throws InterruptedException {
+        Process process = Objects.requireNonNull(broker).process();
+        process.destroy();
+        process.waitFor();
+    }
+
+    /** Returns when the running job has committed the whole preload phase. */
+    void completePreload() throws IOException, InterruptedException {
+        ChildProcess producer = startProducer("--phase=preload");
+        ChildProcess watcher = startWatcher(List.of("--phase=preload"));
+        producer.waitForSuccess();
+        WatchReport report = watcher.waitForReport(WatchReport.class);
+        if (!report.complete()) {
+            throw new StartupException("The preload stalled at %d of %d scores"
+                    .formatted(report.eventCount(), report.expectedEventCount()));
+        }
+    }
+
+    ChildProcess startProducer(String... options) {
+        return startCommand("produce", slot.clientCores(), Stream.concat(streamWorkloadOptions(), Stream.of(options)));
+    }
+
+    ChildProcess startWatcher(List<String> options) {
+        return startCommand("watch", slot.clientCores(), options.stream());
+    }
+
+    /** Returns the time at which the first event of the measured phase is scheduled, once the producer has set it. */
+    long waitForScheduleStartMs() throws ExecutionException, InterruptedException {
+        Topics topics = new Topics(getBootstrapServers(), "");
+        try (TopicAdmin admin = new TopicAdmin(topics)) {
+            return ManifestReader.waitForManifest(admin, topics, Phase.MEASURED, TIMEOUT)
+                            .startEpochMicros()
+                    / 1000;
+        }
+    }
+
+    /** Uses all cores of the slot, because the measurement is over. */
+    VerifyReport verifyOutput(Path observationFile, double sampleShare) throws IOException, InterruptedException {
+        Stream<String> options =
+                Stream.of("--observation=" + observationFile, "--sample=" + sampleShare, "--timeout=900", "--settle=2");
+        return startCommand(
+                        "verify",
+                        slot.clientCores().addCores(slot.systemCores()),
+                        Stream.concat(streamWorkloadOptions(), options))
+                .waitForReport(VerifyReport.class);
+    }
+
+    private Stream<String> streamWorkloadOptions() {
+        return Stream.concat(
+                Stream.of("--workload=" + load.workloadFile()),
+                load.overrides().entrySet().stream().map(entry -> "--set=" + entry.getKey() + "=" + entry.getValue()));
+    }
+
+    private ChildProcess startCommand(String name, CoreSet cores, Stream<String> options) {
+        return processes.startProcess(
+                name,
+                cores,
+                Stream.concat(
+                                Stream.of(script.toString(), name, "--bootstrap-servers=" + getBootstrapServers()),
+                                options)
+                        .toList());
+    }
+}

@@ -1,0 +1,187 @@
+package io.keylane.benchmark.run;
+
+import fraudchecker.produce.ProduceReport;
+import fraudchecker.watch.LatencyWindow;
+import fraudchecker.watch.WatchReport;
+import io.keylane.benchmark.process.ChildProcess;
+import io.keylane.benchmark.report.Figures;
+import io.keylane.benchmark.report.LatencyPlot;
+import io.keylane.benchmark.report.Metric;
+import io.keylane.benchmark.report.Timeline;
+import io.keylane.benchmark.scenario.Case;
+import io.keylane.benchmark.system.MeasuredSystem;
+import io.keylane.cli.admin.ClusterUnavailableException;
+import io.keylane.cli.process.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Sends the measured events to a preloaded job, injects the case's fault, and collects the figures. */
+final class MeasuredPhase {
+    private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
+
+    /** The time in which {@code watch} connects before a backlog is released. Its report shows a late start. */
+    private static final Duration WATCH_START_DELAY = Duration.ofSeconds(3);
+
+    /** Injects the case's fault. */
+    interface FaultInjector {
+        void injectFault(Case.Fault fault) throws InterruptedException;
+    }
+
+    private record CpuSample(long epochMs, double cpuSeconds) {}
+
+    private final RunPlan plan;
+    private final CheckerCommands checker;
+    private final MeasuredSystem system;
+    private final Map<String, List<Long>> processIds;
+    private final Map<Metric, Double> figures;
+    private final List<CpuSample> cpuSamples = new ArrayList<>();
+
+    /** The results are added to {@code figures}. */
+    MeasuredPhase(RunPlan plan, CheckerCommands checker, MeasuredSystem system, Map<Metric, Double> figures) {
+        this.plan = plan;
+        this.checker = checker;
+        this.system = system;
+        this.processIds = system.getProcessIds();
+        this.figures = figures;
+    }
+
+    WatchReport measurePhase(FaultInjector injector) throws Exception {
+        MeasuredSystem.Monitor monitor = system.startMonitor();
+        ChildProcess producer;
+        ChildProcess watcher;
+        long startEpochMs;
+        if (plan.load().rate() == 0) {
+            sendSignal("STOP", listProcessIds());
+            producer = checker.startProducer("--phase=measured");
+            producer.waitForSuccess();
+            watcher = startWatcher();
+            Polling.sleepFor(WATCH_START_DELAY);
+            List<Long> resumeOrder = new ArrayList<>(listProcessIds());
+            Collections.reverse(resumeOrder);
+            sendSignal("CONT", resumeOrder);
+            startEpochMs = System.currentTimeMillis();
+        } else {
+            watcher = startWatcher();
+            producer = checker.startProducer(
+                    "--phase=measured", "--rate=" + plan.load().rate());
+            startEpochMs = checker.waitForScheduleStartMs();
+        }
+        LatencyWindow disturbance = plan.findDisturbance();
+        if (disturbance != null) {
+            sampleUntil(watcher, monitor, startEpochMs + disturbance.startSeconds() * 1000);
+            injector.injectFault(plan.benchmarkCase().getFault());
+        }
+        sampleUntil(watcher, monitor, Long.MAX_VALUE);
+        WatchReport report = watcher.waitForReport(WatchReport.class);
+        figures.putAll(Figures.summarizeWatch(report));
+        figures.putAll(monitor.computeFigures(Math.max(1, report.eventCount())));
+        if (report.complete()) {
+            addTimelineFigures(report, startEpochMs);
+            if (plan.load().rate() > 0) {
+                figures.put(
+                        Metric.PRODUCER_LAG_MS,
+                        producer.waitForReport(ProduceReport.class).maxScheduleLagMs());
+            }
+        }
+        return report;
+    }
+
+    private ChildProcess startWatcher() {
+        List<String> options = new ArrayList<>(
+                List.of("--output-directory=" + plan.outputDirectory(), "--tasks=" + system.getTaskCount()));
+        // The CPU time of a restarted worker would be missing.
+        if (plan.benchmarkCase().getFault() != Case.Fault.WORKER_KILLED) {
+            options.add("--pids=kafka=" + checker.getBrokerPid());
+            processIds.forEach((role, pids) ->
+                    pids.forEach(pid -> options.add("--pids=%s=%d,total=%d".formatted(role, pid, pid))));
+        }
+        if (plan.benchmarkCase().measuresTimers()) {
+            options.add("--timers");
+        }
+        LatencyWindow disturbance = plan.findDisturbance();
+        if (disturbance != null) {
+            options.add("--latency-window=" + disturbance.formatRange());
+        }
+        return checker.startWatcher(options);
+    }
+
+    private void sampleUntil(ChildProcess watcher, MeasuredSystem.Monitor monitor, long endEpochMs)
+            throws IOException, InterruptedException {
+        boolean isRunning = true;
+        while (isRunning && System.currentTimeMillis() < endEpochMs) {
+            long waitMs = Math.min(SAMPLE_INTERVAL.toMillis(), endEpochMs - System.currentTimeMillis());
+            isRunning = !watcher.process().waitFor(waitMs, TimeUnit.MILLISECONDS);
+            long cpuMs = listProcessIds().stream()
+                    .flatMap(pid -> ProcessHandle.of(pid)
+                            .flatMap(handle -> handle.info().totalCpuDuration())
+                            .stream())
+                    .mapToLong(Duration::toMillis)
+                    .sum();
+            cpuSamples.add(new CpuSample(System.currentTimeMillis(), cpuMs / 1000.0));
+            try {
+                monitor.takeSample();
+            } catch (ClusterUnavailableException exception) {
+                System.err.println("A sample of the metrics is missing: " + exception.getMessage());
+            }
+        }
+    }
+
+    private void addTimelineFigures(WatchReport report, long startEpochMs) throws IOException {
+        Timeline timeline =
+                Timeline.parseCsv(Files.readAllLines(plan.outputDirectory().resolve("timeline.csv")));
+        long endEpochMs = timeline.rows().get(0).epochMs()
+                + Math.round(1000 * Objects.requireNonNull(report.lastOutputSeconds()));
+        figures.put(
+                Metric.OVERALL_EVENTS_PER_SECOND,
+                report.eventCount() * 1000.0 / Math.max(1, endEpochMs - startEpochMs));
+        if (plan.load().rate() == 0) {
+            return;
+        }
+        Files.writeString(
+                plan.outputDirectory().resolve("latency.svg"),
+                LatencyPlot.renderSvg(
+                        "%s at %,d events/s"
+                                .formatted(
+                                        plan.outputDirectory().getFileName(),
+                                        plan.load().rate()),
+                        timeline));
+        LatencyWindow disturbance = plan.findDisturbance();
+        List<CpuSample> samples = cpuSamples.stream()
+                .filter(sample -> sample.epochMs() < endEpochMs)
+                .toList();
+        if (disturbance != null) {
+            figures.put(Metric.RECOVERY_SECONDS, (double)
+                    timeline.computeRecoverySeconds((int) disturbance.startSeconds()));
+        } else if (samples.size() > 10) {
+            double trend = computeEfficiency(timeline, samples, 4) / computeEfficiency(timeline, samples, 1);
+            if (Double.isFinite(trend)) {
+                figures.put(Metric.EFFICIENCY_TREND, trend);
+            }
+        }
+    }
+
+    /** Returns the events per CPU-second in one fifth of the samples. */
+    private static double computeEfficiency(Timeline timeline, List<CpuSample> samples, int fifthIndex) {
+        CpuSample first = samples.get((samples.size() - 1) * fifthIndex / 5);
+        CpuSample last = samples.get((samples.size() - 1) * (fifthIndex + 1) / 5);
+        return (timeline.countEventsUntil(last.epochMs()) - timeline.countEventsUntil(first.epochMs()))
+                / (last.cpuSeconds() - first.cpuSeconds());
+    }
+
+    private List<Long> listProcessIds() {
+        return processIds.values().stream().flatMap(List::stream).toList();
+    }
+
+    private static void sendSignal(String signal, List<Long> pids) throws IOException, InterruptedException {
+        String arguments = pids.stream().map(String::valueOf).collect(Collectors.joining(" "));
+        ChildProcess.runUtility(List.of("bash", "-c", "kill -%s %s".formatted(signal, arguments)));
+    }
+}

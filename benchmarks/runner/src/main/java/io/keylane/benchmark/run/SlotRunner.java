@@ -1,0 +1,161 @@
+package io.keylane.benchmark.run;
+
+import fraudchecker.verify.VerifyReport;
+import fraudchecker.watch.WatchReport;
+import io.keylane.benchmark.process.ChildProcess;
+import io.keylane.benchmark.process.ProcessGroup;
+import io.keylane.benchmark.report.Metric;
+import io.keylane.benchmark.report.RunResult;
+import io.keylane.benchmark.scenario.Case;
+import io.keylane.benchmark.system.Deployment;
+import io.keylane.benchmark.system.FlinkSystem;
+import io.keylane.benchmark.system.KeylaneOptions;
+import io.keylane.benchmark.system.KeylaneSystem;
+import io.keylane.benchmark.system.MeasuredSystem;
+import io.keylane.cli.local.ClusterDirectory;
+import io.keylane.node.StartupException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** Executes runs in one slot, one at a time: preload, measure, verify. It keeps the snapshot of the latest preload. */
+public final class SlotRunner {
+    private final Slot slot;
+    private final Tools tools;
+    private final KeylaneOptions keylaneOptions;
+    private final Path snapshotDirectory;
+    private List<Object> snapshotKey = List.of();
+
+    public SlotRunner(Slot slot, Tools tools, KeylaneOptions keylaneOptions) {
+        this.slot = slot;
+        this.tools = tools;
+        this.keylaneOptions = keylaneOptions;
+        this.snapshotDirectory = slot.directory().resolve("snapshot");
+    }
+
+    /** A failure of the run is part of the result. */
+    public RunResult executeRun(RunPlan plan) throws IOException, InterruptedException {
+        if (plan.benchmarkCase().getStorageMemoryShare() > 0) {
+            try {
+                keylaneOptions.createCgroup(slot.basePort(), 1L << 30).deleteGroup();
+            } catch (IOException exception) {
+                return plan.createResult(
+                        RunResult.Outcome.SKIPPED,
+                        "cannot create a memory cgroup; pass a writable one as --cgroup-parent (%s)"
+                                .formatted(exception),
+                        Map.of());
+            }
+        }
+        Files.createDirectories(plan.outputDirectory());
+        Files.createDirectories(slot.getDataDirectory());
+        Map<Metric, Double> figures = new EnumMap<>(Metric.class);
+        try (ProcessGroup processes = new ProcessGroup(plan.outputDirectory())) {
+            return measureAndVerify(plan, processes, figures);
+        } catch (InterruptedException exception) {
+            throw exception;
+        } catch (Exception exception) {
+            return plan.createResult(
+                    RunResult.Outcome.FAILED,
+                    exception instanceof StartupException
+                            ? String.valueOf(exception.getMessage())
+                            : exception.toString(),
+                    figures);
+        } finally {
+            Path nodeLogs = getSystemDirectory().resolve("logs");
+            if (Files.isDirectory(nodeLogs)) {
+                copyDirectory(nodeLogs, plan.outputDirectory().resolve("nodes"));
+            }
+            ClusterDirectory.deleteRecursively(slot.getDataDirectory());
+        }
+    }
+
+    private RunResult measureAndVerify(RunPlan plan, ProcessGroup processes, Map<Metric, Double> figures)
+            throws Exception {
+        CheckerCommands checker = new CheckerCommands(tools.getChecker(), processes, slot, plan.load());
+        Deployment deployment = new Deployment(
+                processes,
+                slot.systemCores(),
+                getSystemDirectory(),
+                slot.basePort(),
+                plan.load().getJobArguments(checker.getBootstrapServers()));
+        Case benchmarkCase = plan.benchmarkCase();
+        WatchReport watch;
+        if (benchmarkCase.getEngine() == Case.Engine.KEYLANE) {
+            var keylane =
+                    new KeylaneSystem(plan.distribution(), benchmarkCase.getJobName(), keylaneOptions, deployment);
+            prepareKeylane(plan, checker, keylane, figures);
+            watch = new MeasuredPhase(plan, checker, keylane, figures).measurePhase(keylane::injectFault);
+        } else {
+            var flink = new FlinkSystem(
+                    tools.getFlinkPeer(), benchmarkCase.getEngine() == Case.Engine.FLINK_REMOTE, deployment);
+            preloadSystem(checker, flink, benchmarkCase.getSystemArguments());
+            watch = new MeasuredPhase(plan, checker, flink, figures).measurePhase(fault -> {});
+        }
+        if (!watch.complete()) {
+            throw new StartupException(
+                    "The job stalled at %d of %d scores".formatted(watch.eventCount(), watch.expectedEventCount()));
+        }
+        VerifyReport verification =
+                checker.verifyOutput(plan.outputDirectory().resolve("observation.json"), plan.sampleShare());
+        if (!verification.passed()) {
+            throw new StartupException("verify found defects: " + verification.topics());
+        }
+        String verificationKind = plan.sampleShare() < 1 ? "sampled verification" : "full verification";
+        figures.put(Metric.WATCH_STARTED_LATE, watch.startedLate() ? 1.0 : 0.0);
+        return plan.createResult(RunResult.Outcome.PASSED, verificationKind, figures);
+    }
+
+    /** Returns when the broker and the preloaded cluster run with the case's arguments. */
+    private void prepareKeylane(
+            RunPlan plan, CheckerCommands checker, KeylaneSystem keylane, Map<Metric, Double> figures)
+            throws IOException, InterruptedException {
+        Case benchmarkCase = plan.benchmarkCase();
+        if (!plan.reusesPreload() && !benchmarkCase.restartsAfterPreload()) {
+            preloadSystem(checker, keylane, benchmarkCase.getSystemArguments());
+            return;
+        }
+        List<Object> key = List.of(
+                plan.distribution(), benchmarkCase.getJobName(), plan.load().identifyPreload());
+        if (key.equals(snapshotKey)) {
+            copyDirectory(snapshotDirectory, slot.getDataDirectory());
+            checker.startBroker();
+        } else {
+            preloadSystem(checker, keylane, List.of());
+            keylane.stopJob();
+            if (plan.reusesPreload()) {
+                checker.stopBroker();
+                snapshotKey = List.of();
+                copyDirectory(slot.getDataDirectory(), snapshotDirectory);
+                snapshotKey = key;
+                checker.startBroker();
+            }
+        }
+        if (benchmarkCase.getStorageMemoryShare() > 0) {
+            figures.putAll(keylane.startWithMemoryLimit(
+                    benchmarkCase.getSystemArguments(), benchmarkCase.getStorageMemoryShare()));
+        } else {
+            keylane.startJob(benchmarkCase.getSystemArguments());
+        }
+    }
+
+    private Path getSystemDirectory() {
+        return slot.getDataDirectory().resolve("system");
+    }
+
+    private static void preloadSystem(CheckerCommands checker, MeasuredSystem system, List<String> arguments)
+            throws IOException, InterruptedException {
+        checker.startBroker();
+        system.startJob(arguments);
+        checker.completePreload();
+    }
+
+    /** Replaces {@code target}. It is synchronized with the disk, so that no write-back disturbs a measurement. */
+    private static void copyDirectory(Path source, Path target) throws IOException, InterruptedException {
+        ClusterDirectory.deleteRecursively(target);
+        ChildProcess.runUtility(List.of("cp", "--archive", "--reflink=auto", source.toString(), target.toString()));
+        ChildProcess.runUtility(List.of("find", target.toString(), "-type", "f", "-exec", "sync", "{}", "+"));
+    }
+}

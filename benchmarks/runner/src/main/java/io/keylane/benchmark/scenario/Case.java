@@ -1,0 +1,160 @@
+package io.keylane.benchmark.scenario;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One configuration to measure, at full scale. {@link Catalog} sets it up; nothing changes it afterwards. */
+public final class Case {
+    /** The implementation of the job. */
+    public enum Engine {
+        KEYLANE,
+        FLINK_LOCAL,
+        FLINK_REMOTE
+    }
+
+    /** What happens to the cluster after a third of the measured phase. */
+    public enum Fault {
+        NONE,
+        STORAGE_KILLED,
+        STORAGE_SLOW,
+        WORKER_KILLED
+    }
+
+    private final String name;
+    private final Map<String, Object> workloadOverrides = new TreeMap<>();
+    private final List<String> systemArguments = new ArrayList<>();
+    private Engine engine = Engine.KEYLANE;
+    private String jobName = "fraud";
+    private String workloadName = "standard";
+    private String target = "";
+    private Fault fault = Fault.NONE;
+    private long rate;
+    private long seconds;
+    private double storageMemoryShare;
+    private boolean measuresTimers;
+    private boolean restartsAfterPreload;
+
+    /** {@code name} is SCENARIO or SCENARIO/VARIANT. The default is Keylane on a backlog of {@code standard}. */
+    Case(String name) {
+        this.name = name;
+    }
+
+    Case setEngine(Engine newEngine) {
+        engine = newEngine;
+        return this;
+    }
+
+    Case setJob(String newJobName) {
+        jobName = newJobName;
+        return this;
+    }
+
+    Case setWorkload(String newWorkloadName) {
+        workloadName = newWorkloadName;
+        return this;
+    }
+
+    Case setProperty(String propertyName, Object value) {
+        workloadOverrides.put(propertyName, value);
+        return this;
+    }
+
+    Case setRate(long eventsPerSecond) {
+        rate = eventsPerSecond;
+        return this;
+    }
+
+    Case setSeconds(long measuredSeconds) {
+        seconds = measuredSeconds;
+        return this;
+    }
+
+    Case setFault(Fault newFault) {
+        fault = newFault;
+        return this;
+    }
+
+    Case setTarget(String description) {
+        target = description;
+        return this;
+    }
+
+    /** Adds options of {@code cluster start} or of the Flink peer. */
+    Case addArguments(String... arguments) {
+        systemArguments.addAll(List.of(arguments));
+        return this;
+    }
+
+    Case measureTimers() {
+        measuresTimers = true;
+        return this;
+    }
+
+    /** Preloads without this case's arguments, and measures in new processes. */
+    Case restartAfterPreload() {
+        restartsAfterPreload = true;
+        return this;
+    }
+
+    Case limitStorageMemory(double shareOfStoredBytes) {
+        storageMemoryShare = shareOfStoredBytes;
+        return restartAfterPreload();
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public Engine getEngine() {
+        return engine;
+    }
+
+    public String getJobName() {
+        return jobName;
+    }
+
+    public String getTarget() {
+        return target;
+    }
+
+    public Fault getFault() {
+        return fault;
+    }
+
+    public List<String> getSystemArguments() {
+        return List.copyOf(systemArguments);
+    }
+
+    /** Returns 0 if storage memory is not limited. */
+    public double getStorageMemoryShare() {
+        return storageMemoryShare;
+    }
+
+    public boolean measuresTimers() {
+        return measuresTimers;
+    }
+
+    public boolean restartsAfterPreload() {
+        return restartsAfterPreload;
+    }
+
+    String getWorkloadName() {
+        return workloadName;
+    }
+
+    Map<String, Object> getWorkloadOverrides() {
+        return workloadOverrides;
+    }
+
+    /** Returns 0 for a backlog. */
+    long getRate() {
+        return rate;
+    }
+
+    /** Returns 0 if the workload's event count determines the duration. */
+    long getSeconds() {
+        return seconds;
+    }
+}

@@ -1,0 +1,223 @@
+package io.keylane.benchmark.scenario;
+
+import io.keylane.benchmark.job.DependentReadsJob;
+import io.keylane.benchmark.report.Metric;
+import io.keylane.node.StartupException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** All cases, and the ratios between them. */
+public final class Catalog {
+    private static final long HEADLINE_RATE = 300_000;
+    private static final double FAULT_SHARE_OF_PEAK = 0.7;
+    private static final long HOUR_MS = 3_600_000;
+
+    /** The median of {@code metric} in one case, divided by that in {@code referenceName}. */
+    public record Ratio(String caseName, String referenceName, Metric metric, String target) {}
+
+    private final List<Case> cases = new ArrayList<>();
+    private final List<Ratio> ratios = new ArrayList<>();
+
+    /** The fault cases run at 70% of {@code peakRate}. */
+    public Catalog(long peakRate) {
+        addThroughputCases();
+        addFlinkCases();
+        addHotKeyCases();
+        addStallCases();
+        addFaultCases(Math.round(FAULT_SHARE_OF_PEAK * peakRate));
+        addLargeStateCases();
+        addAblationCases();
+    }
+
+    /** Returns the cases of the scenarios or cases in {@code names}, in that order, or all if there is no name. */
+    public List<Case> selectCases(List<String> names) {
+        return names.isEmpty()
+                ? List.copyOf(cases)
+                : names.stream()
+                        .flatMap(name -> findCases(name).stream())
+                        .distinct()
+                        .toList();
+    }
+
+    public List<Ratio> getRatios() {
+        return List.copyOf(ratios);
+    }
+
+    private List<Case> findCases(String name) {
+        List<Case> matches = cases.stream()
+                .filter(candidate -> (candidate.getName() + "/").startsWith(name + "/"))
+                .toList();
+        if (matches.isEmpty()) {
+            throw new StartupException("Unknown scenario '%s'; --list prints the names".formatted(name));
+        }
+        return matches;
+    }
+
+    private void addThroughputCases() {
+        addCase("headline").setRate(HEADLINE_RATE).setTarget("p99 <= 250 ms");
+        addCase("backlog");
+        addCase("latency")
+                .setRate(100_000)
+                .setSeconds(60)
+                .measureTimers()
+                .addArguments("--set", "checkpoint.interval=25ms")
+                .setTarget("p99 <= 100 ms, p99.9 <= 250 ms, timers <= 1 s");
+        for (long thousands : List.of(400L, 500L, 600L, 800L)) {
+            addCase("peak/" + thousands + "k")
+                    .setRate(thousands * 1000)
+                    .setSeconds(40)
+                    .setTarget("the peak is the highest rate with p99 <= 250 ms");
+        }
+        addRatio("headline", "flink-local/backlog", Metric.EVENTS_PER_CPU_SECOND, ">= 2");
+        addRatio("backlog", "flink-local/backlog", Metric.EVENTS_PER_CPU_SECOND, "");
+        addRatio("backlog", "flink-remote/backlog", Metric.EVENTS_PER_CPU_SECOND, "");
+        addRatio("latency", "flink-local/latency", Metric.P99_MS, "<= 0.1");
+    }
+
+    private void addFlinkCases() {
+        addCase("flink-local/backlog").setEngine(Case.Engine.FLINK_LOCAL);
+        addCase("flink-local/latency")
+                .setEngine(Case.Engine.FLINK_LOCAL)
+                .setRate(100_000)
+                .setSeconds(60)
+                .measureTimers()
+                .addArguments("-Dexecution.checkpointing.interval=300ms");
+        addCase("flink-remote/backlog").setEngine(Case.Engine.FLINK_REMOTE);
+        addCase("flink-remote/latency")
+                .setEngine(Case.Engine.FLINK_REMOTE)
+                .setRate(70_000)
+                .setSeconds(60)
+                .measureTimers()
+                .addArguments(
+                        "-Dexecution.checkpointing.interval=1s", "-Dexecution.async-state.active-buffer-size=400");
+    }
+
+    private void addHotKeyCases() {
+        addCase("hot-card")
+                .setRate(250_000)
+                .setSeconds(60)
+                .setProperty("hot_card_share", 0.8)
+                .setTarget("p99 <= 250 ms at 200,000 events/s on one card");
+        addCase("hot-merchant")
+                .setRate(250_000)
+                .setSeconds(60)
+                .setProperty("hot_merchant_share", 0.8)
+                .measureTimers()
+                .setTarget("p99 <= 250 ms at 200,000 events/s on one merchant");
+        addCase("hot-neighbors/no-hot-key").setRate(HEADLINE_RATE).setWorkload("no-hot-key");
+        addCase("hot-neighbors/fixed").setRate(HEADLINE_RATE);
+        addCase("hot-neighbors/moving").setRate(HEADLINE_RATE).setProperty("hot_key_period_events", 3 * HEADLINE_RATE);
+        for (String name : List.of("hot-neighbors/fixed", "hot-neighbors/moving")) {
+            for (Metric metric : List.of(
+                    Metric.HOT_CARD_PARTITION_P99_MS, Metric.HOT_CARD_TASK_P99_MS, Metric.HOT_MERCHANT_TASK_P99_MS)) {
+                addRatio(name, "hot-neighbors/no-hot-key", metric, "<= 1.2");
+            }
+        }
+        addCase("dependent-reads")
+                .setJob(DependentReadsJob.NAME)
+                .setRate(125_000)
+                .setSeconds(60)
+                .setProperty("hot_card_share", 0.8)
+                .setTarget("other cards' p99 <= 250 ms at 100,000 events/s on one card");
+    }
+
+    private void addStallCases() {
+        for (String latency : List.of("remote", "fixed:50ms")) {
+            String name = "in-flight/" + latency.replace(':', '-');
+            addUniformCase(name, latency).setTarget("10,000 reads in flight, checkpoint p99 <= 300 ms");
+            addUniformCase(name + "-1s", latency).addArguments("--set", "checkpoint.interval=1s");
+            addRatio(name, name + "-1s", Metric.EVENTS_PER_SECOND, ">= 0.9");
+        }
+        addUniformCase("in-flight/timers", "fixed:50ms").setRate(HEADLINE_RATE).measureTimers();
+        // 90% of 5.6 million events open a hold. The jump then makes all of them due, in the middle of the phase.
+        addCase("timer-burst")
+                .setRate(200_000)
+                .measureTimers()
+                .setProperty("events", 11_200_000)
+                .setProperty("authorization_share", 0.9)
+                .setProperty("capture_share", 0)
+                .setProperty("hold-timeout-ms", HOUR_MS)
+                .setProperty("time_jump_after_events", 5_600_000)
+                .setProperty("time_jump_ms", 2 * HOUR_MS)
+                .setTarget("bounded memory, p99 <= 1 s while 5 million timers fire");
+    }
+
+    /** Uniformly distributed cards miss the cache most often. New processes start their peak gauges at zero. */
+    private Case addUniformCase(String name, String latency) {
+        return addCase(name)
+                .setWorkload("no-hot-key")
+                .setProperty("card_zipf_exponent", 0)
+                .addArguments("--latency", latency)
+                .restartAfterPreload();
+    }
+
+    private void addFaultCases(long rate) {
+        addCase("storage-killed")
+                .setRate(rate)
+                .setSeconds(60)
+                .setFault(Case.Fault.STORAGE_KILLED)
+                .setTarget("window p99 <= 250 ms");
+        addCase("storage-slow")
+                .setRate(rate)
+                .setSeconds(60)
+                .setFault(Case.Fault.STORAGE_SLOW)
+                .setTarget("window p99 <= 250 ms");
+        addCase("worker-killed")
+                .setRate(rate)
+                .setSeconds(60)
+                .setFault(Case.Fault.WORKER_KILLED)
+                .setTarget("recovery <= 10 s");
+    }
+
+    private void addLargeStateCases() {
+        for (int percent : List.of(10, 2)) {
+            addLargeStateCase("many-cards", percent).setProperty("cards", 100_000_000);
+            addLargeStateCase("long-history", percent)
+                    .setProperty("cards", 200_000)
+                    .setProperty("preload", 1000);
+        }
+    }
+
+    private Case addLargeStateCase(String variant, int percent) {
+        String name = "large-state/%s-%d".formatted(variant, percent);
+        addRatio(name, "headline", Metric.EVENTS_PER_CPU_SECOND, percent == 10 ? ">= 0.7" : "");
+        return addCase(name)
+                .setRate(HEADLINE_RATE)
+                .setSeconds(1200)
+                .limitStorageMemory(percent / 100.0)
+                .setTarget("no decline");
+    }
+
+    private void addAblationCases() {
+        addAblationCase("no-hedging").addArguments("--set", "worker.hedging=false");
+        addAblationCase("no-overlap").addArguments("--set", "checkpoint.max-in-progress=1");
+        addAblationCase("small-cache").addArguments("--set", "worker.state-cache=4MiB");
+        addAblationCase("other-partitioner").setProperty("partitioner", "crc32");
+        // A task completes about 100 reads per second, so the workload is small. The restart empties the cache.
+        addCase("ablation/one-read")
+                .setProperty("cards", 20_000)
+                .setProperty("merchants", 200)
+                .setProperty("preload_hot_card_purchases", 200)
+                .setProperty("events", 10_000)
+                .addArguments("--set", "worker.max-reads-in-flight=1")
+                .restartAfterPreload();
+        addRatio("ablation/one-read", "backlog", Metric.OVERALL_EVENTS_PER_SECOND, "");
+    }
+
+    private Case addAblationCase(String variant) {
+        String name = "ablation/" + variant;
+        addRatio(name, "headline", Metric.EVENTS_PER_CPU_SECOND, "");
+        addRatio(name, "headline", Metric.P99_MS, "");
+        return addCase(name).setRate(HEADLINE_RATE);
+    }
+
+    private Case addCase(String name) {
+        Case newCase = new Case(name);
+        cases.add(newCase);
+        return newCase;
+    }
+
+    private void addRatio(String caseName, String referenceName, Metric metric, String target) {
+        ratios.add(new Ratio(caseName, referenceName, metric, target));
+    }
+}

@@ -1,0 +1,5 @@
+/** The systems under test. */
+@NullMarked
+package io.keylane.benchmark.system;
+
+import org.jspecify.annotations.NullMarked;
