@@ -4,9 +4,11 @@ import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamWriter;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The output side of a {@link KafkaCluster}. The first sink that opens checks the topics of all, with one client. */
@@ -51,7 +53,14 @@ final class KafkaDestination implements Destination {
     public StreamWriter openStream(String jobInstanceId, int streamIndex) {
         String transactionalId = "keylane-" + jobInstanceId + "-" + streamIndex;
         return KafkaStreamWriter.openWriter(
-                properties, transactionalId, new ProgressLog(properties, progressTopic, transactionalId));
+                properties,
+                transactionalId,
+                new ProgressLog(properties, progressTopic, transactionalId),
+                listWrittenTopics());
+    }
+
+    private synchronized List<String> listWrittenTopics() {
+        return Stream.concat(Stream.of(progressTopic), topics.stream()).toList();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -14,6 +15,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * writer's fencing decides the open transaction, and the progress record tells it the outcome.
  */
 final class KafkaStreamWriter implements StreamWriter {
+    /** With the default max.block.ms, these take as long as the default delivery.timeout.ms. */
+    private static final int MAX_COMMIT_CALL_COUNT = 6;
+
     private final Producer<byte[], byte[]> producer;
     private final ProgressLog progressLog;
     private final RecordDecoder decoder = new RecordDecoder();
@@ -31,14 +36,16 @@ final class KafkaStreamWriter implements StreamWriter {
     }
 
     /** Returns once all earlier producers of {@code transactionalId} are fenced and their transactions have ended. */
-    static KafkaStreamWriter openWriter(ClientProperties properties, String transactionalId, ProgressLog progressLog) {
+    static KafkaStreamWriter openWriter(
+            ClientProperties properties, String transactionalId, ProgressLog progressLog, List<String> topics) {
         Map<String, Object> config = properties.createProducerConfig();
         config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
         KafkaStreamWriter writer = new KafkaStreamWriter(new KafkaProducer<>(config), progressLog);
-        try {
+        try (AdminSession session = new AdminSession(properties)) {
             writer.producer.initTransactions();
+            HangingTransactions.checkLastTransaction(session, transactionalId, topics);
             return writer;
-        } catch (KafkaException exception) {
+        } catch (RuntimeException exception) {
             writer.close();
             throw classifyFailure(exception);
         }
@@ -59,9 +66,26 @@ final class KafkaStreamWriter implements StreamWriter {
             producer.beginTransaction();
             records.forEachRecord(reader -> sendRecord(decoder.decodeRecord(reader)));
             sendRecord(progressLog.createRecord(progress));
-            producer.commitTransaction();
+            commitTransaction();
         } catch (KafkaException exception) {
             throw classifyFailure(exception);
+        }
+    }
+
+    /**
+     * A repeated call waits for the same commit. So a broker restart needs no takeover, and this producer's next commits
+     * complete any transaction whose markers the broker has lost.
+     */
+    private void commitTransaction() {
+        for (int callCount = 1; ; callCount++) {
+            try {
+                producer.commitTransaction();
+                return;
+            } catch (TimeoutException exception) {
+                if (callCount == MAX_COMMIT_CALL_COUNT) {
+                    throw exception;
+                }
+            }
         }
     }
 
@@ -80,7 +104,7 @@ final class KafkaStreamWriter implements StreamWriter {
     }
 
     /** Returns a {@link ConnectorException} if a restart would fail in the same way. */
-    private static RuntimeException classifyFailure(KafkaException exception) {
+    private static RuntimeException classifyFailure(RuntimeException exception) {
         for (Throwable cause = exception; cause != null; cause = cause.getCause()) {
             if (cause instanceof AuthorizationException
                     || cause instanceof RecordTooLargeException
