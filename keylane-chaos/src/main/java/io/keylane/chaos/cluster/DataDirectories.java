@@ -16,6 +16,9 @@ final class DataDirectories {
     private static final int MAX_DAMAGED_BYTES = 64;
     private static final int SCAN_BLOCK_BYTES = 1 << 16;
 
+    /** A node no longer reads the directories that it has moved aside under this name. */
+    private static final String QUARANTINE_PREFIX = "corrupt-";
+
     private DataDirectories() {}
 
     /** Replaces {@code target} with a copy of {@code source}. */
@@ -29,8 +32,10 @@ final class DataDirectories {
 
     /** Changes a few bytes in one file, and in each other file with probability 1/4. Returns the damaged ranges. */
     static List<String> corruptFiles(Path directory, Random random) throws IOException {
-        List<Path> files = new ArrayList<>(
-                listPaths(directory).stream().filter(Files::isRegularFile).toList());
+        List<Path> files = new ArrayList<>(listPaths(directory).stream()
+                .filter(Files::isRegularFile)
+                .filter(path -> !directory.relativize(path).toString().contains(QUARANTINE_PREFIX))
+                .toList());
         Collections.shuffle(files, random);
         List<String> ranges = new ArrayList<>();
         for (Path path : files) {

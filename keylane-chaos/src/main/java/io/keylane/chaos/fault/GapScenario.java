@@ -18,7 +18,8 @@ public final class GapScenario implements Scenario {
     /** The repetitions of one target. */
     public record Measurement(Target target, List<Long> gapsMillis, List<Integer> newAttemptCounts) {
         public boolean meetsTarget() {
-            return gapsMillis.stream().allMatch(gap -> gap <= target.maxGapMillis())
+            return !gapsMillis.isEmpty()
+                    && gapsMillis.stream().allMatch(gap -> gap <= target.maxGapMillis())
                     && (target.allowsRollback() || newAttemptCounts.stream().allMatch(count -> count == 0));
         }
     }
