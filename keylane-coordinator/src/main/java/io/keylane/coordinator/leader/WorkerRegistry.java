@@ -38,7 +38,8 @@ final class WorkerRegistry {
     void expectWorkers(Attempt attempt) {
         for (AssignedWorker worker : attempt.workers()) {
             if (!sessions.containsKey(worker.endpoint().name())) {
-                WorkerSession session = addSession(worker.endpoint(), worker.incarnation(), attempt.graphFingerprint());
+                WorkerSession session = addSession(
+                        worker.endpoint(), worker.incarnation(), attempt.graphFingerprint(), worker.tasks().length);
                 session.isAdmitted = true;
                 context.sendMessage(session.getName(), new RegistrationRequest());
             }
@@ -59,7 +60,11 @@ final class WorkerRegistry {
             session = null;
         }
         if (session == null) {
-            session = addSession(registration.endpoint(), registration.incarnation(), registration.graphFingerprint());
+            session = addSession(
+                    registration.endpoint(),
+                    registration.incarnation(),
+                    registration.graphFingerprint(),
+                    registration.taskCount());
         }
         session.registration = registration;
         recordMessage(session);
@@ -167,7 +172,7 @@ final class WorkerRegistry {
         int taskCount = registration.taskCount();
         boolean hasConflict = false;
         for (WorkerSession other : getAdmitted()) {
-            taskCount += other.registration == null ? 0 : other.registration.taskCount();
+            taskCount += other.taskCount;
             String conflict = null;
             if (!session.hasSameGraph(other)) {
                 conflict =
@@ -215,8 +220,8 @@ final class WorkerRegistry {
         return session != null && session.incarnation == incarnation ? session : null;
     }
 
-    private WorkerSession addSession(NodeEndpoint endpoint, long incarnation, String graphFingerprint) {
-        WorkerSession session = new WorkerSession(context, endpoint, incarnation, graphFingerprint);
+    private WorkerSession addSession(NodeEndpoint endpoint, long incarnation, String graphFingerprint, int taskCount) {
+        WorkerSession session = new WorkerSession(context, endpoint, incarnation, graphFingerprint, taskCount);
         sessions.put(endpoint.name(), session);
         context.environment.getTransport().registerEndpoint(endpoint);
         return session;

@@ -9,6 +9,7 @@ final class WorkerSession {
     final NodeEndpoint endpoint;
     final long incarnation;
     final String graphFingerprint;
+    final int taskCount;
     final FailureDetector detector;
     /** Null while the process is known only from the attempt. */
     @Nullable
@@ -23,10 +24,12 @@ final class WorkerSession {
 
     long lastDirectiveNanos;
 
-    WorkerSession(LeaderContext context, NodeEndpoint endpoint, long incarnation, String graphFingerprint) {
+    WorkerSession(
+            LeaderContext context, NodeEndpoint endpoint, long incarnation, String graphFingerprint, int taskCount) {
         this.endpoint = endpoint;
         this.incarnation = incarnation;
         this.graphFingerprint = graphFingerprint;
+        this.taskCount = taskCount;
         this.detector = new FailureDetector(context);
         this.arrivalNanos = context.clock.getNanos();
     }
