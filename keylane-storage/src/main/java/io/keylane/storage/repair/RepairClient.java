@@ -102,7 +102,7 @@ public final class RepairClient {
     }
 
     private void startTransfers() {
-        if (job.isOverloaded()) {
+        if (!job.canAcceptRepair()) {
             return;
         }
         CheckpointId overdueCommit =
@@ -133,7 +133,7 @@ public final class RepairClient {
             if (shard.getState() != ShardReplica.State.LIVE) {
                 return Kind.SNAPSHOTS;
             }
-            if (shard.isBehind(overdueCommit) || stalledShards.get(shard.getIndex())) {
+            if (repair.hasRemainingSegments || shard.isBehind(overdueCommit) || stalledShards.get(shard.getIndex())) {
                 return repair.needsSnapshot() ? Kind.SNAPSHOTS : Kind.SEGMENTS;
             }
             if (shard.getHistory().getOutboxFloorEpoch() > job.getProgress().getPublishedEpoch()) {
@@ -214,6 +214,7 @@ public final class RepairClient {
                 repair.recordSnapshotOffer(transfer.route().peer());
             }
         }
+        transfer.repairs().values().forEach(repair -> repair.hasRemainingSegments = !response.isLast());
         recordOutcomes(transfer, advancedShards, response.isLast());
     }
 

@@ -16,6 +16,12 @@ final class ShardRepair {
     /** Set after a failure, until the next tick. */
     boolean isBackingOff;
 
+    /**
+     * Set while the peer's log has further segments. Stopping at an overdue commit would leave a gap before the live
+     * segments, which stays open for good if they do not fit in the orphan budget.
+     */
+    boolean hasRemainingSegments;
+
     /** Where the unfinished import continues. */
     @Nullable
     SnapshotCursor importCursor;
@@ -50,6 +56,7 @@ final class ShardRepair {
 
     void recordFailure() {
         isBackingOff = true;
+        hasRemainingSegments = false;
         if (isSnapshotChosen()) {
             recordSuccess();
         }

@@ -94,9 +94,16 @@ public final class JobReplica {
 
     /** Returns whether further segments would only queue up. The condition ends without them. */
     public boolean isOverloaded() {
-        return !log.getFailure().isEmpty()
-                || log.getPendingBytes() + applier.getQueuedBytes()
-                        > context.getSettings().staging().backlogBytes();
+        return isBacklogAbove(context.getSettings().staging().backlogBytes());
+    }
+
+    /** Repair uses half of the backlog. If it used all, the refused live segments would open the next gap. */
+    public boolean canAcceptRepair() {
+        return !isBacklogAbove(context.getSettings().staging().backlogBytes() / 2);
+    }
+
+    private boolean isBacklogAbove(long byteCount) {
+        return !log.getFailure().isEmpty() || log.getPendingBytes() + applier.getQueuedBytes() > byteCount;
     }
 
     /** {@code commit} is a committed checkpoint or an ancestor of one. */

@@ -47,6 +47,7 @@ public final class SegmentStager {
     private final JobReplica job;
     private final ResponseScheduler scheduler;
     private final NavigableMap<CheckpointId, List<PendingRequest>> orphansByParent = new TreeMap<>();
+    private final BitSet evictedShards = new BitSet();
     private long orphanBytes;
 
     public SegmentStager(StorageContext context, JobReplica job, ResponseScheduler scheduler) {
@@ -75,12 +76,13 @@ public final class SegmentStager {
         List.copyOf(orphansByParent.keySet()).forEach(this::retryOrphans);
     }
 
-    /** Drops expired orphans, and returns the shards whose orphans have waited longer than the repair delay. */
+    /** Drops expired orphans, and returns the shards whose orphans have waited longer than the repair delay or were evicted since the last call. */
     public BitSet findStalledShards() {
         long nowNanos = context.getNanos();
         long lifetimeNanos =
                 ORPHAN_LIFETIME_FACTOR * context.getSettings().repair().lagNanos();
-        BitSet stalledShards = new BitSet();
+        BitSet stalledShards = (BitSet) evictedShards.clone();
+        evictedShards.clear();
         for (CheckpointId parent : List.copyOf(orphansByParent.keySet())) {
             for (PendingRequest orphan : removeOrphans(parent)) {
                 long ageNanos = nowNanos - orphan.arrivalNanos;
@@ -158,7 +160,9 @@ public final class SegmentStager {
                 .add(orphan);
         orphanBytes += orphan.getWeightBytes();
         while (orphanBytes > context.getSettings().staging().orphanBytes()) {
-            removeOrphans(orphansByParent.firstKey());
+            for (PendingRequest evicted : removeOrphans(orphansByParent.firstKey())) {
+                evicted.batch.segments().forEach(segment -> evictedShards.set(segment.shard()));
+            }
         }
     }
 
