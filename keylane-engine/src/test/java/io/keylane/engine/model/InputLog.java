@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** A partitioned source in memory. An offset without a record stands for a transaction marker. */
 public final class InputLog<T> implements Source<T> {
@@ -15,9 +16,11 @@ public final class InputLog<T> implements Source<T> {
 
     private final List<List<Optional<T>>> partitions = new ArrayList<>();
     private final List<Reader> waitingReaders = new ArrayList<>();
+    private final long[] readOffsets;
     private boolean startsAtEnd;
 
     public InputLog(int partitionCount) {
+        readOffsets = new long[partitionCount];
         for (int partition = 0; partition < partitionCount; partition++) {
             partitions.add(new ArrayList<>());
         }
@@ -46,6 +49,20 @@ public final class InputLog<T> implements Source<T> {
 
     public Optional<T> findRecord(int partition, long offset) {
         return partitions.get(partition).get((int) offset);
+    }
+
+    /** Returns the number of records from {@code offset} through the one that a reader has emitted last. */
+    public long countReadRecords(int partition, long offset) {
+        return LongStream.range(offset, readOffsets[partition])
+                .filter(readOffset -> findRecord(partition, readOffset).isPresent())
+                .count();
+    }
+
+    /** Returns the number of offsets after the records that readers have emitted last. */
+    public long countUnreadOffsets() {
+        return IntStream.range(0, partitions.size())
+                .mapToLong(partition -> getEndOffset(partition) - readOffsets[partition])
+                .sum();
     }
 
     @Override
@@ -94,6 +111,7 @@ public final class InputLog<T> implements Source<T> {
                     Optional<T> record = findRecord(partition, offset);
                     if (record.isPresent()) {
                         output.emitRecord(partition, offset, record.get());
+                        readOffsets[partition] = offset + 1;
                         recordCount++;
                     } else {
                         output.advanceOffset(partition, offset + 1);

@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One process of a node, from its start to its crash. */
 public final class SimulatedNode implements Environment {
+    /** Unwinds the action during which a test has crashed the node. */
+    public static final class ProcessExit extends Error {
+        private static final long serialVersionUID = 1;
+    }
+
     private static final long START_EPOCH_MILLIS = 1_700_000_000_000L;
 
     private final SimulatedCluster cluster;
@@ -145,6 +150,9 @@ public final class SimulatedNode implements Environment {
         try {
             action.run();
         } catch (RuntimeException | Error exception) {
+            if (exception instanceof ProcessExit && isCrashed) {
+                return;
+            }
             if (exitHandler == null) {
                 throw exception;
             }

@@ -1,0 +1,84 @@
+package io.keylane.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Named.named;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Shows that the random runs detect bugs: each case breaks one line of production code. */
+class PlantedBugTest {
+    private static final int MAX_SEED_COUNT = 1000;
+
+    static Stream<Arguments> createMutations() {
+        return Stream.of(
+                createCase(
+                        "acknowledge before fsync",
+                        "P2",
+                        new Mutation(
+                                "storage.replica.SegmentStager",
+                                "job.getLog().runWhenDurable(",
+                                "context.runOnMainLoop(")),
+                createCase(
+                        "skip fencing the streams of removed workers",
+                        "P3",
+                        new Mutation("engine.output.Publisher", "assignment.takeover().streamCount()", "0")),
+                createCase(
+                        "drop timer changes during a scan",
+                        "P4",
+                        new Mutation(
+                                "engine.timer.TimerService",
+                                "Math.min(releasableEpoch, timers.scanFloorEpoch)",
+                                "releasableEpoch")),
+                createCase(
+                        "drop the read floor",
+                        "P1",
+                        new Mutation("engine.task.Task", "client.setReadFloor(", "java.util.Objects.requireNonNull(")),
+                createCase(
+                        "fire a timer 1 ms early",
+                        "P4",
+                        new Mutation(
+                                "engine.timer.TimerService",
+                                "getTimerUpperBound(watermark)",
+                                "getTimerUpperBound(watermark + 1)")));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("createMutations")
+    void detectsPlantedBug(Mutation mutation, String promisePattern, @TempDir Path outputDirectory) throws Exception {
+        try (URLClassLoader loader = mutation.createClassLoader(outputDirectory)) {
+            Method runSeed = loader.loadClass(RandomRun.class.getName()).getMethod("runSeed", long.class);
+
+            assertThat(LongStream.range(0, MAX_SEED_COUNT)
+                            .parallel()
+                            .mapToObj(seed -> findViolation(runSeed, seed))
+                            .anyMatch(message -> message.matches("(?s)" + promisePattern + ": .*")))
+                    .as("a seed breaks the promise %s", promisePattern)
+                    .isTrue();
+        }
+    }
+
+    /** Returns the message of the run's failure, or an empty string. */
+    private static String findViolation(Method runSeed, long seed) {
+        try {
+            runSeed.invoke(null, seed);
+            return "";
+        } catch (InvocationTargetException exception) {
+            return String.valueOf(exception.getCause().getMessage());
+        } catch (IllegalAccessException exception) {
+            throw new LinkageError("Cannot call " + runSeed, exception);
+        }
+    }
+
+    private static Arguments createCase(String name, String promisePattern, Mutation mutation) {
+        return Arguments.of(named(name, mutation), promisePattern);
+    }
+}

@@ -1,0 +1,65 @@
+package io.keylane.simulation;
+
+import static io.keylane.engine.model.Choices.chooseOne;
+
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.simulation.cluster.ClusterConfiguration;
+import io.keylane.simulation.cluster.TestCluster;
+import io.keylane.simulation.fault.Fault;
+import io.keylane.simulation.fault.FaultInjector;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of a random job on a random cluster. Each seed enables its own subset of the faults, because some faults
+ * prevent the states in which others do harm. After the last fault, the job must catch up and all replicas must recover.
+ */
+public final class RandomRun {
+    private static final Logger LOG = LoggerFactory.getLogger(RandomRun.class);
+    private static final int STEP_COUNT = 40;
+
+    /** Tiny budgets allow one record per checkpoint. A longer backlog would only lengthen the run after the faults. */
+    private static final int MAX_BACKLOG_COUNT = 20;
+
+    private RandomRun() {}
+
+    /** Returns a hash of the run's events. Throws an {@link AssertionError} if a promise is broken. */
+    public static long runSeed(long seed) {
+        SimulatedCluster simulation = new SimulatedCluster(seed);
+        RandomGenerator random = simulation.createRandom();
+        simulation.setMaxActionDelay(Duration.ofNanos(chooseOne(random, 2_000, 50_000, 500_000)));
+        TestCluster cluster = new TestCluster(simulation, ClusterConfiguration.createRandom(random));
+        FaultInjector injector = new FaultInjector(cluster);
+        double enableProbability = chooseOne(random, 0.1, 0.25, 0.7);
+        List<Fault> faults = Arrays.stream(Fault.values())
+                .filter(fault -> random.nextDouble() < enableProbability)
+                .toList();
+        double faultProbability = faults.isEmpty() ? 0 : chooseOne(random, 0.1, 0.2, 0.5);
+        int maxStepMillis = chooseOne(random, 60, 200);
+        int maxRecordCount = chooseOne(random, 2, 8);
+        LOG.info("seed={} faults={} {}", seed, faults, cluster.getConfiguration());
+
+        cluster.startHosts();
+        if (random.nextInt(4) != 0) {
+            cluster.waitUntil(() -> cluster.getChecker().getCompleted().epoch() > 0, "the job runs");
+        }
+        for (int step = 0; step < STEP_COUNT; step++) {
+            if (cluster.getInput().countUnreadOffsets() < MAX_BACKLOG_COUNT) {
+                cluster.appendRecords(random.nextInt(maxRecordCount + 1));
+            }
+            simulation.runFor(Duration.ofNanos(random.nextLong(maxStepMillis * 1_000_000L)));
+            cluster.checkMemory();
+            if (random.nextDouble() < faultProbability) {
+                injector.scheduleFault(faults.get(random.nextInt(faults.size())));
+            }
+        }
+        injector.cancelScheduledFaults();
+        cluster.waitUntil(() -> !injector.hasActiveFault(), "the faults have ended");
+        cluster.waitUntilRecovered();
+        return simulation.getTraceHash();
+    }
+}

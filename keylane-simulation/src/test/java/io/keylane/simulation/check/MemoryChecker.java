@@ -1,0 +1,48 @@
+package io.keylane.simulation.check;
+
+import static io.keylane.engine.model.PromiseViolation.Promise.P5;
+
+import io.keylane.engine.keyed.KeyedExecutor;
+import io.keylane.engine.model.InputLog;
+import io.keylane.engine.model.PromiseViolation;
+import io.keylane.engine.task.TaskLimits;
+import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.protocol.SourcePosition;
+import java.util.List;
+
+/**
+ * Bounds the records that sources have read beyond the last completed checkpoint. Each of them occupies the memory of
+ * a worker, so the bound follows from the byte budgets and the smallest size of a record in each buffer.
+ */
+public final class MemoryChecker {
+    private static final int MIN_OUTPUT_BYTES = 20;
+    private static final int MIN_EXCHANGE_BYTES = 4;
+    private static final int MAX_RECORDS_PER_POLL = 128;
+    private static final int EPOCH_BUDGET_COUNT = 5;
+
+    private MemoryChecker() {}
+
+    public static void checkReadAhead(
+            InputLog<?> input,
+            List<SourcePosition> positions,
+            WorkerSettings settings,
+            int workerCount,
+            int taskCount) {
+        TaskLimits limits = settings.taskLimits();
+        long pendingCount = 1 + limits.pendingRecordBytes() / KeyedExecutor.INVOCATION_OVERHEAD_BYTES;
+        long exchangeBytes =
+                limits.outputCreditBytes() + workerCount * settings.exchange().windowBytes();
+        long maxRecordCount = taskCount
+                * (pendingCount
+                        + taskCount * Math.min(pendingCount, MAX_RECORDS_PER_POLL)
+                        + exchangeBytes / MIN_EXCHANGE_BYTES
+                        + EPOCH_BUDGET_COUNT * (1 + limits.epochBytes() / MIN_OUTPUT_BYTES));
+        long recordCount = positions.stream()
+                .mapToLong(position -> input.countReadRecords(position.partition(), position.offset()))
+                .sum();
+        if (recordCount > maxRecordCount) {
+            throw new PromiseViolation(
+                    P5, "recordCount=%d is not committed; the budgets allow %d", recordCount, maxRecordCount);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package io.keylane.simulation.check;
+
+import static io.keylane.engine.model.PromiseViolation.Promise.P2;
+import static io.keylane.engine.model.PromiseViolation.Promise.P3;
+import static io.keylane.engine.model.PromiseViolation.Promise.P5;
+
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.Lifecycle;
+import io.keylane.coordinator.state.RecoveryPoint;
+import io.keylane.engine.model.InputLog;
+import io.keylane.engine.model.InputRecord;
+import io.keylane.engine.model.JobModel;
+import io.keylane.engine.model.Observation;
+import io.keylane.engine.model.Program;
+import io.keylane.engine.model.PromiseViolation;
+import io.keylane.engine.model.StoredEntry;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.testing.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a run as it proceeds. Each commit of a checkpoint passes the staged output of its epochs to the model, which
+ * checks P1 and P4. The model's results are then the only output that may become visible (P3), and the only state that
+ * a replica or an export may have at that checkpoint (P2).
+ */
+public final class PromiseChecker implements SimulatedNetwork.Interceptor {
+    /** Marks the exceptions that may restart the job. */
+    public static final String INJECTED_FAULT_MARKER = "Injected fault";
+
+    private final Program program;
+    private final InputLog<InputRecord> input;
+    private final StagingObserver staging = new StagingObserver();
+    private final OutputChecker outputs = new OutputChecker();
+    private final List<CheckpointId> committedEpochs = new ArrayList<>(List.of(CheckpointId.INITIAL));
+    private final Map<CheckpointId, List<JobModel.ShardState>> expectedStates = new HashMap<>();
+    private @Nullable JobRecord job;
+    private @Nullable JobModel model;
+
+    public PromiseChecker(Program program, InputLog<InputRecord> input) {
+        this.program = program;
+        this.input = input;
+    }
+
+    @Override
+    public Message interceptMessage(String senderName, String receiverName, Message message) {
+        if (message instanceof StorageMessage.StageRequest request) {
+            staging.recordRequest(request);
+        } else if (message instanceof StorageMessage.StageResponse response) {
+            staging.recordResponse(senderName, response);
+        }
+        return message;
+    }
+
+    /** Must receive each revision of the job when it is committed. */
+    public void checkRevision(JobRecord revision) {
+        job = revision;
+        checkLifecycle(revision.lifecycle());
+        if (model == null && revision.attempt().number() > 0) {
+            model = new JobModel(
+                    program,
+                    input,
+                    revision.recoveryPoint().positions(),
+                    revision.placement().getShardCount());
+        }
+        if (!revision.getCompleted().equals(getCompleted())) {
+            checkCheckpoint(revision.recoveryPoint());
+        }
+        if (revision.lifecycle().phase() == Lifecycle.Phase.STOPPED && outputs.getUnpublishedCount() > 0) {
+            throw new PromiseViolation(P3, "The job stopped with unpublishedCount=%d", outputs.getUnpublishedCount());
+        }
+    }
+
+    public void checkVisibleOutputs(List<Observation> observations) {
+        outputs.checkVisibleOutputs(observations);
+    }
+
+    /** Checks the entries that {@code holder} has for one shard at {@code checkpoint}. */
+    public void checkShard(String holder, int shard, CheckpointId checkpoint, byte[] entries) {
+        if (checkpoint.epoch() >= committedEpochs.size()
+                || !checkpoint.equals(committedEpochs.get((int) checkpoint.epoch()))) {
+            throw new PromiseViolation(P2, "%s has applied checkpoint=%s, which is not committed", holder, checkpoint);
+        }
+        List<JobModel.ShardState> shards = expectedStates.get(checkpoint);
+        if (shards != null) {
+            shards.get(shard)
+                    .checkEntries(
+                            StoredEntry.decodeEntries(entries, job.catalog()),
+                            holder + " at shard=" + shard + " checkpoint=" + checkpoint);
+        }
+    }
+
+    /** Returns the latest committed revision of the job, or null before its creation. */
+    public @Nullable JobRecord findJob() {
+        return job;
+    }
+
+    public CheckpointId getCompleted() {
+        return committedEpochs.get(committedEpochs.size() - 1);
+    }
+
+    public StagingObserver getStaging() {
+        return staging;
+    }
+
+    public long getUnpublishedCount() {
+        return outputs.getUnpublishedCount();
+    }
+
+    public long getPublishedCount() {
+        return outputs.getPublishedCount();
+    }
+
+    /** Returns a number that grows whenever output is committed or published. */
+    public long getProgressCount() {
+        return outputs.getUnpublishedCount() + 2 * outputs.getPublishedCount();
+    }
+
+    /** Returns whether all output of all input and all due timers is visible. */
+    public boolean isCaughtUp() {
+        return model != null && outputs.getUnpublishedCount() == 0 && model.isCaughtUp();
+    }
+
+    public String describeProgress() {
+        return "completed=%s unpublishedCount=%d %s"
+                .formatted(getCompleted(), getUnpublishedCount(), model == null ? "" : model.describeProgress());
+    }
+
+    private void checkCheckpoint(RecoveryPoint point) {
+        CheckpointId checkpoint = point.checkpoint();
+        List<Observation> observations = new ArrayList<>();
+        for (long epoch = committedEpochs.size(); epoch <= checkpoint.epoch(); epoch++) {
+            committedEpochs.add(new CheckpointId(checkpoint.attempt(), epoch));
+            observations.addAll(staging.getOutputs(getCompleted(), point.keyGroupWatermarks().length));
+        }
+        if (!checkpoint.equals(getCompleted())) {
+            throw new PromiseViolation(P2, "checkpoint=%s was committed after %s", checkpoint, getCompleted());
+        }
+        expectedStates.put(
+                checkpoint, model.checkCheckpoint(point.positions(), point.keyGroupWatermarks(), observations));
+        outputs.addCommittedOutputs(observations);
+    }
+
+    /** A restart would hide an exception from a bug, so only injected faults may cause one. */
+    private static void checkLifecycle(Lifecycle lifecycle) {
+        Failure failure = lifecycle.failure();
+        if (failure != null && (failure.isFatal() || !failure.message().contains(INJECTED_FAULT_MARKER))) {
+            throw new PromiseViolation(P5, "The job is %s: %s", lifecycle.phase(), failure);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.keylane.simulation.check;
+
+import static io.keylane.engine.model.PromiseViolation.Promise.P2;
+
+import io.keylane.engine.model.EncodingSink;
+import io.keylane.engine.model.Observation;
+import io.keylane.engine.model.PromiseViolation;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.protocol.message.StorageMessage.StageRequest;
+import io.keylane.protocol.message.StorageMessage.StageResponse;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Records which segments the workers have sent, and which replicas have acknowledged them. */
+public final class StagingObserver {
+    private record Replica(String nodeName, int shard) {}
+
+    private final NavigableMap<CheckpointId, Map<Integer, byte[]>> outboxes = new TreeMap<>();
+    private final Map<Replica, CheckpointId> acknowledged = new HashMap<>();
+    private final Map<CheckpointId, Integer> stagingIndexes = new HashMap<>();
+    private final Map<String, Integer> stagedCountsAtSync = new HashMap<>();
+
+    /** Records that {@code nodeName} has made data durable. */
+    public void recordSync(String nodeName) {
+        stagedCountsAtSync.put(nodeName, stagingIndexes.size());
+    }
+
+    /** Returns a checkpoint after which nothing has been staged or acknowledged. */
+    public CheckpointId getHighestStaged() {
+        return outboxes.isEmpty() ? CheckpointId.INITIAL : outboxes.lastKey();
+    }
+
+    /** Returns whether all replicas of all shards have acknowledged a checkpoint after {@code checkpoint}. */
+    public boolean isFullyReplicatedAfter(CheckpointId checkpoint, Placement placement) {
+        return IntStream.range(0, placement.replicas().length).allMatch(index -> {
+            String nodeName = placement.nodes().get(placement.replicas()[index]).name();
+            return acknowledged
+                    .getOrDefault(new Replica(nodeName, index / Placement.REPLICA_COUNT), CheckpointId.INITIAL)
+                    .isAfter(checkpoint);
+        });
+    }
+
+    void recordRequest(StageRequest request) {
+        stagingIndexes.putIfAbsent(request.checkpoint(), stagingIndexes.size());
+        Map<Integer, byte[]> shardOutboxes = outboxes.computeIfAbsent(request.checkpoint(), unused -> new TreeMap<>());
+        for (Segment segment : request.segments()) {
+            shardOutboxes.put(segment.shard(), segment.outbox());
+        }
+    }
+
+    void recordResponse(String nodeName, StageResponse response) {
+        if (response.durableShards().length > 0
+                && stagedCountsAtSync.getOrDefault(nodeName, 0) <= stagingIndexes.get(response.checkpoint())) {
+            throw new PromiseViolation(
+                    P2,
+                    "%s acknowledges checkpoint=%s without an fsync since it was staged",
+                    nodeName,
+                    response.checkpoint());
+        }
+        for (int shard : response.durableShards()) {
+            acknowledged.merge(
+                    new Replica(nodeName, shard),
+                    response.checkpoint(),
+                    (first, second) -> first.isAfter(second) ? first : second);
+        }
+    }
+
+    /** Returns the output of one epoch that a completed checkpoint covers. */
+    List<Observation> getOutputs(CheckpointId checkpoint, int shardCount) {
+        Map<Integer, byte[]> shardOutboxes = outboxes.getOrDefault(checkpoint, Map.of());
+        if (shardOutboxes.size() != shardCount) {
+            throw new PromiseViolation(
+                    P2, "checkpoint=%s is committed, but only shards=%s were sent", checkpoint, shardOutboxes.keySet());
+        }
+        return shardOutboxes.values().stream()
+                .flatMap(outbox -> EncodingSink.decodeOutbox(outbox, Observation::read).stream())
+                .toList();
+    }
+}

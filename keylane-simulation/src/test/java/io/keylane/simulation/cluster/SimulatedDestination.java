@@ -1,0 +1,138 @@
+package io.keylane.simulation.cluster;
+
+import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.EncodedRecords;
+import io.keylane.api.connector.StreamWriter;
+import io.keylane.engine.model.Observation;
+import io.keylane.protocol.testing.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A transactional destination with fencing, which fails in each way that {@link Destination} allows. */
+public final class SimulatedDestination implements Destination {
+    /** What happens to a transaction. The caller gets an exception, except for {@link #COMMITTED}. */
+    public enum Outcome {
+        COMMITTED,
+        REPLY_LOST,
+        /** It commits after a random delay, unless its writer has been fenced by then. */
+        DELAYED,
+        /** It stays open until its writer is fenced. */
+        ABANDONED
+    }
+
+    private static final Duration MAX_COMMIT_DELAY = Duration.ofSeconds(1);
+
+    private record StreamId(String jobInstanceId, int streamIndex) {}
+
+    private static final class Stream {
+        @Nullable
+        Writer writer;
+
+        byte @Nullable [] progress;
+        boolean hasOpenTransaction;
+    }
+
+    private final SimulatedCluster simulation;
+    private final RandomGenerator random;
+    private final Map<StreamId, Stream> streams = new HashMap<>();
+    private Consumer<List<Observation>> reader = records -> {};
+    private Outcome nextOutcome = Outcome.COMMITTED;
+    private boolean isAvailable = true;
+
+    public SimulatedDestination(SimulatedCluster simulation) {
+        this.simulation = simulation;
+        this.random = simulation.createRandom();
+    }
+
+    /** Sets the receiver of each transaction's records, at the moment when they become visible. */
+    public void setReader(Consumer<List<Observation>> reader) {
+        this.reader = reader;
+    }
+
+    public void setAvailable(boolean isAvailable) {
+        this.isAvailable = isAvailable;
+    }
+
+    /** Sets the outcome of the next transaction of any stream. */
+    public void setNextOutcome(Outcome outcome) {
+        nextOutcome = outcome;
+    }
+
+    /** An open transaction would block a reader of committed records. */
+    public boolean hasOpenTransaction() {
+        return streams.values().stream().anyMatch(stream -> stream.hasOpenTransaction);
+    }
+
+    @Override
+    public StreamWriter openStream(String jobInstanceId, int streamIndex) {
+        requireAvailable();
+        Stream stream = streams.computeIfAbsent(new StreamId(jobInstanceId, streamIndex), unused -> new Stream());
+        stream.writer = new Writer(stream);
+        stream.hasOpenTransaction = false;
+        return stream.writer;
+    }
+
+    private void requireAvailable() {
+        if (!isAvailable) {
+            throw new InjectedFault("The destination is unavailable");
+        }
+    }
+
+    private final class Writer implements StreamWriter {
+        private final Stream stream;
+
+        Writer(Stream stream) {
+            this.stream = stream;
+        }
+
+        @Override
+        public byte @Nullable [] readProgress() {
+            requireAvailable();
+            return stream.progress;
+        }
+
+        @Override
+        public void publishRecords(EncodedRecords records, byte[] progress) {
+            requireAvailable();
+            if (isFenced()) {
+                throw new InjectedFault("The writer is fenced");
+            }
+            List<Observation> observations = new ArrayList<>();
+            records.forEachRecord(record -> observations.add(Observation.read(record)));
+            stream.hasOpenTransaction = true;
+            Outcome outcome = nextOutcome;
+            nextOutcome = Outcome.COMMITTED;
+            if (outcome == Outcome.DELAYED) {
+                simulation.schedule(
+                        random.nextLong(MAX_COMMIT_DELAY.toNanos()), () -> commitTransaction(observations, progress));
+            } else if (outcome != Outcome.ABANDONED) {
+                commitTransaction(observations, progress);
+            }
+            if (outcome != Outcome.COMMITTED) {
+                throw new InjectedFault("The commit has timed out");
+            }
+        }
+
+        /** Does nothing: the calls of a closed writer may already be on their way. */
+        @Override
+        public void close() {}
+
+        private void commitTransaction(List<Observation> observations, byte[] progress) {
+            if (!isFenced()) {
+                stream.hasOpenTransaction = false;
+                stream.progress = progress;
+                reader.accept(observations);
+            }
+        }
+
+        private boolean isFenced() {
+            return stream.writer != this;
+        }
+    }
+}

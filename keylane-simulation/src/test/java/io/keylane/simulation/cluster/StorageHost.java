@@ -1,0 +1,158 @@
+package io.keylane.simulation.cluster;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.testing.SimulatedNode;
+import io.keylane.storage.StorageNode;
+import io.keylane.storage.latency.LatencyProfile;
+import io.keylane.storage.replica.ShardReplica;
+import io.keylane.storage.runtime.Disk;
+import io.keylane.storage.runtime.StoreProvider;
+import io.keylane.storage.testing.SimulatedDisk;
+import io.keylane.store.ScanRange;
+import io.keylane.store.StateStore;
+import io.keylane.store.StoreException;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link StorageNode} on a simulated disk. */
+public final class StorageHost extends Host {
+    private static final Set<String> WRITE_METHOD_NAMES = Set.of(
+            "appendBytes",
+            "truncateFile",
+            "syncFile",
+            "deleteFile",
+            "syncDirectory",
+            "applySegment",
+            "requestFlush",
+            "deleteShard",
+            "importEntries",
+            "finishImport");
+    private static final ScanRange ALL_ENTRIES =
+            new ScanRange(new byte[0], new byte[0], Integer.MAX_VALUE, Integer.MAX_VALUE);
+
+    private final TestCluster cluster;
+    private SimulatedDisk disk = new SimulatedDisk();
+    private LatencyProfile latency;
+    private int writesUntilCrash;
+    private @Nullable StorageNode storageNode;
+
+    StorageHost(TestCluster cluster, String name) {
+        super(cluster.getSimulation(), name);
+        this.cluster = cluster;
+        addLoopDelay("storage-log", cluster.getConfiguration().maxSyncDelay());
+        this.latency = LatencyProfile.parse(cluster.getConfiguration().latency());
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    /** Kills the process. The next one starts on {@code newDisk}. */
+    public void replaceDisk(SimulatedDisk newDisk) {
+        kill();
+        disk = newDisk;
+    }
+
+    public void setLatency(String spec) {
+        latency = LatencyProfile.parse(spec);
+        if (storageNode != null) {
+            storageNode.setLatencyProfile(latency);
+        }
+    }
+
+    /** Crashes the node within an action, after that many further writes to its log or store; never if it is 0. */
+    public void setWritesUntilCrash(int writesUntilCrash) {
+        this.writesUntilCrash = writesUntilCrash;
+    }
+
+    @Override
+    void startProcess(SimulatedNode node) {
+        storageNode = new StorageNode(
+                node,
+                TestCluster.COORDINATOR_ENDPOINTS,
+                "",
+                cluster.getConfiguration().storage(),
+                observeCalls(Disk.class, disk, (methodName, arguments) -> handleDiskCall(methodName)),
+                new ObservedStoreProvider(),
+                new CompositeMeterRegistry());
+        storageNode.setLatencyProfile(latency);
+        node.getMainLoop().execute(storageNode::start);
+    }
+
+    @Override
+    void handleProcessEnd(boolean isPowerLoss) {
+        if (isPowerLoss) {
+            disk.simulatePowerLoss(random);
+        } else {
+            disk.simulateProcessCrash();
+        }
+    }
+
+    private void handleDiskCall(String methodName) {
+        if (methodName.equals("syncFile") || methodName.equals("finishImport")) {
+            cluster.getChecker().getStaging().recordSync(getName());
+        }
+        if (writesUntilCrash > 0 && WRITE_METHOD_NAMES.contains(methodName) && --writesUntilCrash == 0) {
+            if (random.nextBoolean()) {
+                kill();
+            } else {
+                losePower();
+            }
+            throw new SimulatedNode.ProcessExit();
+        }
+    }
+
+    private void checkShard(StateStore store, long storeShard) {
+        ByteWriter entries = new ByteWriter();
+        try {
+            store.scanEntries(storeShard, ALL_ENTRIES, entries);
+        } catch (StoreException injectedCorruption) {
+            return;
+        }
+        CheckpointId checkpoint = store.getPosition(storeShard).checkpoint();
+        cluster.getChecker()
+                .checkShard(getName(), ShardReplica.getIndex(storeShard), checkpoint, entries.toByteArray());
+    }
+
+    /** Returns a view of {@code target} that passes the method name and arguments of each successful call to {@code observer}. */
+    private static <T> T observeCalls(Class<T> type, T target, BiConsumer<String, Object[]> observer) {
+        InvocationHandler handler = (proxy, method, arguments) -> {
+            try {
+                Object result = method.invoke(target, arguments);
+                observer.accept(method.getName(), arguments);
+                return result;
+            } catch (InvocationTargetException exception) {
+                throw exception.getCause();
+            }
+        };
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    }
+
+    /** Compares a shard with the model whenever a segment or an import moves it to a new position. */
+    private final class ObservedStoreProvider implements StoreProvider {
+        @Override
+        public StateStore openStore() {
+            StateStore store = disk.openStore();
+            return observeCalls(StateStore.class, store, (methodName, arguments) -> {
+                if (methodName.equals("applySegment")) {
+                    checkShard(store, (Long) arguments[0]);
+                } else if (methodName.equals("finishImport")) {
+                    ((Map<?, ?>) arguments[0]).keySet().forEach(shard -> checkShard(store, (Long) shard));
+                }
+                handleDiskCall(methodName);
+            });
+        }
+
+        @Override
+        public void quarantineStore() {
+            disk.quarantineStore();
+        }
+    }
+}

@@ -1,0 +1,261 @@
+package io.keylane.simulation.cluster;
+
+import static io.keylane.engine.model.PromiseViolation.Promise.P5;
+
+import io.keylane.coordinator.leader.Leader;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.testing.SimulatedLog;
+import io.keylane.engine.model.InputGenerator;
+import io.keylane.engine.model.InputLog;
+import io.keylane.engine.model.InputRecord;
+import io.keylane.engine.model.ProgramJob;
+import io.keylane.engine.model.PromiseViolation;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.MessageCodec;
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.protocol.testing.SimulatedNetwork;
+import io.keylane.protocol.testing.SimulatedNode;
+import io.keylane.simulation.check.MemoryChecker;
+import io.keylane.simulation.check.PromiseChecker;
+import io.keylane.simulation.check.StagingObserver;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A whole cluster with its source and destination. Its {@link PromiseChecker} watches every run. */
+public final class TestCluster {
+    static final List<NodeEndpoint> COORDINATOR_ENDPOINTS = IntStream.range(0, 3)
+            .mapToObj(index -> SimulatedNode.createEndpoint("coordinator-" + index))
+            .toList();
+
+    private static final Logger LOG = LoggerFactory.getLogger(TestCluster.class);
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private final SimulatedCluster simulation;
+    private final ClusterConfiguration configuration;
+    private final InputLog<InputRecord> input;
+    private final InputGenerator generator;
+    private final SimulatedDestination destination;
+    private final PromiseChecker checker;
+    private final ProgramJob job;
+    private final SimulatedLog log;
+    private final List<CoordinatorHost> coordinators;
+    private final List<StorageHost> storageNodes = new ArrayList<>();
+    private final List<WorkerHost> workers = new ArrayList<>();
+    private boolean failsNextCallback;
+    private int exportCount;
+
+    /** Creates the hosts without starting them. */
+    public TestCluster(SimulatedCluster simulation, ClusterConfiguration configuration) {
+        this(simulation, configuration, new SimulatedDestination(simulation));
+    }
+
+    /** Creates the hosts of a cluster that writes to the destination of an earlier one. */
+    public TestCluster(
+            SimulatedCluster simulation, ClusterConfiguration configuration, SimulatedDestination destination) {
+        this.simulation = simulation;
+        this.configuration = configuration;
+        this.input = new InputLog<>(configuration.partitionCount());
+        this.generator = new InputGenerator(input, simulation.createRandom());
+        this.destination = destination;
+        this.checker = new PromiseChecker(configuration.program(), input);
+        this.job = new ProgramJob(configuration.program(), input, destination, this::failIfRequested);
+        List<String> coordinatorNames =
+                COORDINATOR_ENDPOINTS.stream().map(NodeEndpoint::name).toList();
+        this.log = new SimulatedLog(simulation, coordinatorNames);
+        this.coordinators = coordinatorNames.stream()
+                .map(name -> new CoordinatorHost(this, name))
+                .toList();
+        log.addCommitObserver(
+                command -> checker.checkRevision(log.getCommittedState().findJob(ProgramJob.NAME)));
+        destination.setReader(checker::checkVisibleOutputs);
+        getNetwork().requireEndpoints();
+        getNetwork().addInterceptor(checker);
+        if (LOG.isDebugEnabled()) {
+            getNetwork().addInterceptor(this::logMessage);
+        }
+        if (configuration.encodesMessages()) {
+            getNetwork()
+                    .addInterceptor((senderName, receiverName, message) ->
+                            MessageCodec.decodeMessage(MessageCodec.encodeMessage(message)));
+        }
+        for (int index = 0; index < configuration.storageNodeCount(); index++) {
+            addStorageNode();
+        }
+        for (int index = 0; index < configuration.workerCount(); index++) {
+            addWorker();
+        }
+    }
+
+    public StorageHost addStorageNode() {
+        StorageHost host = new StorageHost(this, "storage-" + storageNodes.size());
+        storageNodes.add(host);
+        return host;
+    }
+
+    public WorkerHost addWorker() {
+        WorkerHost host = new WorkerHost(this, "worker-" + workers.size());
+        workers.add(host);
+        return host;
+    }
+
+    /** Starts each host that is neither running nor retired. */
+    public void startHosts() {
+        getHosts().forEach(Host::start);
+    }
+
+    public void appendRecords(int recordCount) {
+        generator.appendRecords(recordCount);
+    }
+
+    /** Makes the next callback of any task throw an {@link Error}. */
+    public void failNextCallback() {
+        failsNextCallback = true;
+    }
+
+    /** Returns the last elected coordinator, if it runs and knows that it leads. */
+    public Optional<CoordinatorHost> findLeader() {
+        return coordinators.stream()
+                .filter(host -> host.getName().equals(log.getLeaderName()) && host.isLeader())
+                .findFirst();
+    }
+
+    /** Makes an admin request. The result never completes if there is no leader or job, or if the leader crashes. */
+    public <T> CompletableFuture<T> callLeader(Function<Leader, CompletableFuture<T>> request) {
+        return findLeader().map(leader -> leader.callLeader(request)).orElseGet(CompletableFuture::new);
+    }
+
+    /** Pins the next checkpoint, and then starts to export it. */
+    public CompletableFuture<StateExport> startExport() {
+        String name = "export-" + exportCount++;
+        return callLeader(leader -> leader.pinCheckpoint(null))
+                .thenApply(pin -> new StateExport(simulation.startNode(name), pin, checker));
+    }
+
+    /** Runs until all output is visible and no transaction is open. */
+    public void waitUntilCaughtUp() {
+        waitUntil(() -> checker.isCaughtUp() && !destination.hasOpenTransaction(), "all output is visible");
+    }
+
+    /** Runs until all output is visible, and each shard has three replicas that acknowledge new checkpoints. */
+    public void waitUntilRecovered() {
+        waitUntilCaughtUp();
+        StagingObserver staging = checker.getStaging();
+        CheckpointId highestStaged = staging.getHighestStaged();
+        waitUntil(
+                () -> staging.isFullyReplicatedAfter(
+                        highestStaged, getJobRecord().placement()),
+                "all replicas have recovered");
+    }
+
+    public void checkMemory() {
+        if (checker.findJob() != null) {
+            MemoryChecker.checkReadAhead(
+                    input,
+                    getJobRecord().recoveryPoint().positions(),
+                    configuration.worker(),
+                    workers.size(),
+                    workers.size() * configuration.tasksPerWorker());
+        }
+    }
+
+    /** Runs until {@code condition}. Fails after a minute in which the job has neither committed nor published. */
+    public void waitUntil(BooleanSupplier condition, String description) {
+        long progress = -1;
+        long progressNanos = 0;
+        while (!condition.getAsBoolean()) {
+            if (checker.getProgressCount() != progress) {
+                progress = checker.getProgressCount();
+                progressNanos = simulation.getNanos();
+            } else if (simulation.getNanos() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
+                throw new PromiseViolation(
+                        P5,
+                        "No progress while waiting until %s: %s%n  %s",
+                        description,
+                        checker.describeProgress(),
+                        findLeader().map(CoordinatorHost::getStatus).orElse(null));
+            }
+            simulation.runFor(POLL_INTERVAL);
+        }
+    }
+
+    /** Returns the latest committed revision of the job, which must exist. */
+    public JobRecord getJobRecord() {
+        return Objects.requireNonNull(checker.findJob());
+    }
+
+    public List<Host> getHosts() {
+        return Stream.of(coordinators, storageNodes, workers)
+                .<Host>flatMap(List::stream)
+                .filter(host -> !host.isRetired())
+                .toList();
+    }
+
+    public List<CoordinatorHost> getCoordinators() {
+        return coordinators;
+    }
+
+    public List<StorageHost> getStorageNodes() {
+        return storageNodes.stream().filter(host -> !host.isRetired()).toList();
+    }
+
+    public List<WorkerHost> getWorkers() {
+        return workers.stream().filter(host -> !host.isRetired()).toList();
+    }
+
+    public SimulatedCluster getSimulation() {
+        return simulation;
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return simulation.getNetwork();
+    }
+
+    public ClusterConfiguration getConfiguration() {
+        return configuration;
+    }
+
+    public InputLog<InputRecord> getInput() {
+        return input;
+    }
+
+    public SimulatedDestination getDestination() {
+        return destination;
+    }
+
+    public PromiseChecker getChecker() {
+        return checker;
+    }
+
+    public SimulatedLog getLog() {
+        return log;
+    }
+
+    ProgramJob getJob() {
+        return job;
+    }
+
+    private Message logMessage(String senderName, String receiverName, Message message) {
+        LOG.debug("{} ms {} > {}: {}", simulation.getNanos() / 1_000_000, senderName, receiverName, message);
+        return message;
+    }
+
+    private void failIfRequested() {
+        if (failsNextCallback) {
+            failsNextCallback = false;
+            throw new InternalError(PromiseChecker.INJECTED_FAULT_MARKER);
+        }
+    }
+}

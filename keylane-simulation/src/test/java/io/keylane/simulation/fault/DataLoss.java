@@ -1,0 +1,92 @@
+package io.keylane.simulation.fault;
+
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.simulation.check.StagingObserver;
+import io.keylane.simulation.cluster.StorageHost;
+import io.keylane.simulation.cluster.TestCluster;
+import io.keylane.storage.testing.SimulatedDisk;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The faults that destroy acknowledged data. A segment may be on only two replicas, so one loss must have been repaired
+ * before the next: all replicas must have acknowledged a checkpoint that was staged after it. Until then, these faults
+ * do nothing.
+ */
+final class DataLoss {
+    private final TestCluster cluster;
+    private final StagingObserver staging;
+    private final Map<String, SimulatedDisk> oldDisks = new HashMap<>();
+    private @Nullable CheckpointId highestStagedAtLoss;
+    private boolean hasLatentCorruption;
+
+    DataLoss(TestCluster cluster) {
+        this.cluster = cluster;
+        this.staging = cluster.getChecker().getStaging();
+    }
+
+    Runnable wipeDisk(StorageHost host) {
+        return replaceDisk(host, new SimulatedDisk());
+    }
+
+    /** Returns to the copy of the disk that the previous call for {@code host} made, and makes a new copy. */
+    Runnable rewindDisk(StorageHost host) {
+        if (!oldDisks.containsKey(host.getName())) {
+            cluster.getStorageNodes()
+                    .forEach(other ->
+                            oldDisks.put(other.getName(), other.getDisk().copyDurableState()));
+            return () -> {};
+        }
+        return replaceDisk(host, oldDisks.put(host.getName(), host.getDisk().copyDurableState()));
+    }
+
+    /** Corruption shows only when the data is read, so the run allows no further loss. */
+    void corruptDisk(StorageHost host, RandomGenerator random) {
+        if (!beginLoss()) {
+            return;
+        }
+        hasLatentCorruption = true;
+        SimulatedDisk disk = host.getDisk();
+        long[] shards = disk.getStore().listShards();
+        switch (shards.length == 0 ? 0 : random.nextInt(3)) {
+            case 0 -> disk.corruptLog(random);
+            case 1 -> disk.corruptWholeStore();
+            default -> disk.getStore().corruptShard(shards[random.nextInt(shards.length)]);
+        }
+    }
+
+    /** Ends a node for good. The returned action adds a new one if fewer than four remain. */
+    Runnable replaceNode(StorageHost host) {
+        if (!beginLoss()) {
+            return () -> {};
+        }
+        host.retire();
+        return () -> {
+            if (cluster.getStorageNodes().size() < 4) {
+                cluster.addStorageNode().start();
+            }
+        };
+    }
+
+    private Runnable replaceDisk(StorageHost host, SimulatedDisk disk) {
+        if (beginLoss()) {
+            host.replaceDisk(disk);
+        }
+        return host::start;
+    }
+
+    private boolean beginLoss() {
+        JobRecord job = cluster.getChecker().findJob();
+        if (job == null
+                || hasLatentCorruption
+                || (highestStagedAtLoss != null
+                        && !staging.isFullyReplicatedAfter(highestStagedAtLoss, job.placement()))) {
+            return false;
+        }
+        highestStagedAtLoss = staging.getHighestStaged();
+        return true;
+    }
+}

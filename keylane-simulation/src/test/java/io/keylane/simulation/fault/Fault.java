@@ -1,0 +1,31 @@
+package io.keylane.simulation.fault;
+
+/** The kinds of fault and operator action that a random run draws from. */
+public enum Fault {
+    UNRELIABLE_NETWORK,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    PAUSE,
+    ZOMBIE_WORKER,
+    SLOW_WORKER_LOOPS,
+    SLOW_STORAGE_LOOPS,
+    WORKER_CRASH,
+    STORAGE_CRASH,
+    CRASH_DURING_DISK_WRITE,
+    COORDINATOR_CRASH,
+    LEADER_CHANGE,
+    CLUSTER_POWER_LOSS,
+    FULL_DISK,
+    FAILED_SYNC,
+    FAILED_STORE,
+    EMPTY_DISK,
+    OLD_DISK,
+    CORRUPT_DISK,
+    STORAGE_NODE_LOSS,
+    WORKER_COUNT_CHANGE,
+    DESTINATION_OUTAGE,
+    AMBIGUOUS_COMMIT,
+    CALLBACK_ERROR,
+    EXPORT,
+    STOP
+}
