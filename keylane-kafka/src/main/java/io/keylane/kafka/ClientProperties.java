@@ -41,7 +41,8 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
             "buffer.memory", "134217728",
             "max.request.size", Integer.toString(Limits.MAX_VALUE_BYTES),
             "retry.backoff.ms", "2",
-            "max.block.ms", "20000",
+            // As long as delivery.timeout.ms, so that a broker restart needs no takeover (journal/chaos.md).
+            "max.block.ms", "120000",
             "transaction.timeout.ms", "20000");
 
     private static final Map<String, String> CONSUMER_REQUIREMENTS = Map.of(

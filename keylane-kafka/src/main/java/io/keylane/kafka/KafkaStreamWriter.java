@@ -15,7 +15,6 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * writer's fencing decides the open transaction, and the progress record tells it the outcome.
  */
 final class KafkaStreamWriter implements StreamWriter {
-    /** With the default max.block.ms, these take as long as the default delivery.timeout.ms. */
-    private static final int MAX_COMMIT_CALL_COUNT = 6;
-
     private final Producer<byte[], byte[]> producer;
     private final ProgressLog progressLog;
     private final RecordDecoder decoder = new RecordDecoder();
@@ -66,26 +62,9 @@ final class KafkaStreamWriter implements StreamWriter {
             producer.beginTransaction();
             records.forEachRecord(reader -> sendRecord(decoder.decodeRecord(reader)));
             sendRecord(progressLog.createRecord(progress));
-            commitTransaction();
+            producer.commitTransaction();
         } catch (KafkaException exception) {
             throw classifyFailure(exception);
-        }
-    }
-
-    /**
-     * A repeated call waits for the same commit. So a broker restart needs no takeover, and this producer's next commits
-     * complete any transaction whose markers the broker has lost.
-     */
-    private void commitTransaction() {
-        for (int callCount = 1; ; callCount++) {
-            try {
-                producer.commitTransaction();
-                return;
-            } catch (TimeoutException exception) {
-                if (callCount == MAX_COMMIT_CALL_COUNT) {
-                    throw exception;
-                }
-            }
         }
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keylane.protocol.format.KeyGroups;
 import java.util.Map;
 import java.util.Random;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,14 @@ class KafkaClusterTest {
                 .build();
         assertThat(cluster.getProperties().createProducerConfig()).containsEntry("retry.backoff.ms", "3");
         assertThat(cluster.getProperties().createConsumerConfig()).containsEntry("retry.backoff.ms", "7");
+    }
+
+    @Test
+    void blocksForWholeDeliveryTimeoutByDefault() {
+        ProducerConfig config =
+                new ProducerConfig(builder.build().getProperties().createProducerConfig());
+        assertThat(config.getLong(ProducerConfig.MAX_BLOCK_MS_CONFIG))
+                .isGreaterThanOrEqualTo(config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG));
     }
 
     @Test

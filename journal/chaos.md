@@ -1,0 +1,42 @@
+# Checking the guarantees from outside
+
+## Problem
+
+The simulation runs the state machines, but not Kafka, Ratis, sockets, files or process starts. The promises must also
+hold with those, and a user must be able to check them without trusting Keylane's own reports.
+
+## Decisions
+
+- **One cluster for the whole run.** Many short runs would bound the disk more simply, but would never meet a Raft
+  snapshot or an old log. A retention of 40 s and a 32 MiB log bound the cluster's disks instead, and make expiry, trimming
+  and snapshot repair frequent. Only Kafka grows.
+- **P2 compares every entry.** The export names only the lowest and highest key group watermark. An entry that a timer or
+  TTL removes between the two is optional, but a hold or window must be present exactly if its timer is.
+- **P3 uses the completion time in `checkpoints`.** The alternative was to require that a poll which began after a score was
+  visible lists its checkpoint. A deposed leader may still answer with an older history, so that check can raise false
+  alarms. The listed time is that of the proposal, which leaves one Raft commit unchecked.
+- **A corrupted disk stays "lost" until it is wiped.** A changed byte that no read reaches is never repaired, so a later
+  loss of another disk would exceed the tolerance, although `status` is clean.
+
+## Kafka loses transaction markers
+
+The second seed never recovered from a SIGKILL of the broker. Both workers waited in the takeover, for a `read_committed`
+consumer of the progress topic. The broker's logs on disk showed the cause: `__transaction_state` had `PrepareCommit` from
+before the kill and `CompleteCommit` from after it, but none of the transaction's 11 partitions had a marker.
+
+In Kafka 4.4.0, `KRaftMetadataCache.getPartitionLeaderEndpoint` returns an empty result for a partition without a leader
+(read from the bytecode). The rest is inferred from the broker's log. It started on its old metadata, in which it still
+led everything, and kept resending the markers to its own port, which was not open yet. After 9 s the controller fenced
+the old registration. The partitions then had no leader, and the coordinator treated them like deleted ones.
+
+| Option | Result |
+|---|---|
+| Abort the open transaction with the admin client, then publish again | Tried on the failed run's files. The job resumed, but **925 scores were missing**. The wrong guess was that the timed-out commit was the lost one. Kafka had acknowledged the lost one, so Keylane had recorded its output as published. |
+| Write the commit marker | The public API can only abort. Not built. |
+| Repeat `commitTransaction` after a timeout, so that no takeover is needed | Survived an outage of 23 s under load, but failed a test: once the client has dropped its metadata, `send` times out first. |
+| `max.block.ms` of 120 s instead of 20 s | Chosen. The same producer continues, and its next commit to a partition also completes the old records. |
+| Stop the job if a takeover finds such a transaction | Chosen as well. It replaces an endless wait with the cause, and keeps an aborted transaction from being committed by the next one. |
+
+If the producer's next transaction on such a partition aborts, acknowledged output is lost, and no client can prevent it.
+So the guarantees assume a Kafka that writes its markers. The checker's broker now lets its controller fence the old
+registration before the broker starts, which avoids the defect.
