@@ -40,3 +40,9 @@ the old registration. The partitions then had no leader, and the coordinator tre
 If the producer's next transaction on such a partition aborts, acknowledged output is lost, and no client can prevent it.
 So the guarantees assume a Kafka that writes its markers. The checker's broker now lets its controller fence the old
 registration before the broker starts, which avoids the defect.
+
+## A corrupt identity file stopped a node
+
+The first soak ended after 6 minutes: a storage node refused to start, because the changed bytes had hit `node.identity`.
+Every other file was repaired without an operator. Rewriting the file would keep the replica, but would trust data whose
+owner is unknown. The node now moves the directory's content aside and starts empty.

@@ -83,7 +83,7 @@ final class ChaosRun {
 
         FaultInjector injector = new FaultInjector(system, log);
         RecoveryMonitor recovery = new RecoveryMonitor(
-                system, epochMillis -> recorder.hasReachedEvent(load.getScheduledIndex(epochMillis)), violations);
+                system, epochMillis -> recorder.hasReachedEvent(load.getScheduledIndex(epochMillis)), violations, log);
         try {
             scenario.runFaults(new Scenario.Context(
                     system, injector, recovery, recorder.getObserver().getGaps(), log));

@@ -8,15 +8,21 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A data directory that this process has locked, and whose identity file names this cluster, role and node. */
 final class DataDirectory implements AutoCloseable {
     static final String IDENTITY_FILE = "node.identity";
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final String LOCK_FILE = "node.lock";
     private static final String FORMAT_VERSION = "1";
     private static final String CHECKSUM_PREFIX = "crc32c=";
@@ -82,8 +88,9 @@ final class DataDirectory implements AutoCloseable {
         String text = Files.readString(file, StandardCharsets.ISO_8859_1);
         String body = text.substring(0, Math.max(0, text.lastIndexOf(CHECKSUM_PREFIX)));
         if (!text.equals(appendChecksum(body))) {
-            throw new StartupException(
-                    "%s is corrupt; delete that file if the directory belongs to this node".formatted(file));
+            moveContentAside(directory);
+            writeIdentity(directory, expectedIdentity);
+            return;
         }
         Properties identity = new Properties();
         identity.load(new StringReader(body));
@@ -94,6 +101,24 @@ final class DataDirectory implements AutoCloseable {
                                 .formatted(directory, name, identity.getProperty(name), expected));
             }
         });
+    }
+
+    /**
+     * Data of unknown ownership must not be used, and each role can start on an empty directory. The identity file moves
+     * last, so that a start after a crash moves the rest.
+     */
+    private static void moveContentAside(Path directory) throws IOException {
+        List<Path> entries;
+        try (Stream<Path> listing = Files.list(directory)) {
+            entries = listing.filter(entry -> !entry.endsWith(LOCK_FILE))
+                    .sorted(Comparator.comparing(entry -> entry.endsWith(IDENTITY_FILE)))
+                    .toList();
+        }
+        Path target = Files.createTempDirectory(directory, "corrupt-");
+        LOGGER.error("{} is corrupt; moving the directory's content to {} and starting empty", IDENTITY_FILE, target);
+        for (Path entry : entries) {
+            Files.move(entry, target.resolve(entry.getFileName()));
+        }
     }
 
     private static String appendChecksum(String body) {

@@ -191,9 +191,19 @@ class NodeProcessTest {
         assertStartupError("node-name=echo-0, expected other", "node.name=other");
         assertStartupError("cluster-id=", "cluster.security-directory=" + directory.resolve("foreign"));
         startNode().close();
+    }
+
+    @Test
+    void startsEmptyAndKeepsOldContentWhenIdentityIsCorrupt() throws IOException {
+        startNode().close();
+        Path dataFile = Files.writeString(directory.resolve("data/log"), "old");
         Path identityFile = directory.resolve("data").resolve(DataDirectory.IDENTITY_FILE);
         Files.writeString(identityFile, Files.readString(identityFile).replace("echo-0", "echo-1"));
-        assertStartupError("is corrupt");
+        startNode().close();
+
+        assertThat(dataFile).doesNotExist();
+        assertThat(directory.resolve("data")).isDirectoryRecursivelyContaining("glob:**/corrupt-*/log");
+        assertStartupError("node-name=echo-0, expected other", "node.name=other");
     }
 
     @ParameterizedTest

@@ -23,6 +23,8 @@ public final class RecoveryMonitor {
     /** The job has caught up when its visible output is at most this far behind the schedule of the input. */
     private static final Duration MAX_OUTPUT_LAG = Duration.ofSeconds(2);
 
+    private static final Duration LOG_INTERVAL = Duration.ofSeconds(20);
+
     private static final String VERIFIED_METRIC = "keylane_coordinator_verified 1.0";
 
     /** The output of the job. */
@@ -34,8 +36,10 @@ public final class RecoveryMonitor {
     private final SystemUnderTest system;
     private final Output output;
     private final Violations violations;
+    private final EventLog log;
 
-    public RecoveryMonitor(SystemUnderTest system, Output output, Violations violations) {
+    public RecoveryMonitor(SystemUnderTest system, Output output, Violations violations, EventLog log) {
+        this.log = log;
         this.system = system;
         this.output = output;
         this.violations = violations;
@@ -44,6 +48,7 @@ public final class RecoveryMonitor {
     /** Returns the status of the healthy cluster, or null after it has reported a violation. */
     public @Nullable StatusResponse waitForRecovery() {
         long startEpochMillis = System.currentTimeMillis();
+        long logEpochMillis = startEpochMillis;
         Polling.sleepFor(MIN_OBSERVATION_TIME);
         while (violations.isEmpty()) {
             String defect;
@@ -55,6 +60,10 @@ public final class RecoveryMonitor {
                 }
             } catch (ClusterUnavailableException exception) {
                 defect = exception.getMessage();
+            }
+            if (System.currentTimeMillis() - logEpochMillis > LOG_INTERVAL.toMillis()) {
+                logEpochMillis = System.currentTimeMillis();
+                log.logEvent("Not yet healthy: " + defect);
             }
             if (System.currentTimeMillis() - startEpochMillis > TIMEOUT.toMillis()) {
                 violations.addViolation(
@@ -81,7 +90,14 @@ public final class RecoveryMonitor {
                 || status.movingShardCount() > 0
                 || activeWorkerCount != system.getNodeNames(Role.WORKER).size()
                 || liveStorageNodeCount != system.getNodeNames(Role.STORAGE).size()) {
-            return status.toString();
+            return "%s (%s), %d active workers, %d live storage nodes, %d shards under-replicated, %d moving"
+                    .formatted(
+                            status.jobState(),
+                            status.reason(),
+                            activeWorkerCount,
+                            liveStorageNodeCount,
+                            status.underReplicatedShardCount(),
+                            status.movingShardCount());
         }
         for (LocalNode node : system.getNodes()) {
             if (node.role() == Role.COORDINATOR
