@@ -17,6 +17,7 @@ import io.keylane.simulation.cluster.StateExport;
 import io.keylane.simulation.cluster.StorageHost;
 import io.keylane.simulation.cluster.TestCluster;
 import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.storage.testing.SimulatedDisk;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -96,6 +97,28 @@ class StorageScenarioTest extends Scenario {
         runWithInput(Duration.ofSeconds(2));
         cluster.startHosts();
 
+        cluster.waitUntilRecovered();
+    }
+
+    @Test
+    void copiesSnapshotFromLastCurrentReplicaAfterOtherPeersHaveFailed() {
+        ClusterConfiguration configuration = cluster.getConfiguration();
+        StorageSettings settings = StorageSettings.DEFAULT.withLog(new StorageSettings.Log(10_000, 10_000, 0));
+        cluster =
+                new TestCluster(new SimulatedCluster(1), configuration.withSettings(configuration.worker(), settings));
+        startJob();
+        StorageHost lagging = cluster.getStorageNodes().get(0);
+        StorageHost wiped = cluster.getStorageNodes().get(1);
+        StorageHost current = cluster.getStorageNodes().get(2);
+        lagging.kill();
+        runWithInput(Duration.ofSeconds(2));
+        current.kill();
+        wiped.replaceDisk(new SimulatedDisk());
+        lagging.start();
+        wiped.start();
+        runWithInput(Duration.ofSeconds(3));
+
+        current.start();
         cluster.waitUntilRecovered();
     }
 

@@ -29,6 +29,7 @@ final class ShardRepair {
     private int peerIndex;
     private int failureCount;
     private @Nullable String snapshotPeer;
+    private boolean isSnapshotChosen;
 
     ShardRepair(ShardReplica shard) {
         this.shard = shard;
@@ -42,7 +43,7 @@ final class ShardRepair {
 
     /** A live shard is replaced only after each peer has failed to provide its segments. */
     boolean needsSnapshot() {
-        return shard.getState() != ShardReplica.State.LIVE || isSnapshotChosen();
+        return shard.getState() != ShardReplica.State.LIVE || isSnapshotChosen;
     }
 
     void recordSnapshotOffer(String peer) {
@@ -52,24 +53,23 @@ final class ShardRepair {
     void recordSuccess() {
         failureCount = 0;
         snapshotPeer = null;
+        isSnapshotChosen = false;
     }
 
     void recordFailure() {
         isBackingOff = true;
         hasRemainingSegments = false;
-        if (isSnapshotChosen()) {
+        if (isSnapshotChosen) {
             recordSuccess();
         }
         failureCount++;
-        peerIndex = isSnapshotChosen() ? shard.getPeers().indexOf(snapshotPeer) : peerIndex + 1;
+        isSnapshotChosen =
+                snapshotPeer != null && failureCount >= shard.getPeers().size();
+        peerIndex = isSnapshotChosen ? shard.getPeers().indexOf(snapshotPeer) : peerIndex + 1;
     }
 
     /** Returns whether the unfinished import should be retried from the same peer. */
     boolean recordImportTimeout() {
         return ++failureCount < MAX_IMPORT_TIMEOUT_COUNT;
-    }
-
-    private boolean isSnapshotChosen() {
-        return snapshotPeer != null && failureCount >= shard.getPeers().size();
     }
 }

@@ -1,0 +1,55 @@
+# Simulation
+
+## Problem
+
+P1 to P5 must hold for every interleaving of faults, and the engine's results depend on choices that it is free to make:
+how partitions interleave, and when the effective watermark advances.
+
+## The model
+
+| Option | Verdict |
+|---|---|
+| Compare with one sequential run of the input | Rejected. It allows one partition only, and no job that sees the watermark or a TTL. |
+| Record the engine's decisions through a hook | Rejected. The model would trust the code that it checks. |
+| Each output names its record or timer and its watermark; the model checks that order and then interprets it | Chosen. It needs no hook, and the task test and the cluster test share it. |
+
+Planted bugs are text changes to production source, compiled into a separate class loader. Wrappers and rewritten
+messages cannot express a wrong eviction rule, and switches would stay in production code.
+
+## Bugs found
+
+The task test found none in 1,500 seeds. It fails in 100, 41, 27 and 5 of 100 seeds when, respectively, a timer fires
+1 ms early, the read floor is dropped, timer changes are dropped during a scan, or the key group's watermark is ignored
+after rescaling. The cluster test found no wrong answer, but these failures:
+
+| Failure | Cause | Fix | Regression test |
+|---|---|---|---|
+| The job stalled for good with one current replica of a shard (1 of 30,000 seeds). | A snapshot offer that arrived after two failed segment requests was taken for a failed snapshot, and forgotten. With two peers, each later offer arrived at the same count. | The choice of a snapshot is a field, no longer derived from the count. | `copiesSnapshotFromLastCurrentReplicaAfterOtherPeersHaveFailed` |
+| A worker crashed on a task without a key group (1 of 200). | A new leader counted 0 tasks for a worker that it knew only from the attempt, and admitted a surplus worker. | The session takes the count from the attempt. | `countsTasksOfWorkersThatHaveNotRegisteredWithNewLeader` |
+| A replica never acknowledged again, while the status showed it as healthy (7 of 200). | Repair stopped at the overdue commit, and the live segments after the gap had been evicted from the orphan buffer. | Repair continues to the end of the peer's log. | `rejoinsLiveSegmentsThatExceedOrphanBudget` |
+| Two such replicas made each checkpoint wait for resent segments (1 of 1,000). | An evicted orphan left no trace, so repair began only when its commit was overdue. | Eviction marks the shard for repair. | None of its own |
+| A replica alternated between repair and refusal (7 of about 6,000). | A repair page filled the backlog, so the next live segment was refused and opened a new gap. | Repair uses half of the backlog. | None of its own |
+
+The last three needed budgets far below the defaults, and the fixes do not cover all such budgets. A replica whose
+orphan buffer is smaller than one epoch, or whose backlog is smaller than a repair page, can still follow only through
+repair, about one epoch behind. So the random configurations were narrowed: the orphan buffer holds at least two idle
+epochs and the backlog sixteen, and a slow disk does not start a log file for each record. Both changes were made
+together with the last fix, whose own effect was therefore not measured. Letting the peer wait for its fsync before it
+answers was tried for the small orphan buffer. It did not help, and was removed.
+
+## Weaknesses that the planted bugs exposed
+
+| Planted bug | At first | Change | Afterwards |
+|---|---|---|---|
+| Acknowledge before fsync | 0 of 1,000 seeds: an fsync took microseconds | Sync delays up to 20 ms, faults directly after commits, crashes between disk writes | 4 of 200, as a stall |
+| The same | | Each acknowledgment requires an fsync since the checkpoint was staged | The first seeds |
+| A replaced worker ignores a newer progress record | 0 of 1,000 | A fault that pauses a worker and hides the coordinators from it | Still 0 of 400 |
+
+The last needs a pause between an assignment and the opening of the stream. It has a scripted test,
+`publishesNothingWhenReplacedWorkerOpensItsStreamLate`, which fails with that bug.
+
+## Cost
+
+The first version ran up to 7.7 million events for one seed, because a one-byte budget allows one record per checkpoint
+and the backlog took minutes of virtual time to drain. Input now pauses while 20 offsets are unread, which brought the
+median to about 30,000 events.
