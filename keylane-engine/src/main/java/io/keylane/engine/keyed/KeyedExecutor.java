@@ -168,6 +168,11 @@ public final class KeyedExecutor {
         return pendingCount * INVOCATION_OVERHEAD_BYTES + pendingInputBytes + loader.getFetchBytes();
     }
 
+    /** Estimates the part of the pending bytes that can finish without another barrier. */
+    public long getRunnableBytes() {
+        return pendingCount == 0 ? 0 : getPendingBytes() / pendingCount * (pendingCount - heldRecords.size());
+    }
+
     public long getFinishedRecordCount() {
         return finishedRecordCount;
     }

@@ -1,7 +1,6 @@
 package io.keylane.engine.task;
 
 import io.keylane.api.JobGraph;
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.epoch.Epoch;
@@ -16,7 +15,6 @@ import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -38,14 +36,6 @@ public final class Task implements TaskInput {
     private static final int MAX_CALLBACKS_PER_ROUND = 4096;
     private static final int MAX_INCOMPLETE_EPOCH_BUDGETS = 4;
 
-    /** One element of the input from the exchange. */
-    private sealed interface Input {}
-
-    private record Chunk(int senderIndex, long epoch, ByteReader records) implements Input {}
-
-    /** A watermark or a barrier. */
-    private record Control(Runnable action) implements Input {}
-
     private final int attempt;
     private final TaskLimits limits;
     private final EventLoop loop;
@@ -60,8 +50,8 @@ public final class Task implements TaskInput {
     private final RecordRouter router;
     private final SourceDriver sources;
     private final InputCredits inputCredits;
-    private final TimerAdmission timerAdmission = new TimerAdmission();
-    private final ArrayDeque<Input> inputs = new ArrayDeque<>();
+    private final TimerAdmission timerAdmission;
+    private final ExchangeInput inputs;
     private final Runnable connectGraph;
     private boolean isRunning;
     private boolean isClosed;
@@ -117,6 +107,9 @@ public final class Task implements TaskInput {
                 epochs, cache, timers, client, outboxTarget, assignment.keyGroupWatermarks(), new ExecutorListener());
         window = new PrefetchWindow(loop, limits.prefetchWindowNanos(), executor, this::scheduleRound);
         router = new RecordRouter(taskIndex, owners, executor, window);
+        inputs = new ExchangeInput(epochs, executor, router, window, limits.pendingRecordBytes());
+        timerAdmission =
+                new TimerAdmission(executor, limits.timersPerEpoch(), MAX_ADMISSIONS_PER_ROUND, this::canAdmitNewWork);
         sources = new SourceDriver(positions, epochs.getOpenEpoch(), outboxTarget);
         connectGraph = () -> Pipeline.connectGraph(graph, assignment.catalog(), sources, router, outboxTarget);
     }
@@ -146,17 +139,20 @@ public final class Task implements TaskInput {
 
     @Override
     public void receiveChunk(int senderIndex, ExchangeMessage.RecordChunk chunk) {
-        addInput(new Chunk(senderIndex, chunk.epoch(), new ByteReader(chunk.records())));
+        inputs.addChunk(senderIndex, chunk);
+        scheduleRound();
     }
 
     @Override
     public void receiveWatermark(long watermark) {
-        addInput(new Control(() -> applyWatermark(watermark)));
+        inputs.addWatermark(() -> applyWatermark(watermark));
+        scheduleRound();
     }
 
     @Override
     public void receiveBarrier(long epoch) {
-        addInput(new Control(() -> applyBarrier(epoch)));
+        inputs.addBarrier(() -> applyBarrier(epoch));
+        scheduleRound();
     }
 
     @Override
@@ -198,13 +194,6 @@ public final class Task implements TaskInput {
         }
     }
 
-    private void addInput(Input input) {
-        if (!isClosed) {
-            inputs.addLast(input);
-            scheduleRound();
-        }
-    }
-
     private void handleSourceWakeUp() {
         long delayNanos = nextPollNanos - loop.getNanos();
         if (delayNanos > 0) {
@@ -239,7 +228,7 @@ public final class Task implements TaskInput {
         evictEntries();
         timerAdmission.beginRound();
         timers.advanceCursor(timerAdmission);
-        int admissionCount = admitInputs();
+        int admissionCount = inputs.admitInput(MAX_ADMISSIONS_PER_ROUND);
         admissionCount += inputs.isEmpty() ? pollSources() : 0;
         emitOutput(false);
         executor.startReads();
@@ -261,35 +250,13 @@ public final class Task implements TaskInput {
         }
 
         // Finished work frees budget, which input that was refused in this round can use.
-        boolean hasProgress = admissionCount + releasedCount + timerAdmission.roundCount > 0
+        boolean hasProgress = admissionCount + releasedCount + timerAdmission.getRoundCount() > 0
                 || executor.getPendingCount() != oldPendingCount;
-        boolean hasWaitingWork = !inputs.isEmpty() || mayHaveSourceRecords || timerAdmission.hasRefusedTimer;
+        boolean hasWaitingWork = !inputs.isEmpty() || mayHaveSourceRecords || timerAdmission.hasRefusedTimer();
         isRoundScheduled = false;
         if (hasReadyKeys || releasedCount >= MAX_CALLBACKS_PER_ROUND || (hasProgress && hasWaitingWork)) {
             scheduleRound();
         }
-    }
-
-    /** Returns the number of records that were admitted. */
-    private int admitInputs() {
-        int admissionCount = 0;
-        while (!inputs.isEmpty() && admissionCount < MAX_ADMISSIONS_PER_ROUND) {
-            Input input = inputs.getFirst();
-            if (input instanceof Chunk chunk && chunk.records().getRemainingBytes() > 0) {
-                // Held records can fill the budget, and finish only after a barrier that is behind this chunk.
-                if (!hasPendingBudget() && !isDrained()) {
-                    break;
-                }
-                router.admitRecord(chunk.records(), epochs.getEpoch(chunk.epoch()), chunk.senderIndex());
-                admissionCount++;
-                continue;
-            }
-            inputs.removeFirst();
-            if (input instanceof Control control) {
-                window.addControlAction(control.action());
-            }
-        }
-        return admissionCount;
     }
 
     private void applyWatermark(long watermark) {
@@ -343,10 +310,6 @@ public final class Task implements TaskInput {
         }
     }
 
-    private boolean hasPendingBudget() {
-        return executor.getPendingBytes() < limits.pendingRecordBytes() || executor.getPendingCount() == 0;
-    }
-
     private boolean needsCheckpoint() {
         return isCacheFull
                 || epochs.getOpenBytes() > limits.epochBytes()
@@ -354,7 +317,7 @@ public final class Task implements TaskInput {
     }
 
     private boolean canAdmitNewWork() {
-        return !isPaused && hasPendingBudget() && !needsCheckpoint();
+        return !isPaused && executor.getPendingBytes() < limits.pendingRecordBytes() && !needsCheckpoint();
     }
 
     private void acknowledgeEpoch(Epoch epoch, byte[] outbox, int placementVersion) {
@@ -372,39 +335,6 @@ public final class Task implements TaskInput {
         meters.addGauge("keylane.task.records.blocked", executor::getBlockedCount);
         meters.addGauge("keylane.task.cache.bytes", () -> cache.getByteCount() + timers.getLoadedBytes());
         meters.addGauge("keylane.task.watermark", () -> timers.getCursor().watermark());
-    }
-
-    /** Limits the timers that become due. Timers that records set raise the quota, so that firing keeps pace. */
-    private final class TimerAdmission implements TimerService.DueTimerHandler {
-        private long epochCount;
-        private long setCountAtEpochStart;
-        private int roundCount;
-        private boolean hasRefusedTimer;
-
-        void beginRound() {
-            roundCount = 0;
-            hasRefusedTimer = false;
-        }
-
-        void beginEpoch() {
-            epochCount = 0;
-            setCountAtEpochStart = executor.getTimersSetByRecords();
-        }
-
-        @Override
-        public boolean canAcceptTimer() {
-            long quota = limits.timersPerEpoch() + executor.getTimersSetByRecords() - setCountAtEpochStart;
-            boolean canAccept = epochCount < quota && roundCount < MAX_ADMISSIONS_PER_ROUND && canAdmitNewWork();
-            hasRefusedTimer |= !canAccept;
-            return canAccept;
-        }
-
-        @Override
-        public void acceptTimer(int shard, byte[] timerKey) {
-            epochCount++;
-            roundCount++;
-            executor.admitTimer(shard, timerKey);
-        }
     }
 
     private final class ExecutorListener implements KeyedExecutor.Listener {

@@ -1,0 +1,57 @@
+package io.keylane.engine.task;
+
+import io.keylane.engine.keyed.KeyedExecutor;
+import io.keylane.engine.timer.TimerService;
+import java.util.function.BooleanSupplier;
+
+/** Limits the timers that become due. Timers that records set raise the quota, so that firing keeps pace. */
+final class TimerAdmission implements TimerService.DueTimerHandler {
+    private final KeyedExecutor executor;
+    private final int maxPerEpoch;
+    private final int maxPerRound;
+    private final BooleanSupplier hasBudget;
+    private long epochCount;
+    private long setCountAtEpochStart;
+    private int roundCount;
+    private boolean hasRefusedTimer;
+
+    TimerAdmission(KeyedExecutor executor, int maxPerEpoch, int maxPerRound, BooleanSupplier hasBudget) {
+        this.executor = executor;
+        this.maxPerEpoch = maxPerEpoch;
+        this.maxPerRound = maxPerRound;
+        this.hasBudget = hasBudget;
+    }
+
+    void beginRound() {
+        roundCount = 0;
+        hasRefusedTimer = false;
+    }
+
+    void beginEpoch() {
+        epochCount = 0;
+        setCountAtEpochStart = executor.getTimersSetByRecords();
+    }
+
+    int getRoundCount() {
+        return roundCount;
+    }
+
+    boolean hasRefusedTimer() {
+        return hasRefusedTimer;
+    }
+
+    @Override
+    public boolean canAcceptTimer() {
+        long quota = maxPerEpoch + executor.getTimersSetByRecords() - setCountAtEpochStart;
+        boolean canAccept = epochCount < quota && roundCount < maxPerRound && hasBudget.getAsBoolean();
+        hasRefusedTimer |= !canAccept;
+        return canAccept;
+    }
+
+    @Override
+    public void acceptTimer(int shard, byte[] timerKey) {
+        epochCount++;
+        roundCount++;
+        executor.admitTimer(shard, timerKey);
+    }
+}
