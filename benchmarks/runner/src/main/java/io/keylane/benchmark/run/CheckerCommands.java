@@ -7,7 +7,6 @@ import fraudchecker.verify.VerifyReport;
 import fraudchecker.watch.ManifestReader;
 import fraudchecker.watch.WatchReport;
 import io.keylane.benchmark.process.ChildProcess;
-import io.keylane.benchmark.process.CoreSet;
 import io.keylane.benchmark.process.ProcessGroup;
 import io.keylane.benchmark.scenario.Load;
 import io.keylane.cli.process.Polling;
@@ -15,6 +14,7 @@ import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Starts the broker and the checker's commands for one run. */
 final class CheckerCommands {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final String JAVA_OPTIONS_VARIABLE = "CHECKER_JAVA_OPTIONS";
+    private static final long MIN_VERIFY_HEAP_GIBIBYTES = 16;
+    private static final long SAMPLED_EVENTS_PER_GIBIBYTE = 12_000_000;
 
     private final Path script;
     private final ProcessGroup processes;
@@ -85,11 +88,11 @@ final class CheckerCommands {
     }
 
     ChildProcess startProducer(String... options) {
-        return startCommand("produce", slot.clientCores(), Stream.concat(streamWorkloadOptions(), Stream.of(options)));
+        return startCommand("produce", Stream.concat(streamWorkloadOptions(), Stream.of(options)));
     }
 
     ChildProcess startWatcher(List<String> options) {
-        return startCommand("watch", slot.clientCores(), options.stream());
+        return startCommand("watch", options.stream());
     }
 
     /** Returns the time at which the first event of the measured phase is scheduled, once the producer has set it. */
@@ -106,10 +109,14 @@ final class CheckerCommands {
     VerifyReport verifyOutput(Path observationFile, double sampleShare) throws IOException, InterruptedException {
         Stream<String> options =
                 Stream.of("--observation=" + observationFile, "--sample=" + sampleShare, "--timeout=900", "--settle=2");
-        return startCommand(
-                        "verify",
-                        slot.clientCores().addCores(slot.systemCores()),
-                        Stream.concat(streamWorkloadOptions(), options))
+        long heapGibibytes =
+                Math.max(MIN_VERIFY_HEAP_GIBIBYTES, load.getTotalEventCount() / SAMPLED_EVENTS_PER_GIBIBYTE);
+        String javaOptions = "-Xms%dg -Xmx%dg %s"
+                .formatted(heapGibibytes, heapGibibytes, System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, ""));
+        List<String> command = new ArrayList<>(List.of("env", JAVA_OPTIONS_VARIABLE + "=" + javaOptions));
+        command.addAll(createCommand("verify", Stream.concat(streamWorkloadOptions(), options)));
+        return processes
+                .startProcess("verify", slot.clientCores().addCores(slot.systemCores()), command)
                 .waitForReport(VerifyReport.class);
     }
 
@@ -119,13 +126,13 @@ final class CheckerCommands {
                 load.overrides().entrySet().stream().map(entry -> "--set=" + entry.getKey() + "=" + entry.getValue()));
     }
 
-    private ChildProcess startCommand(String name, CoreSet cores, Stream<String> options) {
-        return processes.startProcess(
-                name,
-                cores,
-                Stream.concat(
-                                Stream.of(script.toString(), name, "--bootstrap-servers=" + getBootstrapServers()),
-                                options)
-                        .toList());
+    private ChildProcess startCommand(String name, Stream<String> options) {
+        return processes.startProcess(name, slot.clientCores(), createCommand(name, options));
+    }
+
+    private List<String> createCommand(String name, Stream<String> options) {
+        return Stream.concat(
+                        Stream.of(script.toString(), name, "--bootstrap-servers=" + getBootstrapServers()), options)
+                .toList();
     }
 }

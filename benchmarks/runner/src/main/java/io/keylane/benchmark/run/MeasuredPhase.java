@@ -12,6 +12,8 @@ import io.keylane.benchmark.scenario.Case;
 import io.keylane.benchmark.system.MeasuredSystem;
 import io.keylane.cli.admin.ClusterUnavailableException;
 import io.keylane.cli.process.Polling;
+import io.keylane.cli.process.ProcessIdentity;
+import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -83,6 +85,7 @@ final class MeasuredPhase {
         WatchReport report = watcher.waitForReport(WatchReport.class);
         figures.putAll(Figures.summarizeWatch(report));
         figures.putAll(monitor.computeFigures(Math.max(1, report.eventCount())));
+        requireLiveProcesses();
         if (report.complete()) {
             addTimelineFigures(report, startEpochMs);
             if (plan.load().rate() > 0) {
@@ -92,6 +95,17 @@ final class MeasuredPhase {
             }
         }
         return report;
+    }
+
+    /** Two replicas still give correct output, but not the figures of three. */
+    private void requireLiveProcesses() {
+        List<Long> endedPids = listProcessIds().stream()
+                .filter(pid -> !ProcessIdentity.identifyProcess(pid).isAlive())
+                .toList();
+        if (endedPids.size() > plan.benchmarkCase().getFault().countKilledProcesses()) {
+            throw new StartupException(
+                    "The processes %s of %s ended during the measured phase".formatted(endedPids, processIds));
+        }
     }
 
     private ChildProcess startWatcher() {

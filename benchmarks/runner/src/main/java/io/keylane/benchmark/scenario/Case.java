@@ -19,7 +19,11 @@ public final class Case {
         NONE,
         STORAGE_KILLED,
         STORAGE_SLOW,
-        WORKER_KILLED
+        WORKER_KILLED;
+
+        public int countKilledProcesses() {
+            return this == STORAGE_KILLED || this == WORKER_KILLED ? 1 : 0;
+        }
     }
 
     private final String name;
