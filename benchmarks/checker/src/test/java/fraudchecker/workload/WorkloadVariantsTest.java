@@ -35,14 +35,14 @@ class WorkloadVariantsTest {
                     .toList();
             assertEquals(
                     4000,
-                    payments.stream()
+                    (double) payments.stream()
                             .map(Payment::cardId)
                             .filter(("card-hot" + suffix)::equals)
                             .count(),
                     200.0);
             assertEquals(
                     4000,
-                    payments.stream()
+                    (double) payments.stream()
                             .map(Payment::merchantId)
                             .filter(("merchant-hot" + suffix)::equals)
                             .count(),
