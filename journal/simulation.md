@@ -53,3 +53,6 @@ The last needs a pause between an assignment and the opening of the stream. It h
 The first version ran up to 7.7 million events for one seed, because a one-byte budget allows one record per checkpoint
 and the backlog took minutes of virtual time to drain. Input now pauses while 20 offsets are unread, which brought the
 median to about 30,000 events.
+
+After the fixes, seeds 0 to 49,999 passed in 326 s on six threads. The 1,000 seeds of CI and the replay test took 71 s
+on two cores. Both ran on a heavily loaded machine.
