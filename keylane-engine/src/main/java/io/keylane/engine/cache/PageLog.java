@@ -11,7 +11,6 @@ final class PageLog {
     private static final int MIN_PAGE_BYTES = 256;
     private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(MAX_PAGE_BYTES / CachePage.ALIGNMENT);
     private static final int MAX_PAGE_COUNT = 1 << (Integer.SIZE - OFFSET_BITS);
-    private static final int MAX_SPARE_COUNT = 16;
 
     /** The smallest page of a large cache has a quarter of the usual size; half of the ids are left for overdraft. */
     static final long MAX_BUDGET_BYTES = (long) MAX_PAGE_COUNT * MAX_PAGE_BYTES / 8;
@@ -19,7 +18,10 @@ final class PageLog {
     private final int pageBytes;
     private final ArrayDeque<CachePage> pages = new ArrayDeque<>();
     private final ArrayDeque<Integer> freeIds = new ArrayDeque<>();
+
+    /** Evictions come in bursts after a checkpoint. A new array would cost a promotion to the old generation. */
     private final ArrayDeque<byte[]> spareArrays = new ArrayDeque<>();
+
     private final ArrayList<@Nullable CachePage> pagesById = new ArrayList<>();
     private @Nullable CachePage openPage;
     private long allocatedBytes;
@@ -53,7 +55,7 @@ final class PageLog {
         if (page == openPage) {
             openPage = null;
         }
-        if (page.bytes.length == pageBytes && spareArrays.size() < MAX_SPARE_COUNT) {
+        if (page.bytes.length == pageBytes && spareArrays.size() <= pages.size() / 8) {
             spareArrays.push(page.bytes);
         }
     }

@@ -16,12 +16,22 @@ final class EntryReader {
     /** The latency of one in this many reads is recorded. */
     private static final int LATENCY_SAMPLE_INTERVAL = 61;
 
+    private static final int BATCH_SIZE = 128;
+
     private final ClientContext context;
     private final ReplicaSelector selector;
     private final ClientMeters meters;
     private final RequestTable<StateClient.Read> table;
     private final ArrayDeque<StateClient.Read> waitingReads = new ArrayDeque<>();
     private final EntryCursor cursor = new EntryCursor();
+    private final long[] readIds = new long[BATCH_SIZE];
+    private final int[] cellOffsets = new int[BATCH_SIZE];
+    private final int[] cellLengths = new int[BATCH_SIZE];
+
+    /** Consumes the loads that only serve as prefetches. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
+
     private CheckpointId floor;
     private long startedReadCount;
     private long completedReadCount;
@@ -58,12 +68,10 @@ final class EntryReader {
         long nowNanos = context.loop().getNanos();
         ByteReader results = new ByteReader(response.results());
         while (results.getRemainingBytes() > 0 && !isClosed) {
-            long readId = results.readVarLong();
             if (response.status() == StorageMessage.Status.OK) {
-                cursor.readCell(results);
-                completeRead(readId, response.results(), nowNanos);
+                completeBatch(results, nowNanos);
             } else {
-                table.handleRefusal(readId, nowNanos);
+                table.handleRefusal(results.readVarLong(), nowNanos);
             }
         }
         if (!isClosed) {
@@ -90,13 +98,29 @@ final class EntryReader {
         isWaitingForSlots = !waitingReads.isEmpty();
     }
 
-    private void completeRead(long readId, byte[] results, long nowNanos) {
-        StateClient.Read read = table.completeRequest(readId, nowNanos);
-        if (read != null) {
-            if (completedReadCount++ % LATENCY_SAMPLE_INTERVAL == 0) {
-                meters.recordReadLatency(table.getLastLatencyNanos());
+    /** Completes the next reads in several passes, so that their accesses to slots and requests overlap. */
+    private void completeBatch(ByteReader results, long nowNanos) {
+        int resultCount = 0;
+        for (; resultCount < BATCH_SIZE && results.getRemainingBytes() > 0; resultCount++) {
+            readIds[resultCount] = results.readVarLong();
+            cursor.readCell(results);
+            cellOffsets[resultCount] = cursor.getCellOffset();
+            cellLengths[resultCount] = cursor.getCellLength();
+        }
+        int bits = 0;
+        for (int index = 0; index < resultCount; index++) {
+            StateClient.Read read = table.findRequest(readIds[index]);
+            bits += read == null ? 0 : read.getShard();
+        }
+        prefetchSink += bits;
+        for (int index = 0; index < resultCount && !isClosed; index++) {
+            StateClient.Read read = table.completeRequest(readIds[index], nowNanos);
+            if (read != null) {
+                if (completedReadCount++ % LATENCY_SAMPLE_INTERVAL == 0) {
+                    meters.recordReadLatency(table.getLastLatencyNanos());
+                }
+                read.handleCell(results.getArray(), cellOffsets[index], cellLengths[index]);
             }
-            read.handleCell(results, cursor.getCellOffset(), cursor.getCellLength());
         }
     }
 

@@ -2,8 +2,8 @@ package io.keylane.engine.client;
 
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.runtime.EventLoop;
-import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -69,8 +69,9 @@ final class RequestTable<T> {
     private final int maxRequestCount;
     private final long generationIncrement;
     private final SlotQueues queues = new SlotQueues(QUEUE_COUNT);
-    private final ArrayDeque<Slot<T>> freeSlots = new ArrayDeque<>();
+    private final BitSet usedSlots = new BitSet();
     private Slot<T>[] slots = createSlotArray();
+    private int nextSlotIndex;
     private int requestCount;
     private long hedgeCount;
     private long retryCount;
@@ -110,10 +111,7 @@ final class RequestTable<T> {
 
     /** Starts a request. The table must not be full, and {@link #flushRequests} must follow. */
     void startRequest(int shard, T request, long nowNanos) {
-        if (freeSlots.isEmpty()) {
-            addSlots();
-        }
-        Slot<T> slot = freeSlots.pop();
+        Slot<T> slot = allocateSlot();
         slot.request = request;
         slot.shard = shard;
         slot.firstNodeId = selector.selectFirstNode(shard, nowNanos);
@@ -128,6 +126,13 @@ final class RequestTable<T> {
         requestCount++;
         policy.recordRequest();
         sender.sendRequest(slot.firstNodeId, slot.firstRequestId, request);
+    }
+
+    /** Returns the request, or null if it has ended. */
+    @Nullable
+    T findRequest(long requestId) {
+        Slot<T> slot = findSlot(requestId);
+        return slot == null ? null : slot.request;
     }
 
     /** Ends the request with an answer and returns it, or returns null if it has already ended. */
@@ -150,7 +155,7 @@ final class RequestTable<T> {
         slot.request = null;
         slot.firstRequestId += generationIncrement;
         queues.removeSlot(slot.index);
-        freeSlots.push(slot);
+        usedSlots.clear(slot.index);
         requestCount--;
         return request;
     }
@@ -256,13 +261,26 @@ final class RequestTable<T> {
         return slot.request != null && slot.firstRequestId == (requestId & ~TRANSMISSION_MASK) ? slot : null;
     }
 
+    /** Takes the free slots in rotation, so that consecutive requests are adjacent in memory. */
+    private Slot<T> allocateSlot() {
+        if (requestCount == slots.length) {
+            addSlots();
+        }
+        int slotIndex = usedSlots.nextClearBit(nextSlotIndex);
+        if (slotIndex >= slots.length) {
+            slotIndex = usedSlots.nextClearBit(0);
+        }
+        usedSlots.set(slotIndex);
+        nextSlotIndex = slotIndex + 1;
+        return slots[slotIndex];
+    }
+
     private void addSlots() {
         int oldSlotCount = slots.length;
         slots = Arrays.copyOf(slots, Math.min(maxRequestCount, Math.max(16, 2 * oldSlotCount)));
         queues.setSlotCount(slots.length);
         for (int index = oldSlotCount; index < slots.length; index++) {
             slots[index] = new Slot<>(index);
-            freeSlots.addLast(slots[index]);
         }
     }
 

@@ -37,6 +37,9 @@ public final class KeyedExecutor {
     /** The approximate heap size of an invocation with its reads, without its input and the fetched cells. */
     public static final int INVOCATION_OVERHEAD_BYTES = 512;
 
+    /** The number of records whose cache entries are prefetched together. */
+    public static final int BATCH_SIZE = 48;
+
     /** The callbacks that one key runs before the other keys get their turn. */
     private static final int KEY_SLICE_LENGTH = 256;
 
@@ -115,7 +118,9 @@ public final class KeyedExecutor {
     public void releaseHeldRecords() {
         List<Invocation> records = heldRecords;
         heldRecords = new ArrayList<>();
-        records.forEach(this::submitRecord);
+        for (int start = 0; start < records.size(); start += BATCH_SIZE) {
+            submitRecords(records.subList(start, Math.min(records.size(), start + BATCH_SIZE)));
+        }
     }
 
     /** Queues a timer that the cursor passes. The timer of an operator that the job no longer has is deleted. */

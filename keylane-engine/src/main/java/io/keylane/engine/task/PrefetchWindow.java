@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the task's loop.
  */
 final class PrefetchWindow {
-    private static final int BATCH_SIZE = 48;
 
     /** Records that arrived together, then an optional watermark or barrier. */
     private static final class Group {
@@ -38,7 +37,7 @@ final class PrefetchWindow {
     private final KeyedExecutor executor;
     private final Runnable onDeadline;
     private final ArrayDeque<Group> groups = new ArrayDeque<>();
-    private final List<Invocation> batch = new ArrayList<>(BATCH_SIZE);
+    private final List<Invocation> batch = new ArrayList<>(KeyedExecutor.BATCH_SIZE);
     private @Nullable Group openGroup;
     private boolean isTimerScheduled;
 
@@ -91,7 +90,7 @@ final class PrefetchWindow {
     }
 
     private boolean collectBatch(Group group, boolean isOverdue) {
-        while (batch.size() < BATCH_SIZE
+        while (batch.size() < KeyedExecutor.BATCH_SIZE
                 && !group.records.isEmpty()
                 && (isOverdue || group.records.getFirst().hasAllReads())) {
             batch.add(group.records.removeFirst());
