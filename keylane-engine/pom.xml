@@ -13,6 +13,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+      <version>1.11.2</version>
+    </dependency>
+    <dependency>
       <groupId>io.keylane</groupId>
       <artifactId>keylane-protocol</artifactId>
     </dependency>

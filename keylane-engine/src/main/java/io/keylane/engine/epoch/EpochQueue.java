@@ -147,7 +147,8 @@ public final class EpochQueue {
 
         List<StorageMessage.Segment> segments = new ArrayList<>(shards.length);
         for (int shard : shards) {
-            segments.add(new StorageMessage.Segment(shard, takeEntries(shard), shard == shards[0] ? outbox : NO_BYTES));
+            segments.add(new StorageMessage.Segment(
+                    shard, takeEntries(shard), shard == shards[0] ? OutboxCodec.encodeOutbox(outbox) : NO_BYTES));
         }
         client.stageEpoch(
                 epoch.getNumber(),

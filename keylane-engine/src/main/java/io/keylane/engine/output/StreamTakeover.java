@@ -1,6 +1,7 @@
 package io.keylane.engine.output;
 
 import io.keylane.engine.client.PageReader;
+import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
@@ -126,7 +127,7 @@ final class StreamTakeover {
             for (StorageMessage.Outbox outbox : page.outboxes()) {
                 outboxesByEpoch
                         .computeIfAbsent(outbox.epoch(), epoch -> new ArrayList<>())
-                        .add(outbox.bytes());
+                        .add(OutboxCodec.decodeOutbox(outbox.bytes()));
             }
         }
         outboxesByEpoch.headMap(throughEpoch, true).forEach(queue::addEpoch);

@@ -8,6 +8,7 @@ import io.keylane.engine.client.ClientContext;
 import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.client.FakeStorageNode;
 import io.keylane.engine.client.PageReader;
+import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.engine.worker.TestAssignments;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Failure;
@@ -219,7 +220,8 @@ class PublisherTest {
                     .toList();
             expectedRecords.get(streamIndex).addAll(records);
             outboxes.add(encodeOutbox(records));
-            storageNodes.forEach(storage -> storage.getOutboxes(shard).put(epoch, encodeOutbox(records)));
+            storageNodes.forEach(
+                    storage -> storage.getOutboxes(shard).put(epoch, OutboxCodec.encodeOutbox(encodeOutbox(records))));
         }
         publisher.addEpoch(epoch, outboxes);
     }

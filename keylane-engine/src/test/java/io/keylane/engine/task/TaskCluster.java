@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.graph.Operation;
+import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.Placement;
@@ -167,7 +168,7 @@ final class TaskCluster {
                 .isEqualTo(shards);
         assertThat(staged.watermark()).isEqualTo(checkpoint.watermark());
         for (Segment segment : staged.segments()) {
-            assertThat(segment.outbox())
+            assertThat(OutboxCodec.decodeOutbox(segment.outbox()))
                     .isEqualTo(segment.shard() == shards.get(0) ? checkpoint.outbox() : new byte[0]);
             storage.applySegment(checkpoint.epoch(), staged.watermark(), segment);
         }

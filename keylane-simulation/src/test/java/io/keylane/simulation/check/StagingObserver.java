@@ -2,6 +2,7 @@ package io.keylane.simulation.check;
 
 import static io.keylane.engine.model.PromiseViolation.Promise.P2;
 
+import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.engine.model.EncodingSink;
 import io.keylane.engine.model.Observation;
 import io.keylane.engine.model.PromiseViolation;
@@ -50,7 +51,7 @@ public final class StagingObserver {
         stagingIndexes.putIfAbsent(request.checkpoint(), stagingIndexes.size());
         Map<Integer, byte[]> shardOutboxes = outboxes.computeIfAbsent(request.checkpoint(), unused -> new TreeMap<>());
         for (Segment segment : request.segments()) {
-            shardOutboxes.put(segment.shard(), segment.outbox());
+            shardOutboxes.put(segment.shard(), OutboxCodec.decodeOutbox(segment.outbox()));
         }
     }
 
