@@ -17,7 +17,7 @@ final class FetchQueue {
     private static final int RECORD_OVERHEAD_BYTES = 192;
     private static final int HEADER_OVERHEAD_BYTES = 64;
 
-    /** Consecutive records of one partition. {@code nextOffset} also covers trailing markers and aborted records. */
+    /** Consecutive records of one partition. {@code nextOffset} also covers trailing markers and aborted records; 0 if unknown. */
     record Batch(int partition, List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {}
 
     private record Entry(Batch batch, int permitCount) {}

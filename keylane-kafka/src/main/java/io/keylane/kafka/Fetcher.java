@@ -4,7 +4,9 @@ import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -36,7 +38,6 @@ final class Fetcher implements Runnable {
     private final List<PartitionOffset> partitions;
     private final FetchQueue queue;
     private final MetadataListener metadataListener = new MetadataListener();
-    private int partitionCount = Integer.MAX_VALUE;
 
     Fetcher(ClientProperties properties, String topic, List<PartitionOffset> partitions, FetchQueue queue) {
         this.properties = properties;
@@ -75,12 +76,19 @@ final class Fetcher implements Runnable {
             if (metadataListener.isUpdated.getAndSet(false)) {
                 checkTopicId();
             }
-            List<FetchQueue.Batch> batches = new ArrayList<>();
-            records.nextOffsets()
-                    .forEach((partition, next) -> batches.add(
-                            new FetchQueue.Batch(partition.partition(), records.records(partition), next.offset())));
-            queue.addBatches(batches);
+            queue.addBatches(createBatches(records));
         }
+    }
+
+    /** A partition may have a next offset without records or, after a consumer interceptor, only records. */
+    private static List<FetchQueue.Batch> createBatches(ConsumerRecords<byte[], byte[]> records) {
+        Map<TopicPartition, Long> nextOffsets = new HashMap<>();
+        records.partitions().forEach(partition -> nextOffsets.put(partition, 0L));
+        records.nextOffsets().forEach((partition, next) -> nextOffsets.put(partition, next.offset()));
+        List<FetchQueue.Batch> batches = new ArrayList<>();
+        nextOffsets.forEach((partition, nextOffset) ->
+                batches.add(new FetchQueue.Batch(partition.partition(), records.records(partition), nextOffset)));
+        return batches;
     }
 
     private ConsumerRecords<byte[], byte[]> pollConsumer(Consumer<byte[], byte[]> consumer)
@@ -99,9 +107,7 @@ final class Fetcher implements Runnable {
     private void checkTopicId() throws InterruptedException {
         while (true) {
             try (AdminSession session = new AdminSession(properties)) {
-                var description = session.describeTopic(topic);
-                checkIdentity(description.topicId().toString());
-                checkPartitionCount(description.partitions().size());
+                checkIdentity(session.describeTopic(topic).topicId().toString());
                 return;
             } catch (RetriableException exception) {
                 LOGGER.warn("Waiting for Kafka at {}: {}", properties, exception.getMessage());
@@ -118,17 +124,6 @@ final class Fetcher implements Runnable {
                                 .formatted(topic, topicId, start.identity()));
             }
         }
-    }
-
-    private void checkPartitionCount(int currentCount) {
-        if (currentCount > partitionCount) {
-            LOGGER.warn(
-                    "Topic '{}' grew from {} to {} partitions. Restart the workers to read the new partitions.",
-                    topic,
-                    partitionCount,
-                    currentCount);
-        }
-        partitionCount = currentCount;
     }
 
     /** Kafka reports metadata updates to deserializers that implement {@link ClusterResourceListener}. */

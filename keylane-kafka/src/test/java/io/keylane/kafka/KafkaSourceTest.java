@@ -121,6 +121,18 @@ class KafkaSourceTest extends BrokerFixture {
         }
     }
 
+    @Test
+    void readsRecordsWhenInterceptorOmitsNextOffsets() throws Exception {
+        produceTransaction(true, "a", "b");
+        KafkaCluster intercepted = createClusterBuilder(broker.getAddress())
+                .setProperty("consumer.interceptor.classes", CopyingInterceptor.class.getName())
+                .build();
+        source = KafkaSource.builder(intercepted, topic).build();
+        try (TestReader reader = openReader()) {
+            assertThat(reader.readThrough("b")).containsExactly("a", "b");
+        }
+    }
+
     private static void assertReaderStops(TestReader reader, String expectedMessage) {
         assertThatThrownBy(() -> reader.pollUntil(() -> false))
                 .isInstanceOf(ConnectorException.class)
