@@ -14,9 +14,11 @@ public final class PrivateFiles {
     /** Creates {@code directory} and its missing parents with mode 0700. An existing directory keeps its mode. */
     public static void createDirectory(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
+            Path parent = directory.toAbsolutePath().resolveSibling("");
+            createDirectory(parent);
             Files.createDirectories(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            forcePath(directory.toAbsolutePath().resolveSibling(""));
+            forcePath(parent);
         }
     }
 
@@ -34,7 +36,8 @@ public final class PrivateFiles {
         forcePath(directory);
     }
 
-    private static void forcePath(Path path) throws IOException {
+    /** Makes the content of a file, or the entries of a directory, durable. */
+    public static void forcePath(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }

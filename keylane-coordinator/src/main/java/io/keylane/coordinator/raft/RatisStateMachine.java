@@ -1,6 +1,7 @@
 package io.keylane.coordinator.raft;
 
 import io.keylane.coordinator.log.ReplicatedLog;
+import io.keylane.node.PrivateFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -117,6 +118,8 @@ final class RatisStateMachine extends BaseStateMachine {
                     .array());
         }
         FileInfo fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+        // Ratis does not sync the renames, and purges the log when this method returns.
+        PrivateFiles.forcePath(file.toPath().resolveSibling(""));
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, lastEntry));
         return lastEntry.getIndex();
     }
