@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.storage.StorageProbe.ReadResult;
 import io.keylane.storage.latency.LatencyProfile;
@@ -170,6 +171,36 @@ final class ReadTest {
         for (int index = 0; index < 100; index++) {
             job.runEpochs(1);
             assertThat(StorageCluster.REPLICAS).allMatch(cluster::isHealthy);
+        }
+    }
+
+    @Test
+    void refusesReadsOfLargeValuesBeyondQueueBudget() {
+        StorageCluster small = new StorageCluster(2, StorageCluster.SMALL_SETTINGS);
+        ModelJob smallJob = new ModelJob(small, 1, 1);
+        String value = "v".repeat(100_000);
+        CheckpointId checkpoint = new CheckpointId(1, 1);
+        Segment segment = StorageProbe.createSegment(0, Map.of("key", value), "");
+        smallJob.probe.sendSegments("a", checkpoint, CheckpointId.INITIAL, List.of(segment));
+        smallJob.state.completed = checkpoint;
+        small.runFor(500);
+        small.nodes.get("a").setLatencyProfile(LatencyProfile.parse("fixed:1s"));
+        long maxValueCount = StorageCluster.SMALL_SETTINGS.reads().queuedBytes() / value.length() + 1;
+
+        // The second round shows that the first has released its share of the budget.
+        for (int round = 0; round < 2; round++) {
+            smallJob.probe.readResults.clear();
+            for (int index = 0; index < 4; index++) {
+                smallJob.probe.sendReads("a", checkpoint, 0, Collections.nCopies(100, "key"));
+            }
+            small.runFor(2000);
+
+            assertThat(smallJob.probe.readResults.size()).isEqualTo(400);
+            assertThat(smallJob.probe.readResults.values().stream()
+                            .filter(result -> result.status() == Status.OK)
+                            .map(result -> value.equals(result.value())))
+                    .hasSize((int) maxValueCount)
+                    .containsOnly(true);
         }
     }
 }

@@ -4,8 +4,12 @@ import static io.keylane.protocol.CheckpointId.INITIAL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.Limits;
+import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.state.State;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.message.StorageMessage.Client;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
@@ -143,6 +147,22 @@ final class StagingTest {
                 .isInstanceOf(MalformedBytesException.class);
         stageValue(FIRST, INITIAL, "one");
         assertThat(readValue(FIRST)).isEqualTo("one");
+    }
+
+    @Test
+    void rejectsSegmentThatTheStoreCouldNotApply() {
+        byte[] value = new byte[Limits.MAX_VALUE_BYTES];
+        ByteWriter entries = new ByteWriter(Segment.MAX_ENTRIES_BYTES + 1024);
+        for (byte key = 0; entries.getSize() <= Segment.MAX_ENTRIES_BYTES; key++) {
+            Entries.writeKey(entries, new byte[] {key}, 0, 1);
+            Entries.writeCell(entries, value, 0, value.length, State.NO_EXPIRY);
+        }
+        Segment oversized = new Segment(0, entries.toByteArray(), new byte[0]);
+        StageRequest request = new StageRequest(new Client(1, 1, 0), 1, FIRST, INITIAL, 0, List.of(oversized));
+
+        assertThatThrownBy(() -> cluster.nodes.get("a").handleMessage("worker-1", request))
+                .isInstanceOf(MalformedBytesException.class)
+                .hasMessageContaining("must not exceed");
     }
 
     /** Returns null without a response. */

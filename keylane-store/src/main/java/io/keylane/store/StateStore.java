@@ -49,8 +49,18 @@ public interface StateStore extends AutoCloseable {
     /** Moves imported shards to their positions, and returns when they are durable. */
     void finishImport(Map<Long, ShardPosition> positions);
 
-    /** Appends the cell of each key of {@code batch} to {@code cells}, in order. It may return expired values. */
-    void readCells(ReadBatch batch, ByteWriter cells);
+    /**
+     * Appends the cells of the keys of {@code batch} from {@code startIndex} on, in order, until it has appended
+     * {@code maxBytes}. It reads at least one key, and may return expired values.
+     *
+     * @return the index of the first key that it has not read
+     */
+    int readCells(ReadBatch batch, int startIndex, int maxBytes, ByteWriter cells);
+
+    /** Appends the cells of all keys of {@code batch}. */
+    default void readCells(ReadBatch batch, ByteWriter cells) {
+        readCells(batch, 0, Integer.MAX_VALUE, cells);
+    }
 
     /** Scans the current entries of {@code shard}, as {@link ShardSnapshot#scanEntries} does. */
     boolean scanEntries(long shard, ScanRange range, ByteWriter entries);

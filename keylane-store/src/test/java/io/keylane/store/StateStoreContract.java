@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.StoreFixtures.Segment;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -176,5 +177,32 @@ public abstract class StateStoreContract {
         assertThat(value.equals(readValue(store, SHARD, key))).isTrue();
         assertThat(readValue(store, SHARD, key + "x")).isEqualTo("2");
         assertThat(scanShard(store, SHARD).size()).isEqualTo(3);
+    }
+
+    @Test
+    void endsBatchReadAtByteLimitAndContinues() {
+        int keyCount = 100;
+        byte[] keyBytes = new byte[keyCount];
+        int[] keyOffsets = new int[keyCount];
+        int[] keyLengths = new int[keyCount];
+        long[] shards = new long[keyCount];
+        Segment segment = new Segment();
+        for (int index = 0; index < keyCount; index++) {
+            keyBytes[index] = (byte) index;
+            keyOffsets[index] = index;
+            segment.put(Character.toString(index), Character.toString(index).repeat(1000));
+        }
+        Arrays.fill(keyLengths, 1);
+        Arrays.fill(shards, SHARD);
+        store.applySegment(SHARD, createPosition(1), segment.encode());
+        ReadBatch batch = new ReadBatch(keyCount, shards, keyBytes, keyOffsets, keyLengths);
+        ByteWriter expectedCells = new ByteWriter();
+        store.readCells(batch, expectedCells);
+
+        ByteWriter cells = new ByteWriter();
+        assertThat(store.readCells(batch, 0, 1, cells)).isEqualTo(1);
+        assertThat(store.readCells(batch, 1, 40_000, cells)).isEqualTo(41);
+        assertThat(store.readCells(batch, 41, 1 << 20, cells)).isEqualTo(keyCount);
+        assertThat(cells.toByteArray()).isEqualTo(expectedCells.toByteArray());
     }
 }

@@ -69,6 +69,7 @@ final class SegmentStager {
                     "Cannot stage epoch=%d with segmentCount=%d: expected epoch=%d and one segment for each of %d shards"
                             .formatted(epoch, segments.size(), lastCheckpoint.epoch() + 1, shards.length));
         }
+        segments.forEach(SegmentStager::checkSize);
         var checkpoint = new CheckpointId(context.client().attempt(), epoch);
         var stagedEpoch = new StagedEpoch(
                 checkpoint,
@@ -136,6 +137,18 @@ final class SegmentStager {
         undurableEpochs.clear();
         if (timer != null) {
             timer.cancel();
+        }
+    }
+
+    private static void checkSize(StorageMessage.Segment segment) {
+        if (segment.entries().length > StorageMessage.Segment.MAX_ENTRIES_BYTES) {
+            throw new IllegalArgumentException(
+                    ("One checkpoint writes entryBytes=%d to shard=%d, above the limit of %d."
+                                    + " Lower worker.pending-record-buffer, or write less per record")
+                            .formatted(
+                                    segment.entries().length,
+                                    segment.shard(),
+                                    StorageMessage.Segment.MAX_ENTRIES_BYTES));
         }
     }
 

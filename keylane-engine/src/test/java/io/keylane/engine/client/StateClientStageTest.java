@@ -2,6 +2,7 @@ package io.keylane.engine.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
@@ -128,6 +129,16 @@ class StateClientStageTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> fixture.client.stageEpoch(11, 0, List.of(), version -> {}))
                 .withMessageContaining("segmentCount=0");
+    }
+
+    @Test
+    void refusesSegmentAboveLimitBeforeSendingIt() {
+        assertThatThrownBy(() -> stageEpoch(11, StorageMessage.Segment.MAX_ENTRIES_BYTES + 1))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("worker.pending-record-buffer");
+        fixture.cluster.runFor(SETTLE_TIME);
+
+        assertThat(getStageRequests(0)).isEmpty();
     }
 
     private void stageEpoch(long epoch, int segmentBytes) {

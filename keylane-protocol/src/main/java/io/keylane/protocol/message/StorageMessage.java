@@ -27,7 +27,10 @@ public sealed interface StorageMessage extends Message {
      * @param entries puts and deletes in the format of {@code Entries}
      * @param outbox the task's output of the epoch if this is its lowest shard, otherwise empty; opaque to storage
      */
-    record Segment(int shard, byte[] entries, byte[] outbox) {}
+    record Segment(int shard, byte[] entries, byte[] outbox) {
+        /** The longest {@code entries} that a store can apply. A longer one must never be committed. */
+        public static final int MAX_ENTRIES_BYTES = 256 << 20;
+    }
 
     /**
      * Stages segments. A task sends one for each of its shards in each epoch, possibly in several requests.

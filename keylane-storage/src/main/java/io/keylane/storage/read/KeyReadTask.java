@@ -12,7 +12,10 @@ import io.keylane.store.ReadBatch;
 import io.keylane.store.StoreException;
 import java.util.BitSet;
 
-/** Reads a batch of keys of one request. The keys stay in the request's array. */
+/**
+ * Reads a batch of keys of one request. The keys stay in the request's array. It refuses the keys that remain when the
+ * node's unsent results reach their budget, and the client repeats those reads.
+ */
 final class KeyReadTask implements ReaderPool.Task {
     /** The array elements of one key. */
     private static final int QUEUED_BYTES_PER_KEY = 24;
@@ -33,8 +36,9 @@ final class KeyReadTask implements ReaderPool.Task {
     private final ByteWriter cells;
     private final BitSet corruptShards = new BitSet(0);
     private int keyCount;
+    private int readKeyCount;
     private long queuedBytes;
-    private boolean hasFailed;
+    private long resultBytes;
 
     KeyReadTask(
             StorageContext context,
@@ -72,17 +76,18 @@ final class KeyReadTask implements ReaderPool.Task {
 
     @Override
     public void readStore() {
-        hasFailed = !tryReadCells(new ReadBatch(keyCount, storeShards, keyBytes, keyOffsets, keyLengths));
-        // The exception names no shard, and only damaged shards may be discarded.
-        for (int index = 0; hasFailed && index < keyCount; index++) {
-            int shard = ShardReplica.getIndex(storeShards[index]);
-            ReadBatch singleKey = new ReadBatch(
-                    1, new long[] {storeShards[index]}, keyBytes, new int[] {keyOffsets[index]}, new int[] {
-                        keyLengths[index]
-                    });
-            if (!corruptShards.get(shard) && !tryReadCells(singleKey)) {
-                corruptShards.set(shard);
+        ReadBatch batch = new ReadBatch(keyCount, storeShards, keyBytes, keyOffsets, keyLengths);
+        int stepBytes = context.getSettings().reads().responseBytes();
+        try {
+            while (readKeyCount < keyCount && responder.hasResultBudget()) {
+                readKeyCount = context.getStore().readCells(batch, readKeyCount, stepBytes, cells);
+                responder.addResultBytes(cells.getSize() - resultBytes);
+                resultBytes = cells.getSize();
             }
+        } catch (StoreException exception) {
+            context.recordCorruption(exception);
+            readKeyCount = 0;
+            findCorruptShards();
         }
     }
 
@@ -93,30 +98,50 @@ final class KeyReadTask implements ReaderPool.Task {
                 .mapToObj(job.getShards()::get)
                 .filter(shard -> shard.getGeneration() <= generation)
                 .forEach(job::markDamaged);
-        if (hasFailed || hasInvalidatedShard()) {
-            refuseReads();
-            return;
+        int answeredCount = hasInvalidatedShard() ? 0 : readKeyCount;
+        long responseBytes = answeredCount == 0 ? 0 : answerReads(answeredCount);
+        responder.addResultBytes(responseBytes - resultBytes);
+        if (answeredCount < keyCount) {
+            refuseReads(answeredCount);
         }
+    }
+
+    /** Returns the bytes that the results take in their responses. */
+    private long answerReads(int answeredCount) {
         ReadResponder.ResultBuffers buffers = responder.getBuffers(recipient);
         ByteReader reader = new ByteReader(cells.getArray(), 0, cells.getSize());
         EntryCursor cursor = new EntryCursor();
         long nowNanos = context.getNanos();
-        for (int index = 0; index < keyCount; index++) {
+        long responseBytes = 0;
+        for (int index = 0; index < answeredCount; index++) {
             cursor.readCell(reader);
             long dueTick = responder.drawDueTick(arrivalNanos, nowNanos);
-            buffers.addResult(
+            responseBytes += buffers.addResult(
                     dueTick, readIds[index], cells.getArray(), cursor.getCellOffset(), cursor.getCellLength());
         }
-        context.getMetrics().readKeys.increment(keyCount);
+        context.getMetrics().readKeys.increment(answeredCount);
+        return responseBytes;
     }
 
-    private boolean tryReadCells(ReadBatch batch) {
+    /** Reads each key alone, because the store's exception names no shard and only damaged shards may be discarded. */
+    private void findCorruptShards() {
+        for (int index = 0; index < keyCount; index++) {
+            int shard = ShardReplica.getIndex(storeShards[index]);
+            if (!corruptShards.get(shard) && isCorrupt(index)) {
+                corruptShards.set(shard);
+            }
+        }
+    }
+
+    private boolean isCorrupt(int keyIndex) {
+        cells.truncate(0);
         try {
-            context.getStore().readCells(batch, cells);
-            return true;
+            ReadBatch prefix = new ReadBatch(keyIndex + 1, storeShards, keyBytes, keyOffsets, keyLengths);
+            context.getStore().readCells(prefix, keyIndex, Integer.MAX_VALUE, cells);
+            return false;
         } catch (StoreException exception) {
             context.recordCorruption(exception);
-            return false;
+            return true;
         }
     }
 
@@ -130,12 +155,12 @@ final class KeyReadTask implements ReaderPool.Task {
         return false;
     }
 
-    private void refuseReads() {
+    private void refuseReads(int startIndex) {
         ByteWriter refusedIds = new ByteWriter();
-        for (int index = 0; index < keyCount; index++) {
+        for (int index = startIndex; index < keyCount; index++) {
             refusedIds.writeVarLong(readIds[index]);
         }
         responder.sendResults(recipient, Status.UNAVAILABLE, refusedIds);
-        context.getMetrics().refusedKeys.increment(keyCount);
+        context.getMetrics().refusedKeys.increment(keyCount - startIndex);
     }
 }

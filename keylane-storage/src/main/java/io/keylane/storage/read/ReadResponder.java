@@ -11,12 +11,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Delays read results, each by its own draw, and coalesces those that are due in the same tick for the same client. It
  * also counts the bytes of all requests and results that wait on this node.
  *
- * <p>Thread ownership: the main loop.
+ * <p>Thread ownership: the main loop. Readers may call {@link #addResultBytes} and {@link #hasResultBudget}.
  */
 final class ReadResponder {
     private static final int INITIAL_RESPONSE_BYTES = 2048;
@@ -32,7 +33,8 @@ final class ReadResponder {
             this.recipient = recipient;
         }
 
-        void addResult(long dueTick, long readId, byte[] cells, int offset, int length) {
+        /** Returns the number of bytes added, which the caller counts with {@link #addResultBytes}. */
+        int addResult(long dueTick, long readId, byte[] cells, int offset, int length) {
             ByteWriter writer = writersByTick.get(dueTick);
             if (writer == null || writer.getSize() >= maxResponseBytes) {
                 writer = startResponse(dueTick);
@@ -40,7 +42,7 @@ final class ReadResponder {
             int previousSize = writer.getSize();
             writer.writeVarLong(readId);
             writer.writeBytes(cells, offset, length);
-            queuedBytes += writer.getSize() - previousSize;
+            return writer.getSize() - previousSize;
         }
 
         private ByteWriter startResponse(long dueTick) {
@@ -51,7 +53,7 @@ final class ReadResponder {
                 if (writersByTick.isEmpty()) {
                     buffersByRecipient.remove(recipient, this);
                 }
-                queuedBytes -= writer.getSize();
+                addResultBytes(-writer.getSize());
                 sendResults(recipient, Status.OK, writer);
             });
             return writer;
@@ -62,6 +64,7 @@ final class ReadResponder {
     private final ResponseScheduler scheduler;
     private final int maxResponseBytes;
     private final Map<Recipient, ResultBuffers> buffersByRecipient = new HashMap<>();
+    private final AtomicLong resultBytes = new AtomicLong();
     private long queuedBytes;
 
     ReadResponder(StorageContext context, ResponseScheduler scheduler) {
@@ -87,9 +90,9 @@ final class ReadResponder {
 
     /** Sends a page of {@code pageBytes} after its own delay. */
     void sendPage(String nodeName, long arrivalNanos, StorageMessage response, long pageBytes) {
-        queuedBytes += pageBytes;
+        addResultBytes(pageBytes);
         scheduler.addAction(drawDueTick(arrivalNanos, context.getNanos()), () -> {
-            queuedBytes -= pageBytes;
+            addResultBytes(-pageBytes);
             context.sendMessage(nodeName, response);
         });
     }
@@ -99,7 +102,17 @@ final class ReadResponder {
         queuedBytes += byteCount;
     }
 
+    /** Adds a positive or negative amount for results that have been read and not sent. */
+    void addResultBytes(long byteCount) {
+        resultBytes.addAndGet(byteCount);
+    }
+
+    /** Returns whether a reader may continue. The size of a result is unknown when its request is admitted. */
+    boolean hasResultBudget() {
+        return resultBytes.get() <= context.getSettings().reads().queuedBytes();
+    }
+
     boolean isOverloaded() {
-        return queuedBytes > context.getSettings().reads().queuedBytes();
+        return queuedBytes + resultBytes.get() > context.getSettings().reads().queuedBytes();
     }
 }

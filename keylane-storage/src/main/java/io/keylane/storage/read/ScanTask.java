@@ -28,6 +28,7 @@ final class ScanTask implements ReaderPool.Task {
     private final long generation;
     private final ByteWriter entries = new ByteWriter();
     private boolean isLast;
+    private boolean isRead;
     private boolean isCorrupt;
 
     ScanTask(
@@ -51,6 +52,9 @@ final class ScanTask implements ReaderPool.Task {
 
     @Override
     public void readStore() {
+        if (!responder.hasResultBudget()) {
+            return;
+        }
         ScanRange range = new ScanRange(
                 request.fromKey(),
                 request.toKey(),
@@ -60,15 +64,18 @@ final class ScanTask implements ReaderPool.Task {
             isLast = snapshot != null
                     ? snapshot.scanEntries(range, entries)
                     : context.getStore().scanEntries(shard.getStoreShard(), range, entries);
+            isRead = true;
         } catch (StoreException exception) {
             context.recordCorruption(exception);
             isCorrupt = true;
         }
+        responder.addResultBytes(entries.getSize());
     }
 
     @Override
     public void sendResults() {
         responder.addQueuedBytes(-QUEUED_BYTES);
+        responder.addResultBytes(-entries.getSize());
         boolean isInvalidated = shard.getGeneration() != generation;
         if (isCorrupt && snapshot != null) {
             job.getPins().removeSnapshot(request.floor(), request.shard());
@@ -76,7 +83,7 @@ final class ScanTask implements ReaderPool.Task {
         if (isCorrupt && !isInvalidated && shard.getState() == ShardReplica.State.LIVE && shard.isOwned()) {
             job.markDamaged(shard);
         }
-        if (isCorrupt || (isInvalidated && snapshot == null)) {
+        if (!isRead || (isInvalidated && snapshot == null)) {
             context.sendMessage(senderName, Refusals.createRefusal(request, Status.UNAVAILABLE));
             return;
         }

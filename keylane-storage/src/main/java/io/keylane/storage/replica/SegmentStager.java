@@ -197,6 +197,10 @@ public final class SegmentStager {
         long entryCount = 0;
         EntryCursor cursor = new EntryCursor();
         for (Segment segment : request.segments()) {
+            if (segment.entries().length > Segment.MAX_ENTRIES_BYTES) {
+                throw new MalformedBytesException("entryBytes=%d of shard=%d must not exceed %d"
+                        .formatted(segment.entries().length, segment.shard(), Segment.MAX_ENTRIES_BYTES));
+            }
             for (ByteReader reader = new ByteReader(segment.entries()); reader.getRemainingBytes() > 0; entryCount++) {
                 cursor.readEntry(reader);
             }

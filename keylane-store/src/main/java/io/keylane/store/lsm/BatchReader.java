@@ -29,10 +29,11 @@ final class BatchReader {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    /** The caller is in a read epoch. */
-    void readCells(StoreContext context, ReadBatch batch, ByteWriter cells) {
+    /** Implements {@link io.keylane.store.StateStore#readCells}. The caller is in a read epoch. */
+    int readCells(StoreContext context, ReadBatch batch, int startIndex, int maxBytes, ByteWriter cells) {
+        int startSize = cells.getSize();
         try {
-            for (int start = 0; start < batch.keyCount(); start += GROUP_SIZE) {
+            for (int start = startIndex; start < batch.keyCount(); start += GROUP_SIZE) {
                 int count = Math.min(GROUP_SIZE, batch.keyCount() - start);
                 findViews(context, batch, start, count);
                 prefetchMemtableSlots(count);
@@ -42,8 +43,12 @@ final class BatchReader {
                     if (!readCell(batch, start, index, cells)) {
                         Entries.writeAbsentCell(cells);
                     }
+                    if (cells.getSize() - startSize >= maxBytes) {
+                        return start + index + 1;
+                    }
                 }
             }
+            return batch.keyCount();
         } finally {
             // An idle thread must not keep memtables and filters reachable.
             Arrays.fill(views, ShardView.EMPTY);

@@ -1,6 +1,7 @@
 package io.keylane.store.lsm;
 
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.store.ReadBatch;
 import io.keylane.store.ScanRange;
 import io.keylane.store.ShardPosition;
@@ -23,8 +24,6 @@ import java.util.function.Supplier;
  * crash, the shards reopen at their durable positions.
  */
 public final class LsmStateStore implements StateStore {
-    /** Keeps the addresses of a memtable within 31 bits. */
-    private static final int MAX_SEGMENT_BYTES = 256 << 20;
 
     private static final int COMPACTION_THREAD_COUNT =
             Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
@@ -121,9 +120,10 @@ public final class LsmStateStore implements StateStore {
 
     @Override
     public void applySegment(long shardId, ShardPosition position, byte[] entries) {
-        if (entries.length > MAX_SEGMENT_BYTES) {
+        // The limit keeps the addresses of a memtable within 31 bits.
+        if (entries.length > Segment.MAX_ENTRIES_BYTES) {
             throw new IllegalArgumentException("segmentBytes=%d of shard=%d must not exceed %d"
-                    .formatted(entries.length, shardId, MAX_SEGMENT_BYTES));
+                    .formatted(entries.length, shardId, Segment.MAX_ENTRIES_BYTES));
         }
         parsedSegment.parseEntries(entries);
         try (var unused = lock.acquire()) {
@@ -139,15 +139,23 @@ public final class LsmStateStore implements StateStore {
 
     @Override
     public void deleteShard(long shardId) {
+        deleteShards(List.of(shardId));
+    }
+
+    @Override
+    public void deleteShards(List<Long> shardIds) {
         try (var unused = lock.acquire()) {
-            Shard shard = shards.findShard(shardId);
-            if (shard == null) {
-                return;
-            }
+            List<Shard> deletedShards = shardIds.stream()
+                    .distinct()
+                    .map(shards::findShard)
+                    .filter(Objects::nonNull)
+                    .toList();
             // Snapshots may be waiting for the sealed memtables.
-            flushShards(List.of(shard));
-            shards.removeShard(shard);
-            committer.recordChange(Arrays.asList(shard.view.runs()));
+            flushShards(deletedShards);
+            for (Shard shard : deletedShards) {
+                shards.removeShard(shard);
+                committer.recordChange(Arrays.asList(shard.view.runs()));
+            }
             committer.waitForCommit();
         }
     }
@@ -180,10 +188,10 @@ public final class LsmStateStore implements StateStore {
     }
 
     @Override
-    public void readCells(ReadBatch batch, ByteWriter cells) {
+    public int readCells(ReadBatch batch, int startIndex, int maxBytes, ByteWriter cells) {
         ReadEpochs.Epoch epoch = context.readEpochs().beginRead();
         try {
-            BATCH_READER.get().readCells(context, batch, cells);
+            return BATCH_READER.get().readCells(context, batch, startIndex, maxBytes, cells);
         } finally {
             context.readEpochs().endRead(epoch);
         }

@@ -12,7 +12,9 @@ import io.keylane.store.StateStore;
 import io.keylane.store.StoreFixtures.Segment;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -140,5 +142,22 @@ class LsmResourceTest {
         IntStream.range(0, 1000)
                 .forEach(index -> assertThat(readValue(store, 0, index + "-9")).isNull());
         assertThat(disk.getReadCount() - initialReadCount).isBetween(1000L, 1100L);
+    }
+
+    @Test
+    void deletesSeveralShardsWithOneCommit() {
+        openStore(64 << 20);
+        List<Long> shards = LongStream.range(0, 100).boxed().toList();
+        byte[] entries = new Segment().put("key", VALUE).encode();
+        shards.forEach(shard -> store.applySegment(shard, createPosition(1), entries));
+        shards.forEach(shard -> flushShard(store, shard));
+        long initialManifestCount = disk.getManifestCount();
+
+        store.deleteShards(shards);
+
+        assertThat(disk.getManifestCount() - initialManifestCount).isEqualTo(1);
+        store.close();
+        openStore(64 << 20);
+        assertThat(store.listShards()).isEmpty();
     }
 }

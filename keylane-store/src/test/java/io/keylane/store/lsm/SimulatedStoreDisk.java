@@ -21,6 +21,7 @@ final class SimulatedStoreDisk implements StoreDisk {
     private byte[] manifest;
     private long remainingOperationCount = Long.MAX_VALUE;
     private long readCount;
+    private long manifestCount;
 
     /** Makes all changing operations fail after {@code operationCount} more. */
     synchronized void failAfter(long operationCount) {
@@ -47,6 +48,10 @@ final class SimulatedStoreDisk implements StoreDisk {
 
     synchronized void flipBit(long address, int bit) {
         data[(int) address] ^= (byte) (1 << bit);
+    }
+
+    synchronized long getManifestCount() {
+        return manifestCount;
     }
 
     synchronized long getReadCount() {
@@ -104,6 +109,7 @@ final class SimulatedStoreDisk implements StoreDisk {
     @Override
     public synchronized void replaceManifest(byte[] newManifest) {
         countOperation();
+        manifestCount++;
         manifest = newManifest;
     }
 

@@ -196,8 +196,10 @@ public final class MemoryStateStore implements StateStore {
     }
 
     @Override
-    public synchronized void readCells(ReadBatch batch, ByteWriter cells) {
-        for (int index = 0; index < batch.keyCount(); index++) {
+    public synchronized int readCells(ReadBatch batch, int startIndex, int maxBytes, ByteWriter cells) {
+        int startSize = cells.getSize();
+        int index = startIndex;
+        for (; index < batch.keyCount() && cells.getSize() - startSize < Math.max(1, maxBytes); index++) {
             int offset = batch.keyOffsets()[index];
             byte[] key = Arrays.copyOfRange(batch.keyBytes(), offset, offset + batch.keyLengths()[index]);
             byte[] cell = getReadableShard(batch.shards()[index]).cells.get(key);
@@ -207,6 +209,7 @@ public final class MemoryStateStore implements StateStore {
                 cells.writeBytes(cell);
             }
         }
+        return index;
     }
 
     @Override
