@@ -16,4 +16,13 @@ public interface Job {
      * @throws IllegalArgumentException if {@code arguments} are invalid; the message is shown to the user
      */
     void defineGraph(JobGraph graph, List<String> arguments);
+
+    /**
+     * Returns the values that must be equal on all workers that run together, because results depend on them. A worker
+     * with other values is refused. The default is all {@code arguments}. Override it to leave out what may differ
+     * between hosts, and credentials: the coordinators store a hash of these values.
+     */
+    default List<String> selectSharedArguments(List<String> arguments) {
+        return arguments;
+    }
 }

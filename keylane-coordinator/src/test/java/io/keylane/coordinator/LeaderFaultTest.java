@@ -13,6 +13,7 @@ import io.keylane.coordinator.testing.SimulatedLog;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.ControlMessage.Assignment;
+import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
@@ -164,5 +165,29 @@ final class LeaderFaultTest {
             assertThat(cluster.getCoordinator(name).getState().toBytes())
                     .isEqualTo(cluster.log.getCommittedState().toBytes());
         }
+    }
+
+    @Test
+    void sendsNoPlacementToStorageNodeThatIsAheadOfLog() {
+        ScriptedCluster cluster = new ScriptedCluster(4, 3);
+        cluster.startWorkers();
+        cluster.runUntilState(JobState.RUNNING, 1);
+        cluster.runForMillis(1000);
+        cluster.startCoordinatorsWithEmptyLog();
+        // A restarted storage node reports no placement, and would delete the shards that a new one omits.
+        cluster.storageNodes.forEach(ScriptedStorageNode::forgetPlacements);
+        List<String> placementReceivers = new ArrayList<>();
+        cluster.simulation.getNetwork().addInterceptor((sender, receiver, message) -> {
+            if (message instanceof PlacementUpdate) {
+                placementReceivers.add(receiver);
+            }
+            return message;
+        });
+
+        cluster.startWorkers();
+        cluster.runUntilState(JobState.FAILED, 0);
+        cluster.runForMillis(1000);
+
+        assertThat(placementReceivers).isEmpty();
     }
 }

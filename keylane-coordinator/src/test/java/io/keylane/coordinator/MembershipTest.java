@@ -108,7 +108,7 @@ final class MembershipTest {
         ScriptedWorker tooLarge = cluster.startWorker("worker-3");
         tooLarge.taskCount = 13;
         cluster.runForMillis(10_000);
-        assertThat(otherGraph.refusal).contains("graphFingerprint='other'");
+        assertThat(otherGraph.refusal).contains("job graph", "differ from those of the running worker");
         assertThat(tooLarge.refusal).contains("keyGroupCount=16");
         assertThat(cluster.getJob().attempt().number()).isEqualTo(1);
     }
@@ -194,5 +194,51 @@ final class MembershipTest {
 
         cluster.startWorker("worker-0");
         cluster.runUntilState(JobState.RUNNING, 2);
+    }
+
+    @Test
+    void startsAttemptWhenRunningWorkerRegistersNewPartition() {
+        workers.get(0).startPositions = ScriptedWorker.createPositions(5, "topic-id", 90);
+        cluster.getLeader().handleMessage("worker-0", workers.get(0).createRegistration());
+        cluster.runUntilState(JobState.RUNNING, 2);
+        cluster.runForMillis(10_000);
+
+        long parentEpoch = workers.get(1).assignment.parent().epoch();
+        assertThat(workers.get(1).assignment.partitions())
+                .extracting(partition -> partition.position().offset())
+                .containsExactly(
+                        10 * parentEpoch, 10 * parentEpoch + 1, 10 * parentEpoch + 2, 10 * parentEpoch + 3, 0L);
+        assertThat(cluster.getJob().attempt().number()).isEqualTo(2);
+    }
+
+    @Test
+    void namesNoOutputStreamsOfParentAttemptWithoutSink() {
+        List<ScriptedWorker> withoutSink = cluster.startWorkers();
+        withoutSink.forEach(worker -> worker.hasSink = false);
+        cluster.runUntilState(JobState.RUNNING, 2);
+        List<ScriptedWorker> withSink = cluster.startWorkers();
+        cluster.runUntilState(JobState.RUNNING, 3);
+
+        assertThat(withoutSink.get(0).assignment.takeover().outboxShards()).hasSize(2);
+        assertThat(withSink.get(0).assignment.takeover().outboxShards()).isEmpty();
+    }
+
+    @Test
+    void resumesFromLastCheckpointWhenWorkersAreReplacedBeforeDisconnectHintsArrive() {
+        var stop = cluster.getLeader().stopJob(null);
+        cluster.runUntil(stop::isDone, 1000);
+
+        List<ScriptedWorker> successors =
+                ScriptedCluster.WORKER_NAMES.stream().map(cluster::startWorker).toList();
+        cluster.runForMillis(1000);
+
+        // The first registration may start one attempt with the other worker's dead process.
+        assertThat(cluster.getJob().attempt().number()).isBetween(2, 3);
+        assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.RUNNING);
+        assertThat(successors).allSatisfy(worker -> {
+            assertThat(worker.assignment.attempt())
+                    .isEqualTo(cluster.getJob().attempt().number());
+            assertThat(worker.assignment.parent()).hasToString(stop.join().lastCheckpoint());
+        });
     }
 }

@@ -51,6 +51,11 @@ final class ScriptedStorageNode implements MessageHandler {
         }
     }
 
+    /** Reports placement version 0 from now on, as a restarted node does. */
+    void forgetPlacements() {
+        placementVersions.replaceAll((jobId, version) -> 0);
+    }
+
     private void sendReports() {
         List<StorageJobReport> jobs = new ArrayList<>();
         placementVersions.forEach((jobId, version) -> {

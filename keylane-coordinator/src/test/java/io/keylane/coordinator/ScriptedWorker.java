@@ -31,6 +31,7 @@ final class ScriptedWorker implements MessageHandler {
     final long incarnation;
     String jobName = "job";
     String graphFingerprint = "graph";
+    boolean hasSink = true;
     int taskCount = 2;
     List<StateSchema> schemas = List.of(createSchema("count", "long"));
     List<SourcePosition> startPositions = createPositions(4, "topic-id", 0);
@@ -78,7 +79,14 @@ final class ScriptedWorker implements MessageHandler {
 
     WorkerRegistration createRegistration() {
         return new WorkerRegistration(
-                environment.getEndpoint(), incarnation, taskCount, jobName, graphFingerprint, schemas, startPositions);
+                environment.getEndpoint(),
+                incarnation,
+                taskCount,
+                jobName,
+                graphFingerprint,
+                hasSink,
+                schemas,
+                startPositions);
     }
 
     @Override

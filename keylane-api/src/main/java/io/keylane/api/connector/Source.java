@@ -8,8 +8,8 @@ import java.util.List;
  */
 public interface Source<T> {
     /**
-     * Returns each partition at the offset where a new job starts to read it. May block. A partition that first appears
-     * after the job has started is read from offset 0.
+     * Returns each partition at the offset where a new job starts to read it. May block. It is also called
+     * periodically while the job runs. A partition that first appears after the job has started is read from offset 0.
      */
     List<PartitionOffset> discoverPartitions();
 

@@ -148,6 +148,13 @@ final class AttemptScheduler {
         if (lostWorker != null) {
             return "worker '%s' was lost".formatted(lostWorker.endpoint().name());
         }
+        // A worker registers only partitions that it adds to those of its attempt, so the counts suffice.
+        int partitionCount = job.attempt().partitions().size();
+        if (workers.getAdmitted().stream()
+                .anyMatch(session -> session.registration != null
+                        && session.registration.startPositions().size() > partitionCount)) {
+            return "the input has new partitions";
+        }
         // Directly after a checkpoint, the rollback is shortest.
         Duration joinDelay = context.timeouts.joinDelay().multipliedBy(isAfterCheckpoint ? 1 : MAX_JOIN_DELAY_FACTOR);
         return workers.getAdmitted().stream()

@@ -127,10 +127,7 @@ final class StorageRegistry {
     String findNodeAhead(JobRecord job) {
         for (Node node : nodes.values()) {
             StorageJobReport report = findJobReport(node.report, job);
-            if (report != null
-                    && (report.highestAttempt() > job.attempt().number()
-                            || report.highestApplied().isAfter(job.getCompleted())
-                            || report.placementVersion() > job.placement().version())) {
+            if (report != null && isAhead(report, job)) {
                 return "storage node '%s' has attempt=%d, checkpoint=%s, placementVersion=%d"
                         .formatted(
                                 node.endpoint.name(),
@@ -140,6 +137,12 @@ final class StorageRegistry {
             }
         }
         return null;
+    }
+
+    private static boolean isAhead(StorageJobReport report, JobRecord job) {
+        return report.highestAttempt() > job.attempt().number()
+                || report.highestApplied().isAfter(job.getCompleted())
+                || report.placementVersion() > job.placement().version();
     }
 
     private Node getNode(NodeEndpoint endpoint) {
@@ -167,11 +170,12 @@ final class StorageRegistry {
                         .orElse(null);
     }
 
+    /** A node that is ahead gets none: a placement from a log with lost entries could make it delete live shards. */
     private void sendPlacements(StorageReport report) {
         for (JobRecord job : getJobsOfNode(report)) {
             StorageJobReport jobReport = findJobReport(report, job);
             if (jobReport == null
-                    || jobReport.placementVersion() < job.placement().version()) {
+                    || (jobReport.placementVersion() < job.placement().version() && !isAhead(jobReport, job))) {
                 context.sendMessage(report.endpoint().name(), new PlacementUpdate(job.jobId(), job.placement()));
             }
         }

@@ -176,13 +176,9 @@ final class WorkerRegistry {
             String conflict = null;
             if (!session.hasSameGraph(other)) {
                 conflict =
-                        ("The job graph (graphFingerprint='%s') or its states differ from those of the running worker"
-                                        + " '%s' (graphFingerprint='%s'). Stop all workers of job='%s' to change the job")
-                                .formatted(
-                                        session.graphFingerprint,
-                                        other.getName(),
-                                        other.graphFingerprint,
-                                        registration.jobName());
+                        ("The job graph, its states or the job's shared arguments differ from those of the running worker"
+                                        + " '%s'. Stop all workers of job='%s' to change the job")
+                                .formatted(other.getName(), registration.jobName());
             } else if (taskCount > keyGroupCount) {
                 conflict = "With taskCount=%d more, the job would have more tasks than its keyGroupCount=%d"
                         .formatted(registration.taskCount(), keyGroupCount);

@@ -78,6 +78,7 @@ public final class AttemptPlanner {
         return new Attempt(
                 job.attempt().number() + 1,
                 workers.get(0).graphFingerprint(),
+                workers.get(0).hasSink(),
                 assignedWorkers,
                 TaskAssigner.assignKeyGroups(job.placement().getShardCount(), positions, taskCount),
                 TaskAssigner.assignPartitions(positions, taskCount),

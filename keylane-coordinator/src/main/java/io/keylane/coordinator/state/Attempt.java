@@ -14,12 +14,13 @@ import java.util.List;
 public record Attempt(
         int number,
         String graphFingerprint,
+        boolean hasSink,
         List<AssignedWorker> workers,
         int[] keyGroupOwners,
         List<AssignedPartition> partitions,
         int streamCount) {
     /** Precedes the first attempt. */
-    static final Attempt NONE = new Attempt(0, "", List.of(), new int[0], List.of(), 0);
+    static final Attempt NONE = new Attempt(0, "", false, List.of(), new int[0], List.of(), 0);
 
     public int getTaskCount() {
         return workers.stream().mapToInt(worker -> worker.tasks().length).sum();
@@ -36,8 +37,11 @@ public record Attempt(
         return -1;
     }
 
-    /** Returns, for each worker, the lowest shard of each of its tasks. */
+    /** Returns, for each worker, the lowest shard of each of its tasks. Without a sink, there are no output streams. */
     List<int[]> getOutboxShards() {
+        if (!hasSink) {
+            return List.of();
+        }
         int[] lowestShards = new int[getTaskCount()];
         for (int shard = keyGroupOwners.length - 1; shard >= 0; shard--) {
             lowestShards[keyGroupOwners[shard]] = shard;

@@ -86,7 +86,7 @@ final class ClusterStateTest {
 
     private static StartAttempt createStart(int number) {
         Attempt attempt = new Attempt(
-                number, "graph", List.of(new AssignedWorker(NODE, 1, new int[1])), new int[2], List.of(), 1);
+                number, "graph", true, List.of(new AssignedWorker(NODE, 1, new int[1])), new int[2], List.of(), 1);
         return new StartAttempt(attempt, new StateCatalog(List.of()), List.of());
     }
 

@@ -2,7 +2,6 @@ package io.keylane.engine.worker;
 
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
-import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.protocol.SourcePosition;
@@ -16,9 +15,15 @@ import java.util.UUID;
  * A job that is ready to run on one worker.
  *
  * @param graphs one per task slot, with open sinks; a slot's loop uses its graph in all attempts
+ * @param discoveryGraph a graph that no task uses, whose sources discover partitions
  * @param startPositions each source partition, at the offset where a new job starts
  */
-public record PreparedJob(String name, List<JobGraph> graphs, List<SourcePosition> startPositions) {
+public record PreparedJob(
+        String name,
+        List<String> sharedArguments,
+        List<JobGraph> graphs,
+        JobGraph discoveryGraph,
+        List<SourcePosition> startPositions) {
     /** Builds the graphs, discovers the partitions and opens the sinks. It blocks, so no event loop may call it. */
     public static PreparedJob prepareJob(Job job, List<String> arguments, int taskCount) {
         if (taskCount < 1) {
@@ -28,28 +33,32 @@ public record PreparedJob(String name, List<JobGraph> graphs, List<SourcePositio
         for (int slotIndex = 0; slotIndex < taskCount; slotIndex++) {
             graphs.add(JobGraph.buildGraph(job, arguments));
         }
-        List<SourcePosition> startPositions = new ArrayList<>();
-        for (Operation.Read<?> read : graphs.get(0).getOperations(Operation.Read.class)) {
-            for (PartitionOffset start : read.source().discoverPartitions()) {
-                startPositions.add(new SourcePosition(
-                        read.name(), start.partition(), start.identity(), start.offset(), Long.MIN_VALUE));
-            }
-        }
+        JobGraph discoveryGraph = JobGraph.buildGraph(job, arguments);
+        List<SourcePosition> startPositions = PartitionDiscovery.discoverPartitions(discoveryGraph);
         for (JobGraph graph : graphs) {
             for (Operation.Write<?> write : graph.getOperations(Operation.Write.class)) {
                 write.sink().open();
             }
         }
-        return new PreparedJob(job.getName(), List.copyOf(graphs), List.copyOf(startPositions));
+        return new PreparedJob(
+                job.getName(),
+                List.copyOf(job.selectSharedArguments(arguments)),
+                List.copyOf(graphs),
+                discoveryGraph,
+                startPositions);
     }
 
     List<StateSchema> describeSchemas() {
         return StateSchema.describeGraph(graphs.get(0));
     }
 
+    boolean hasSink() {
+        return graphs.get(0).getDestination() != null;
+    }
+
     /**
-     * Returns a hash of the graph's shape, names and formats. It leaves out the job's arguments, because addresses and
-     * credentials may differ between hosts.
+     * Returns a hash of the graph's shape, names and formats, and of the shared arguments. It must not be logged,
+     * because a weak credential among the arguments could be guessed from it.
      */
     String computeFingerprint() {
         StringBuilder description = new StringBuilder();
@@ -68,6 +77,9 @@ public record PreparedJob(String name, List<JobGraph> graphs, List<SourcePositio
         for (StateSchema schema : describeSchemas()) {
             description.append(String.join(
                     "\n", schema.operator(), schema.state(), schema.mapKeyFormat(), schema.valueFormat(), ""));
+        }
+        for (String argument : sharedArguments) {
+            description.append(argument.length()).append(' ').append(argument);
         }
         return UUID.nameUUIDFromBytes(description.toString().getBytes(StandardCharsets.UTF_8))
                 .toString();

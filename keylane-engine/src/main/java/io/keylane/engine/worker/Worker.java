@@ -1,6 +1,7 @@
 package io.keylane.engine.worker;
 
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.Message;
@@ -39,11 +40,15 @@ public final class Worker implements MessageHandler {
     private final Transport transport;
     private final List<NodeEndpoint> coordinators;
     private final Consumer<String> onRefusal;
-    private final ControlMessage.WorkerRegistration registration;
     private final ArrayDeque<ExchangeMessage> earlyFrames = new ArrayDeque<>();
     private final AtomicLong unpublishedBytesGauge = new AtomicLong();
     private final AtomicLong backpressureGauge = new AtomicLong();
+    private ControlMessage.WorkerRegistration registration;
     private @Nullable Attempt attempt;
+    /** Only the first worker of an attempt looks for new partitions. */
+    private @Nullable PartitionDiscovery discovery;
+
+    private @Nullable EventLoop discoveryLoop;
     private int lastAssignedAttempt;
     private int highestKnownAttempt;
     private int closingTaskCount;
@@ -74,6 +79,7 @@ public final class Worker implements MessageHandler {
                 taskLoops.size(),
                 job.name(),
                 job.computeFingerprint(),
+                job.hasSink(),
                 job.describeSchemas(),
                 job.startPositions());
         registry.gauge("keylane.worker.unpublished.bytes", unpublishedBytesGauge);
@@ -93,6 +99,9 @@ public final class Worker implements MessageHandler {
             isClosed = true;
             endAttempt();
             context.taskLoops().forEach(EventLoop::shutDown);
+            if (discoveryLoop != null) {
+                discoveryLoop.shutDown();
+            }
         }
     }
 
@@ -206,9 +215,18 @@ public final class Worker implements MessageHandler {
         if (closingTaskCount == 0) {
             newAttempt.startTasks();
         }
+        if (workerIndex == 0) {
+            discoveryLoop = discoveryLoop == null ? context.environment().createLoop("discovery") : discoveryLoop;
+            discovery = new PartitionDiscovery(context, discoveryLoop, assignment.partitions());
+            discovery.scheduleLookup();
+        }
     }
 
     private void endAttempt() {
+        if (discovery != null) {
+            discovery.close();
+            discovery = null;
+        }
         if (attempt != null) {
             closingTaskCount += attempt.close(this::handleTaskClosed);
             attempt = null;
@@ -225,7 +243,11 @@ public final class Worker implements MessageHandler {
         if (isClosed) {
             return;
         }
-        if (newestDirective == null) {
+        List<SourcePosition> extendedPositions = discovery == null ? null : discovery.getExtendedPositions();
+        if (extendedPositions != null) {
+            registration = registration.withStartPositions(extendedPositions);
+        }
+        if (newestDirective == null || extendedPositions != null) {
             sendToAllCoordinators(registration);
         }
         sendToAllCoordinators(createReport());

@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param taskLimits the budgets of each task
  * @param reportIntervalNanos the time between two heartbeats
  * @param deliveryIntervalNanos the shortest time between two wake-ups of a task for chunks and read responses
+ * @param discoveryIntervalNanos the time between two lookups of the source partitions
  */
 public record WorkerSettings(
         TaskLimits taskLimits,
@@ -19,14 +20,24 @@ public record WorkerSettings(
         ExchangeSettings exchange,
         PublisherSettings publisher,
         long reportIntervalNanos,
-        long deliveryIntervalNanos) {
+        long deliveryIntervalNanos,
+        long discoveryIntervalNanos) {
     public static final long DEFAULT_REPORT_INTERVAL_NANOS =
             Duration.ofMillis(100).toNanos();
+    public static final long DEFAULT_DISCOVERY_INTERVAL_NANOS =
+            Duration.ofSeconds(10).toNanos();
 
     /** Uses the default intervals. A task is woken at most twice per batch delay. */
     public WorkerSettings(
             TaskLimits taskLimits, ClientSettings client, ExchangeSettings exchange, PublisherSettings publisher) {
-        this(taskLimits, client, exchange, publisher, DEFAULT_REPORT_INTERVAL_NANOS, taskLimits.batchDelayNanos() / 2);
+        this(
+                taskLimits,
+                client,
+                exchange,
+                publisher,
+                DEFAULT_REPORT_INTERVAL_NANOS,
+                taskLimits.batchDelayNanos() / 2,
+                DEFAULT_DISCOVERY_INTERVAL_NANOS);
     }
 
     public static WorkerSettings createDefault(TaskLimits taskLimits) {

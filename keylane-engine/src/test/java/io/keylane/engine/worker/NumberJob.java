@@ -2,6 +2,7 @@ package io.keylane.engine.worker;
 
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
+import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
@@ -15,6 +16,7 @@ import io.keylane.engine.model.EncodingSink;
 import io.keylane.engine.output.FakeDestination;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Shuffles the offsets of one partition by key and writes each to the destination. */
 final class NumberJob implements Job {
@@ -22,6 +24,8 @@ final class NumberJob implements Job {
     long failingNumber = -1;
     long readRecordCount;
     int openReaderCount;
+    int partitionCount = 1;
+    boolean isDiscoveryFailing;
 
     private final List<Runnable> wakeUps = new ArrayList<>();
     private long endOffset;
@@ -34,6 +38,12 @@ final class NumberJob implements Job {
     @Override
     public String getName() {
         return "numbers";
+    }
+
+    /** The first argument is the operator's name, which is part of the graph. */
+    @Override
+    public List<String> selectSharedArguments(List<String> arguments) {
+        return arguments.stream().skip(1).toList();
     }
 
     @Override
@@ -64,7 +74,12 @@ final class NumberJob implements Job {
     private final class NumberSource implements Source<Long> {
         @Override
         public List<PartitionOffset> discoverPartitions() {
-            return List.of(new PartitionOffset(0, "topic", 0));
+            if (isDiscoveryFailing) {
+                throw new ConnectorException("Planned failure");
+            }
+            return IntStream.range(0, partitionCount)
+                    .mapToObj(partition -> new PartitionOffset(partition, "topic", 0))
+                    .toList();
         }
 
         @Override

@@ -8,6 +8,7 @@ import io.keylane.engine.exchange.ExchangeSettings;
 import io.keylane.engine.output.PublisherSettings;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.testing.NetworkConditions;
@@ -206,10 +207,38 @@ class WorkerTest {
     }
 
     @Test
-    void derivesFingerprintFromTheGraphAlone() {
+    void derivesFingerprintFromGraphAndSharedArguments() {
         assertThat(PreparedJob.prepareJob(job, List.of(), 1).computeFingerprint())
                 .isEqualTo(PreparedJob.prepareJob(job, List.of("echo"), 2).computeFingerprint())
-                .isNotEqualTo(PreparedJob.prepareJob(job, List.of("renamed"), 1).computeFingerprint());
+                .isNotEqualTo(PreparedJob.prepareJob(job, List.of("renamed"), 1).computeFingerprint())
+                .isNotEqualTo(PreparedJob.prepareJob(job, List.of("echo", "shared"), 1)
+                        .computeFingerprint());
+    }
+
+    @Test
+    void registersNewPartitionAfterFailedLookupAndLostRegistration() {
+        Duration twoIntervals = Duration.ofNanos(2 * WorkerSettings.DEFAULT_DISCOVERY_INTERVAL_NANOS);
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(2);
+        cluster.runFor(SETTLE_TIME);
+        coordinator.registrations.clear();
+        cluster.runFor(twoIntervals);
+        job.isDiscoveryFailing = true;
+        cluster.runFor(twoIntervals);
+        assertThat(coordinator.registrations).isEmpty();
+
+        cluster.getNetwork().partition(List.of("coordinator"), List.of("worker-0"));
+        job.isDiscoveryFailing = false;
+        job.partitionCount = 2;
+        cluster.runFor(twoIntervals);
+        cluster.getNetwork().healPartitions();
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(coordinator.registrations).containsOnlyKeys("worker-0");
+        assertThat(coordinator.registrations.get("worker-0").startPositions())
+                .map(SourcePosition::partition)
+                .containsExactly(0, 1);
+        assertThat(getReport(0).failure()).isNull();
     }
 
     private void startCluster(long seed, WorkerSettings settings) {

@@ -22,8 +22,9 @@ public sealed interface ControlMessage extends Message {
      * {@link RegistrationRequest}.
      *
      * @param incarnation random, and different in each process
-     * @param graphFingerprint equal on workers that can exchange records
-     * @param startPositions each partition of each source, at the offset where a new job starts
+     * @param graphFingerprint equal on workers that have the same graph and shared arguments
+     * @param startPositions each partition of each source, at the offset where a new job starts; a worker registers
+     *     again while its attempt lacks one of them
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -31,9 +32,15 @@ public sealed interface ControlMessage extends Message {
             int taskCount,
             String jobName,
             String graphFingerprint,
+            boolean hasSink,
             List<StateSchema> schemas,
             List<SourcePosition> startPositions)
-            implements ControlMessage {}
+            implements ControlMessage {
+        public WorkerRegistration withStartPositions(List<SourcePosition> positions) {
+            return new WorkerRegistration(
+                    endpoint, incarnation, taskCount, jobName, graphFingerprint, hasSink, schemas, positions);
+        }
+    }
 
     /** The leader has a report from a worker process whose registration it lacks. */
     record RegistrationRequest() implements ControlMessage {}
@@ -88,7 +95,8 @@ public sealed interface ControlMessage extends Message {
      *
      * @param streamCount the highest worker count of any attempt so far; worker w fences the streams s with
      *     s % workerCount == w
-     * @param outboxShards for each stream of the parent's attempt, the lowest shard of each of its tasks, in task order
+     * @param outboxShards for each stream of the parent's attempt, the lowest shard of each of its tasks, in task order;
+     *     empty if that attempt had no sink
      * @param publishedEpoch the epoch through which all output is known to be visible
      */
     record Takeover(int streamCount, List<int[]> outboxShards, long publishedEpoch) {}

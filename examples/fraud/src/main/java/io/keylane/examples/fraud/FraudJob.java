@@ -73,6 +73,11 @@ public final class FraudJob implements Job {
                 .writeTo(KafkaSink.create(kafka, prefix + "merchant-windows", encoders::encodeWindow));
     }
 
+    @Override
+    public List<String> selectSharedArguments(List<String> arguments) {
+        return FraudOptions.parseArguments(arguments).listSharedValues();
+    }
+
     private static void parseRecord(ConsumerRecord<byte[], byte[]> record, Output<Payment> output) {
         try {
             output.emit(PaymentParser.parsePayment(record.key(), record.value()));

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -61,6 +62,13 @@ final class FraudOptions {
         checkRange("--window-ms", options.windowMillis, 1, Long.MAX_VALUE);
         checkRange("--retention-ms", options.retentionMillis, 1, Long.MAX_VALUE);
         return options;
+    }
+
+    /** Returns the values that determine results, which excludes addresses and credentials. */
+    List<String> listSharedValues() {
+        return Stream.of(topicPrefix, maxOutOfOrdernessMillis, holdTimeoutMillis, windowMillis, retentionMillis)
+                .map(String::valueOf)
+                .toList();
     }
 
     KafkaCluster createKafkaCluster() {

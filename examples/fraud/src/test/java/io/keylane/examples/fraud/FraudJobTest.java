@@ -68,6 +68,23 @@ class FraudJobTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "--topic-prefix=other, false",
+        "--max-out-of-orderness-ms=1, false",
+        "--hold-timeout-ms=1, false",
+        "--window-ms=1, false",
+        "--retention-ms=1, false",
+        "--window-ms=60000, true",
+        "--kafka-property=ssl.key.password=example, true"
+    })
+    void sharesOnlyArgumentsThatDetermineResults(String argument, boolean isCompatible) {
+        List<String> defaults = job.selectSharedArguments(List.of("--bootstrap-servers=127.0.0.1:9092"));
+        List<String> others = job.selectSharedArguments(List.of(argument, "--bootstrap-servers=localhost:9092"));
+
+        assertThat(others.equals(defaults)).isEqualTo(isCompatible);
+    }
+
     private JobGraph buildGraph(String... extraArguments) {
         List<String> arguments = new ArrayList<>(List.of("--bootstrap-servers", "127.0.0.1:9092"));
         arguments.addAll(List.of(extraArguments));
