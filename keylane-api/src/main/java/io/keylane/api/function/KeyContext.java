@@ -42,6 +42,9 @@ public interface KeyContext<O> extends StateReader, Output<O> {
     /**
      * Continues with {@code callback} once the reads that this callback requests have completed. The record keeps its
      * key meanwhile. A callback may call this method once.
+     *
+     * <p>While a key waits for such reads, the function may also run for its blocked records ahead of their turn, on
+     * incomplete state and with all effects discarded, to find the entries that they will read.
      */
     void continueWith(Callback<O> callback);
 }

@@ -69,12 +69,16 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     @Override
     public void emit(Object record) {
-        getInvocation().key.operator.output.emit(record);
+        if (!getInvocation().isShadow) {
+            getInvocation().key.operator.output.emit(record);
+        }
     }
 
     @Override
     public <S> void emit(SideOutput<S> tag, S record) {
-        getInvocation().key.operator.output.emit(tag, record);
+        if (!getInvocation().isShadow) {
+            getInvocation().key.operator.output.emit(tag, record);
+        }
     }
 
     private <V> void putValue(State<V> state, V value) {

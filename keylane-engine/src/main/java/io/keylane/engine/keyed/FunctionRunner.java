@@ -54,12 +54,16 @@ final class FunctionRunner {
             try {
                 callback.run(context);
             } catch (Exception exception) {
-                if (!emitDeadLetter(invocation, writeSet, exception)) {
+                if (invocation.isShadow || !emitDeadLetter(invocation, writeSet, exception)) {
                     throw exception;
                 }
             }
         } catch (Throwable exception) {
-            throw invocation.locateException(exception);
+            if (!invocation.isShadow) {
+                throw invocation.locateException(exception);
+            }
+            // The state that a shadow sees lacks the writes of the records before it.
+            invocation.callback = null;
         } finally {
             context.bind(null, null);
             loader.setRunningInvocation(null);

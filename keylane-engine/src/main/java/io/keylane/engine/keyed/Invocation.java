@@ -28,6 +28,9 @@ public final class Invocation {
     /** The storage key of a timer; null for a record. */
     byte @Nullable [] timerKey;
 
+    /** Whether this invocation only warms the cache; see {@link RunAhead}. */
+    boolean isShadow;
+
     /** Whether the timer was deleted after it became due. */
     boolean isCancelled;
 

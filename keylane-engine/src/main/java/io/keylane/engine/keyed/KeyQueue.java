@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The pending records and due timers of one key. It exists only while there are any. */
@@ -15,6 +16,9 @@ final class KeyQueue {
 
     /** Whether the executor's table has the queue. One that empties at once is never added. */
     boolean isRegistered;
+
+    /** Whether the key has waited for a dependent read, so that its blocked records have shadows. */
+    boolean isRunningAhead;
 
     /** The invocation whose first callback has started and whose last has not finished. */
     private @Nullable Invocation owner;
@@ -34,6 +38,12 @@ final class KeyQueue {
             lastRecord.nextRecord = record;
         }
         lastRecord = record;
+    }
+
+    void forEachBlockedRecord(Consumer<Invocation> action) {
+        for (Invocation record = firstRecord; record != null; record = record.nextRecord) {
+            action.accept(record);
+        }
     }
 
     void addTimer(byte[] timerKey, Invocation timer) {

@@ -58,6 +58,7 @@ public final class KeyedExecutor {
     private final Listener listener;
     private final StateLoader loader;
     private final FunctionRunner runner;
+    private final RunAhead runAhead;
     private final Map<Integer, KeyedOperator> operatorsById = new HashMap<>();
     private final Map<OperatorKey, KeyQueue> queues = new HashMap<>();
     private final ArrayDeque<KeyQueue> readyQueues = new ArrayDeque<>();
@@ -85,8 +86,9 @@ public final class KeyedExecutor {
         this.timers = timers;
         this.keyGroupWatermarks = keyGroupWatermarks;
         this.listener = listener;
-        loader = new StateLoader(cache, client, this::scheduleIfNext, listener::handleProgress);
+        loader = new StateLoader(cache, client, this::handleReadsComplete, listener::handleProgress);
         runner = new FunctionRunner(loader, outboxTarget);
+        runAhead = new RunAhead(loader, runner);
     }
 
     public void addOperator(KeyedOperator operator) {
@@ -147,11 +149,12 @@ public final class KeyedExecutor {
         for (int callbackCount = 0; callbackCount < maxCallbackCount && !readyQueues.isEmpty(); ) {
             callbackCount += runQueue(readyQueues.removeFirst());
         }
-        return !readyQueues.isEmpty();
+        boolean hasReadyShadows = runAhead.runReadyShadows(maxCallbackCount);
+        return hasReadyShadows || !readyQueues.isEmpty();
     }
 
     public long getPendingCount() {
-        return pendingCount;
+        return pendingCount + runAhead.getPendingCount();
     }
 
     /** Returns whether every submitted record has finished or waits for a barrier. */
@@ -170,12 +173,13 @@ public final class KeyedExecutor {
     }
 
     public long getPendingBytes() {
-        return pendingCount * INVOCATION_OVERHEAD_BYTES + pendingInputBytes + loader.getFetchBytes();
+        return getPendingCount() * INVOCATION_OVERHEAD_BYTES + pendingInputBytes + loader.getFetchBytes();
     }
 
     /** Estimates the part of the pending bytes that can finish without another barrier. */
     public long getRunnableBytes() {
-        return pendingCount == 0 ? 0 : getPendingBytes() / pendingCount * (pendingCount - heldRecords.size());
+        long count = getPendingCount();
+        return count == 0 ? 0 : getPendingBytes() / count * (count - heldRecords.size());
     }
 
     public long getFinishedRecordCount() {
@@ -215,6 +219,9 @@ public final class KeyedExecutor {
             record.isBlocked = true;
             blockedCount++;
             scheduleIfNext(record);
+            if (queue.isRunningAhead) {
+                runAhead.startShadow(record);
+            }
         } else {
             queue.isScheduled = true;
             runQueue(queue);
@@ -235,6 +242,15 @@ public final class KeyedExecutor {
         loader.awaitReads(timer);
         queue.addTimer(timerKey, timer);
         scheduleIfNext(timer);
+    }
+
+    private void handleReadsComplete(Invocation invocation) {
+        if (invocation.isShadow) {
+            runAhead.handleReadsComplete(invocation);
+            listener.handleProgress();
+        } else {
+            scheduleIfNext(invocation);
+        }
     }
 
     private void scheduleIfNext(Invocation invocation) {
@@ -275,6 +291,10 @@ public final class KeyedExecutor {
                 if (invocation.writeSet == null) {
                     invocation.writeSet = writeSet;
                     spareWriteSet = new WriteSet();
+                }
+                if (invocation.outstandingReadCount > 0 && !queue.isRunningAhead) {
+                    queue.isRunningAhead = true;
+                    queue.forEachBlockedRecord(runAhead::startShadow);
                 }
                 return;
             }

@@ -150,6 +150,29 @@ class TaskStateTest {
     }
 
     @Test
+    void overlapsDependentReadsOfOneKey() {
+        int recordCount = 2000;
+        LambdaFunction<String> function = new LambdaFunction<>(List.of(VALUE, MAP), (event, reader) -> {
+            StateFuture<String> previous = reader.read(VALUE);
+            return first -> {
+                StateFuture<String> entry = first.read(MAP, event.text());
+                first.put(VALUE, event.text());
+                first.continueWith(second -> second.emit(previous.get() + ">" + event.text() + entry.getOrDefault("")));
+            };
+        });
+        TaskScenario scenario = new TaskScenario(function, TaskScenario.DEFAULT_LIMITS, TaskTiming.DEFAULT);
+        IntStream.range(0, recordCount).forEach(number -> scenario.sendEvent("hot", 0, Integer.toString(number)));
+
+        // One read at a time would take about 7 s of simulated time.
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(scenario.outputs)
+                .isEqualTo(IntStream.range(0, recordCount)
+                        .mapToObj(number -> (number == 0 ? "null" : Integer.toString(number - 1)) + ">" + number)
+                        .toList());
+    }
+
+    @Test
     void keepsKeyOrderWithoutStorageLatencyWhileBackpressureToggles() {
         LambdaFunction<String> function = new LambdaFunction<>(List.of(VALUE), (event, reader) -> {
             StateFuture<String> previous = reader.read(VALUE);
