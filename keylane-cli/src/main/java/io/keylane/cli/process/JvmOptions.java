@@ -54,14 +54,25 @@ final class JvmOptions {
         }
         int threadCount =
                 Math.min(MAX_COLLECTOR_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
-        return List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=" + threadCount, "-XX:+UseTransparentHugePages");
+        List<String> options = new ArrayList<>(
+                role == Role.STORAGE
+                        // Flushes keep replacing old objects, and a full collection takes 200 ms
+                        // (journal/storage-cpu.md).
+                        ? List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30")
+                        : List.of("-XX:+UseParallelGC"));
+        options.addAll(List.of("-XX:ParallelGCThreads=" + threadCount, "-XX:+UseTransparentHugePages"));
+        return options;
     }
 
     private static List<String> selectHeap(Role role, Configuration configuration) {
         return switch (role) {
             case COORDINATOR -> List.of("-Xms128m", "-Xmx1g", "-Xmn48m");
             // Beside the cache: staged segments, repair pages and responses.
-            case STORAGE -> sizeHeap(configuration.get(StorageRole.CACHE) + 768 * MEBIBYTE);
+            // G1 needs free regions during its marking, and sizes the young generation for its pause target.
+            case STORAGE ->
+                sizeHeap(configuration.get(StorageRole.CACHE) * 5 / 4 + 640 * MEBIBYTE).stream()
+                        .filter(option -> !option.startsWith("-Xmn"))
+                        .toList();
             // Beside the cache: evicted entries until a full collection, pending records, segments and outboxes.
             case WORKER ->
                 sizeHeap(3 * configuration.get(WorkerConfiguration.STATE_CACHE)
