@@ -20,7 +20,11 @@ public final class FileDisk implements Disk, Closeable {
     /** The JDK copies each heap buffer into a direct buffer of the same size, and caches that per thread. */
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+    /** A direct write waits for the device, which a small append does not repay. */
+    private static final int MIN_DIRECT_BYTES = 64 << 10;
+
     private final Path directory;
+    private final DirectWriter directWriter = new DirectWriter();
     private String openName = "";
     private @Nullable FileChannel openChannel;
 
@@ -60,8 +64,24 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public void appendBytes(String name, byte[] bytes, int length) throws IOException {
         FileChannel channel = getChannel(name);
-        for (int position = 0; position < length; ) {
-            position += channel.write(wrapRange(bytes, position, length));
+        int position = 0;
+        if (length >= MIN_DIRECT_BYTES) {
+            // The partial blocks at both ends go through the page cache, so no block is written in both ways.
+            long fileBytes = channel.size();
+            position = Math.floorMod(-fileBytes, DirectWriter.BLOCK_BYTES);
+            appendRange(channel, bytes, 0, position);
+            int directBytes = (length - position) & -DirectWriter.BLOCK_BYTES;
+            if (directWriter.tryWriteBlocks(
+                    directory.resolve(name), fileBytes + position, bytes, position, directBytes)) {
+                position += directBytes;
+            }
+        }
+        appendRange(channel, bytes, position, length);
+    }
+
+    private static void appendRange(FileChannel channel, byte[] bytes, int start, int end) throws IOException {
+        for (int position = start; position < end; ) {
+            position += channel.write(wrapRange(bytes, position, end));
         }
     }
 
@@ -93,8 +113,8 @@ public final class FileDisk implements Disk, Closeable {
     public void close() throws IOException {
         FileChannel channel = openChannel;
         openChannel = null;
-        if (channel != null) {
-            channel.close();
+        try (channel) {
+            directWriter.close();
         }
     }
 
