@@ -29,6 +29,9 @@ public interface StateStore extends AutoCloseable {
      */
     void applySegment(long shard, ShardPosition position, byte[] entries);
 
+    /** A hint that segments for {@code shards} follow, so that the store can load their structures together. */
+    default void prefetchShards(long[] shards) {}
+
     /** Starts to make all current positions durable, without waiting. */
     void requestFlush();
 

@@ -107,6 +107,7 @@ public final class ReadService {
         int remainingCount = countReads(reads);
         boolean isFenced = job.getProgress().isFenced(recipient.client().attempt());
         boolean isRefused = isFenced || responder.isOverloaded();
+        boolean mayWait = mayWait(arrivalNanos);
         ByteWriter refusedIds = new ByteWriter(0);
         ByteWriter waitingReads = new ByteWriter(0);
         KeyReadTask task = null;
@@ -117,7 +118,7 @@ public final class ReadService {
             int keyLength = reader.readVarInt();
             int keyOffset = reader.skipBytes(keyLength);
             Availability availability =
-                    isRefused ? Availability.UNAVAILABLE : findAvailability(job, shard, floor, arrivalNanos);
+                    isRefused ? Availability.UNAVAILABLE : findAvailability(job, shard, floor, mayWait);
             if (shard != null && availability == Availability.READY) {
                 if (task == null) {
                     int capacity = Math.min(remainingCount, MAX_TASK_KEY_COUNT);
@@ -159,7 +160,7 @@ public final class ReadService {
         }
         Availability availability = request.isPinned()
                 ? findPinAvailability(job, request, arrivalNanos)
-                : findAvailability(job, job.findShard(request.shard()), request.floor(), arrivalNanos);
+                : findAvailability(job, job.findShard(request.shard()), request.floor(), mayWait(arrivalNanos));
         if (availability == Availability.UNAVAILABLE || responder.isOverloaded()) {
             context.sendMessage(senderName, Refusals.createRefusal(request, Status.UNAVAILABLE));
         } else if (availability == Availability.APPLYING) {
@@ -175,12 +176,12 @@ public final class ReadService {
         }
     }
 
-    private Availability findAvailability(
-            JobReplica job, @Nullable ShardReplica shard, CheckpointId floor, long arrivalNanos) {
+    private static Availability findAvailability(
+            JobReplica job, @Nullable ShardReplica shard, CheckpointId floor, boolean mayWait) {
         if (shard != null && shard.isReadable(floor, job.getProgress().getPublishedEpoch())) {
             return Availability.READY;
         }
-        return shard != null && job.isServing(shard) && !floor.isAfter(shard.getCommitted()) && mayWait(arrivalNanos)
+        return shard != null && job.isServing(shard) && !floor.isAfter(shard.getCommitted()) && mayWait
                 ? Availability.APPLYING
                 : Availability.UNAVAILABLE;
     }

@@ -27,6 +27,8 @@ public final class LogTrimmer {
     private final StorageSettings.Log settings;
     private final Map<String, Lease> leases = new TreeMap<>();
     private boolean isPolling;
+    private long nextPollNanos;
+    private long nextPollBytes;
     private long deletedBytes;
     private long nextFlushBytes;
 
@@ -35,6 +37,7 @@ public final class LogTrimmer {
         this.job = job;
         this.log = job.getLog();
         this.settings = context.getSettings().log();
+        this.nextPollNanos = context.getNanos();
     }
 
     /** Keeps the segments after {@code afterEpoch} for a peer under repair, and ends the holder's earlier lease. */
@@ -44,11 +47,16 @@ public final class LogTrimmer {
 
     /** Called periodically. */
     public void trimLog() {
+        long appendedBytes = deletedBytes + getWeightBytes();
+        // A poll visits every shard, so it waits until time has passed or the log has grown.
+        boolean isDue = context.getNanos() - nextPollNanos >= 0 || appendedBytes >= nextPollBytes;
         boolean isLarge = getWeightBytes() > Math.min(getRetainedBytes(), settings.flushBytes());
-        if (isPolling || !isLarge || log.getFiles().size() < 2) {
+        if (isPolling || !isDue || !isLarge || log.getFiles().size() < 2) {
             return;
         }
         isPolling = true;
+        nextPollBytes = appendedBytes + settings.fileBytes() / 2;
+        nextPollNanos = context.getNanos() + context.getSettings().repair().lagNanos();
         long generation = job.getGeneration();
         List<ShardReplica> unflushedShards = job.getShards().stream()
                 .filter(shard -> shard.state == ShardReplica.State.LIVE && shard.applied.isAfter(shard.durable))

@@ -8,6 +8,7 @@ import io.keylane.storage.log.SegmentLog;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.store.StoreException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
  */
 public final class SegmentApplier {
     private static final long MAX_BATCH_BYTES = 8 << 20;
+    private static final int PREFETCH_SHARD_COUNT = 32;
 
     private record QueuedSegment(StagedSegment segment, long generation) {
         boolean isCurrent() {
@@ -133,8 +135,14 @@ public final class SegmentApplier {
     private BatchResult applyBatch(List<QueuedSegment> batch, List<CheckpointId> pinned) {
         BatchResult result = new BatchResult(new BitSet(), new ArrayList<>());
         LogReader reader = new LogReader(context);
-        for (QueuedSegment queued : batch) {
-            StagedSegment segment = queued.segment;
+        long[] storeShards = new long[batch.size()];
+        Arrays.setAll(storeShards, index -> batch.get(index).segment.shard().getStoreShard());
+        for (int index = 0; index < batch.size(); index++) {
+            if (index % PREFETCH_SHARD_COUNT == 0) {
+                int end = Math.min(batch.size(), index + PREFETCH_SHARD_COUNT);
+                context.getStore().prefetchShards(Arrays.copyOfRange(storeShards, index, end));
+            }
+            StagedSegment segment = batch.get(index).segment;
             ShardReplica shard = segment.shard();
             if (result.damagedShards.get(shard.getIndex()) || !tryApplySegment(segment, reader)) {
                 result.damagedShards.set(shard.getIndex());

@@ -40,9 +40,11 @@ public final class CursorMerger {
         while (cursors[age].advance()) {
             SortedCursor moving = cursors[age];
             int comparison = -1;
+            if (cursors.length > 1) {
+                moving.loadKeyPrefix();
+            }
             while (slot + 1 < order.length) {
-                comparison =
-                        -cursors[order[slot + 1]].compareKeyTo(moving.keyArray, moving.keyOffset, moving.keyLength);
+                comparison = moving.compareLoadedKeyTo(cursors[order[slot + 1]]);
                 if (comparison <= 0) {
                     break;
                 }

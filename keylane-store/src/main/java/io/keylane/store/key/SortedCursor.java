@@ -12,6 +12,12 @@ public abstract class SortedCursor {
     protected int cellOffset;
     protected int cellLength;
 
+    /** The first 24 bytes of the key, padded with zeros, with inverted sign bits. They decide most comparisons. */
+    private long firstWord;
+
+    private long secondWord;
+    private long thirdWord;
+
     /** Moves to the next entry, and returns whether there is one. */
     public abstract boolean advance();
 
@@ -20,6 +26,34 @@ public abstract class SortedCursor {
 
     public final int compareKeyTo(byte[] key, int offset, int length) {
         return Keys.compareKeys(keyArray, keyOffset, keyLength, key, offset, length);
+    }
+
+    final void loadKeyPrefix() {
+        firstWord = readPrefixWord(0);
+        secondWord = readPrefixWord(Long.BYTES);
+        thirdWord = readPrefixWord(2 * Long.BYTES);
+    }
+
+    private long readPrefixWord(int index) {
+        int length = keyLength - index;
+        long word = length >= Long.BYTES
+                ? Keys.readLong(keyArray, keyOffset + index)
+                : Keys.readPaddedLong(keyArray, keyOffset + index, Math.max(0, length));
+        return word ^ Long.MIN_VALUE;
+    }
+
+    /** Requires {@link #loadKeyPrefix} for the current keys of both cursors. */
+    final int compareLoadedKeyTo(SortedCursor other) {
+        if (firstWord != other.firstWord) {
+            return firstWord < other.firstWord ? -1 : 1;
+        }
+        if (secondWord != other.secondWord) {
+            return secondWord < other.secondWord ? -1 : 1;
+        }
+        if (thirdWord != other.thirdWord) {
+            return thirdWord < other.thirdWord ? -1 : 1;
+        }
+        return compareKeyTo(other.keyArray, other.keyOffset, other.keyLength);
     }
 
     public final boolean isTombstone() {

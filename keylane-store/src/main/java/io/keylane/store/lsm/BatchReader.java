@@ -4,6 +4,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.store.ReadBatch;
 import io.keylane.store.memtable.Memtable;
+import io.keylane.store.run.FilterProbes;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunLookups;
 import java.util.Arrays;
@@ -15,7 +16,7 @@ import java.util.Arrays;
  * together, in a short loop whose iterations are independent, and the processor overlaps their misses.
  */
 final class BatchReader {
-    private static final int GROUP_SIZE = 32;
+    private static final int GROUP_SIZE = 64;
 
     private final long[] hashes = new long[GROUP_SIZE];
     private final ShardView[] views = new ShardView[GROUP_SIZE];
@@ -23,6 +24,7 @@ final class BatchReader {
     /** Bit {@code i} is set if the filter of run {@code i} matches. Runs from the 64th on are not tested in advance. */
     private final long[] candidateRuns = new long[GROUP_SIZE];
 
+    private final FilterProbes probes = new FilterProbes();
     private final RunLookups lookups = new RunLookups(GROUP_SIZE);
 
     /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
@@ -74,28 +76,22 @@ final class BatchReader {
         }
         for (int index = 0; index < count; index++) {
             Memtable[] memtables = views[index].memtables();
-            sum += memtables.length == 0 ? 0 : memtables[0].prefetchSlot(hashes[index]);
+            sum += memtables.length == 0 ? 0 : memtables[0].prefetchIndexHeader();
+        }
+        for (int index = 0; index < count; index++) {
+            for (Memtable memtable : views[index].memtables()) {
+                sum += memtable.prefetchSlot(hashes[index]);
+            }
         }
         prefetchSink = sum;
     }
 
     private void queryFilters(int count) {
-        long sum = 0;
+        Run[][] runsByKey = new Run[count][];
         for (int index = 0; index < count; index++) {
-            for (Run run : views[index].runs()) {
-                sum += run.prefetchFilterHeader();
-            }
+            runsByKey[index] = views[index].runs();
         }
-        prefetchSink = sum;
-        for (int index = 0; index < count; index++) {
-            Run[] runs = views[index].runs();
-            long candidates = 0;
-            for (int age = 0; age < Math.min(runs.length, Long.SIZE); age++) {
-                long missingBits = runs[age].getMissingFilterBits(hashes[index]);
-                candidates |= (~(missingBits | -missingBits) >>> (Long.SIZE - 1)) << age;
-            }
-            candidateRuns[index] = candidates;
-        }
+        prefetchSink = probes.queryFilters(runsByKey, hashes, candidateRuns);
     }
 
     /** Finds each key's block in its newest candidate run, and prefetches its memtable entry. */

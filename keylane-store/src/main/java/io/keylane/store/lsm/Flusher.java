@@ -56,7 +56,7 @@ final class Flusher {
         Run run = merger.mergeSources(
                 shard,
                 sources,
-                memtable.getSize().keyCount(),
+                memtable.countKeys(),
                 shard.view.runs(),
                 sealed.position().watermark());
         try (var unused = lock.acquire()) {

@@ -133,6 +133,11 @@ public final class LsmStateStore implements StateStore {
     }
 
     @Override
+    public void prefetchShards(long[] shardIds) {
+        writeBuffer.prefetchMemtables(shardIds);
+    }
+
+    @Override
     public void requestFlush() {
         flusher.requestFlush();
     }

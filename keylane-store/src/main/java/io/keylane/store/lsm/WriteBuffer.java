@@ -34,11 +34,36 @@ final class WriteBuffer {
     private long activeBytes;
     private long sealedBytes;
 
+    /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     WriteBuffer(StoreContext context) {
         this.context = context;
         lock = context.lock();
         chunks = context.budget().createChunkPool();
         stallSeconds = context.meters().counter("keylane.store.write.stall.seconds");
+    }
+
+    /** Overlaps the cache misses that appends to these shards would take one after another. Needs no lock. */
+    void prefetchMemtables(long[] shardIds) {
+        Memtable[] memtables = new Memtable[shardIds.length];
+        int count = 0;
+        for (long shardId : shardIds) {
+            Shard shard = context.shards().findShard(shardId);
+            Memtable memtable = shard == null ? null : shard.activeMemtable;
+            if (memtable != null) {
+                memtables[count++] = memtable;
+            }
+        }
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += memtables[index].getMemoryBytes();
+        }
+        for (int index = 0; index < count; index++) {
+            sum += memtables[index].prefetchAppendPosition();
+        }
+        prefetchSink = sum;
     }
 
     /** Waits while the budget is exceeded, so the memtables exceed it by at most one segment. */

@@ -2,25 +2,36 @@ package io.keylane.store.memtable;
 
 import java.util.Arrays;
 
-/** The address and partition of each entry of a memtable, oldest first. One thread appends; any reads what is published. */
+/**
+ * A descriptor of each entry of a memtable, oldest first. One thread appends; any reads what is published.
+ *
+ * <pre>
+ * descriptor: the high 29 bits of the key's hash, partition (3 bits), address (32 bits)
+ * </pre>
+ */
 final class AppendOrder {
-    private volatile int[] addresses = {};
-    private volatile byte[] partitions = {};
+    static final int PARTITION_COUNT = 8;
+    static final long HASH_MASK = (long) -PARTITION_COUNT << Integer.SIZE;
+
+    private volatile long[] descriptors = {};
     private volatile int publishedCount;
+
+    /** Returns the descriptor of an entry at address 0. */
+    static long createDescriptor(long hash, int partition) {
+        return (hash & HASH_MASK) | ((long) partition << Integer.SIZE);
+    }
 
     void ensureCapacity(int additionalCount) {
         int requiredLength = publishedCount + additionalCount;
-        if (requiredLength > addresses.length) {
-            int length = Math.max(requiredLength, addresses.length + addresses.length / 2);
-            addresses = Arrays.copyOf(addresses, length);
-            partitions = Arrays.copyOf(partitions, length);
+        if (requiredLength > descriptors.length) {
+            descriptors =
+                    Arrays.copyOf(descriptors, Math.max(requiredLength, descriptors.length + descriptors.length / 2));
         }
     }
 
-    void appendEntries(int[] newAddresses, byte[] newPartitions, int count) {
+    void appendEntries(long[] newDescriptors, int count) {
         int start = publishedCount;
-        System.arraycopy(newAddresses, 0, addresses, start, count);
-        System.arraycopy(newPartitions, 0, partitions, start, count);
+        System.arraycopy(newDescriptors, 0, descriptors, start, count);
         publishedCount = start + count;
     }
 
@@ -28,20 +39,32 @@ final class AppendOrder {
         return publishedCount;
     }
 
-    /** Returns the addresses of the entries {@code [start, end)} that are in {@code partition}. */
-    int[] selectAddresses(int partition, int start, int end) {
-        int[] allAddresses = addresses;
-        byte[] allPartitions = partitions;
+    /** The array holds at least the entries that were published before this call. */
+    long[] getDescriptors() {
+        return descriptors;
+    }
+
+    /** Returns the index of the last descriptor before {@code end} that matches {@code hash}, or -1. */
+    static int findLastMatch(long[] descriptors, int end, long hash) {
+        long maskedHash = hash & HASH_MASK;
+        for (int index = end - 1; index >= 0; index--) {
+            if ((descriptors[index] & HASH_MASK) == maskedHash) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    /** Stores the addresses of the entries {@code [start, end)} that are in {@code partition}, and returns their count. */
+    int selectAddresses(int partition, int start, int end, int[] addresses) {
+        long[] allDescriptors = descriptors;
         int count = 0;
         for (int index = start; index < end; index++) {
-            count += countMatch(allPartitions[index], partition);
+            long descriptor = allDescriptors[index];
+            addresses[count] = (int) descriptor;
+            count += countMatch((int) (descriptor >>> Integer.SIZE) & (PARTITION_COUNT - 1), partition);
         }
-        int[] selected = new int[count];
-        for (int index = start, selectedCount = 0; selectedCount < count; index++) {
-            selected[selectedCount] = allAddresses[index];
-            selectedCount += countMatch(allPartitions[index], partition);
-        }
-        return selected;
+        return count;
     }
 
     /** Returns 1 if the arguments are equal and otherwise 0, without a branch, which would be unpredictable. */
@@ -50,6 +73,6 @@ final class AppendOrder {
     }
 
     long getMemoryBytes() {
-        return (Integer.BYTES + 1L) * addresses.length;
+        return (long) Long.BYTES * descriptors.length;
     }
 }

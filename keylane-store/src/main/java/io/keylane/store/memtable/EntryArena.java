@@ -24,12 +24,12 @@ final class EntryArena {
         offsetBits = Integer.numberOfTrailingZeros(pool.getChunkBytes());
     }
 
-    /** Copies consecutive entries that end at {@code endOffsets}, and stores their addresses. */
-    void appendEntries(byte[] source, int[] endOffsets, int count, int[] addresses) {
+    /** Copies consecutive entries that end at {@code endOffsets}, and adds their addresses to {@code descriptors}. */
+    void appendEntries(byte[] source, int[] endOffsets, int count, long[] descriptors) {
         for (int index = 0, offset = 0; index < count; ) {
             int length = endOffsets[index] - offset;
             if (length > remainingBytes && length > pool.getChunkBytes() / 4) {
-                addresses[index] = addChunk(Arrays.copyOfRange(source, offset, offset + length));
+                descriptors[index] += addChunk(Arrays.copyOfRange(source, offset, offset + length));
                 offset = endOffsets[index++];
                 continue;
             }
@@ -39,7 +39,7 @@ final class EntryArena {
             }
             int start = offset;
             for (; index < count && endOffsets[index] - start <= remainingBytes; offset = endOffsets[index++]) {
-                addresses[index] = nextAddress + offset - start;
+                descriptors[index] += nextAddress + offset - start;
             }
             System.arraycopy(source, start, getChunk(nextAddress), getOffset(nextAddress), offset - start);
             nextAddress += offset - start;
@@ -110,6 +110,20 @@ final class EntryArena {
         byte[] chunk = getChunk(address);
         return (long) chunk[getOffset(address)]
                 + chunk[Math.min(chunk.length - 1, getOffset(address) + CACHE_LINE_BYTES)];
+    }
+
+    /** The caller must consume the result. */
+    long prefetchAppendPosition() {
+        return remainingBytes == 0 ? 0 : prefetchEntry(nextAddress);
+    }
+
+    /** Loads the entries at {@code addresses[start..end)}. The caller must consume the result. */
+    long prefetchEntries(int[] addresses, int start, int end) {
+        long sum = 0;
+        for (int index = start; index < end; index++) {
+            sum += prefetchEntry(addresses[index]);
+        }
+        return sum;
     }
 
     /** The caller must consume the result. */

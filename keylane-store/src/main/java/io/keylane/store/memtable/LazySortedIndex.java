@@ -24,9 +24,8 @@ final class LazySortedIndex {
     /** Returns the address of the newest entry of each key, in key order. */
     synchronized int[] getSortedAddresses() {
         int publishedCount = appendOrder.getPublishedCount();
-        int[] additions = appendOrder.selectAddresses(partition, consumedCount, publishedCount);
-        if (additions.length > 0) {
-            int[] sortedAdditions = KeySorter.sortDistinct(arena, additions);
+        int[] sortedAdditions = KeySorter.sortDistinct(arena, appendOrder, partition, consumedCount, publishedCount);
+        if (sortedAdditions.length > 0) {
             sorted = sorted.length == 0 ? sortedAdditions : mergeAdditions(sortedAdditions);
         }
         consumedCount = publishedCount;

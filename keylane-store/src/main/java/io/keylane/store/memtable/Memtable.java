@@ -6,39 +6,55 @@ import io.keylane.protocol.format.EntryCursor;
 import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The entries that one shard received since its last flush, with a hash index for lookups. The key order is computed
- * only on demand, separately for each first key byte, so a scan of timers or of one state sorts nothing else.
+ * The entries that one shard received since its last flush. Both indexes are built only on demand:
+ *
+ * <ul>
+ *   <li>A lookup searches the hashes of all entries, until these searches have cost as much as a hash index would. A
+ *       replica that gets only hedged reads thus builds none.
+ *   <li>The key order is computed separately for each first key byte, so a scan of timers or of one state sorts nothing
+ *       else.
+ * </ul>
  *
  * <p>One thread at a time appends. Any thread may read concurrently, until {@link #recycleMemory}.
  */
 public final class Memtable {
     /** First key bytes from this number minus one on share the last partition. */
-    private static final int PARTITION_COUNT = 8;
+    private static final int PARTITION_COUNT = AppendOrder.PARTITION_COUNT;
 
+    /** The number of hashes that a search compares in the time that indexing one entry takes. */
+    private static final int INDEXING_COST = 64;
+
+    /** Bounds the time of one search. */
+    private static final int MAX_UNINDEXED_ENTRY_COUNT = 1 << 15;
+
+    private static final int PREFETCH_ENTRY_COUNT = 64;
     private static final int FIXED_MEMORY_BYTES = 640;
 
     private final EntryArena arena;
-    private final HashIndex hashIndex;
     private final AppendOrder appendOrder = new AppendOrder();
     private final LazySortedIndex[] partitions = new LazySortedIndex[PARTITION_COUNT];
     private final Size expectedSize;
+    private volatile @Nullable HashIndex hashIndex;
+
+    /** A hint for the appending thread, so races are harmless. */
+    private long searchedHashCount;
 
     /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    /** The number of distinct keys, and of entries. */
-    public record Size(int keyCount, int entryCount) {
+    /** The number of hashes in the hash index, which is 0 without one, and of entries. */
+    public record Size(int hashCount, int entryCount) {
         public static final Size ZERO = new Size(0, 0);
     }
 
-    /** The first entry allocates the indexes for somewhat more than {@code expectedSize}, because growing is costly. */
+    /** Arrays are allocated for somewhat more than {@code expectedSize}, because growing is costly. */
     public Memtable(ChunkPool pool, Size expectedSize) {
         this.expectedSize = expectedSize;
         arena = new EntryArena(pool);
-        hashIndex = new HashIndex(arena);
         Arrays.setAll(partitions, index -> new LazySortedIndex(arena, appendOrder, index));
     }
 
@@ -46,29 +62,26 @@ public final class Memtable {
     public void appendSegment(byte[] entries, ParsedSegment segment) {
         int count = segment.entryCount;
         if (count > 0 && appendOrder.getPublishedCount() == 0) {
-            hashIndex.ensureCapacity(expectedSize.keyCount() + expectedSize.keyCount() / 4);
             appendOrder.ensureCapacity(expectedSize.entryCount() + expectedSize.entryCount() / 4);
         }
-        hashIndex.ensureCapacity(count);
         appendOrder.ensureCapacity(count);
-        prefetchSink = prefetchKeys(segment.hashes, count);
-        arena.appendEntries(entries, segment.endOffsets, count, segment.addresses);
-        for (int index = 0; index < count; index++) {
-            hashIndex.putAddress(segment.hashes[index], segment.addresses[index]);
+        arena.appendEntries(entries, segment.endOffsets, count, segment.descriptors);
+        appendOrder.appendEntries(segment.descriptors, count);
+        HashIndex index = hashIndex;
+        int totalCount = appendOrder.getPublishedCount();
+        if (index != null) {
+            index.addEntries(segment.descriptors, count);
+        } else if (searchedHashCount > (long) INDEXING_COST * totalCount || totalCount > MAX_UNINDEXED_ENTRY_COUNT) {
+            index = new HashIndex();
+            index.ensureCapacity(expectedSize.hashCount() + expectedSize.hashCount() / 4);
+            index.addEntries(appendOrder.getDescriptors(), totalCount);
+            hashIndex = index;
         }
-        appendOrder.appendEntries(segment.addresses, segment.partitions, count);
     }
 
-    /** These independent loads overlap their cache misses, which the insertions would take one after another. */
-    private long prefetchKeys(long[] hashes, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += hashIndex.prefetchSlot(hashes[index]);
-        }
-        for (int index = 0; index < count; index++) {
-            sum += hashIndex.prefetchEntry(hashes[index]);
-        }
-        return sum;
+    /** For the appending thread, which must consume the result. */
+    public long prefetchAppendPosition() {
+        return arena.prefetchAppendPosition();
     }
 
     /** Loads all entries into the CPU cache in address order, before a flush reads them in key order. */
@@ -76,19 +89,28 @@ public final class Memtable {
         prefetchSink = arena.prefetchChunks();
     }
 
-    /** The first of two steps that load what {@link #readCell} needs. The caller must consume the result. */
-    public long prefetchSlot(long hash) {
-        return hashIndex.prefetchSlot(hash);
+    /** The first of three steps that load what {@link #readCell} needs. The caller must consume the result. */
+    public long prefetchIndexHeader() {
+        HashIndex index = hashIndex;
+        return index == null ? 0 : index.getMemoryBytes();
     }
 
     /** The second step. */
+    public long prefetchSlot(long hash) {
+        HashIndex index = hashIndex;
+        return index == null ? 0 : index.prefetchSlot(hash);
+    }
+
+    /** The third step. */
     public long prefetchEntry(long hash) {
-        return hashIndex.prefetchEntry(hash);
+        HashIndex index = hashIndex;
+        int address = index == null ? HashIndex.ABSENT : index.findAddress(hash);
+        return address == HashIndex.ABSENT ? 0 : arena.prefetchEntry(address);
     }
 
     /** Appends the key's cell, which may be a tombstone, and returns whether there is one. */
     public boolean readCell(long hash, byte[] key, int offset, int length, ByteWriter cells) {
-        int address = hashIndex.findAddress(hash, key, offset, length);
+        int address = findAddress(hash, key, offset, length);
         if (address == HashIndex.ABSENT) {
             return false;
         }
@@ -97,6 +119,32 @@ public final class Memtable {
         entry.readEntry(reader);
         cells.writeBytes(reader.getArray(), entry.getCellOffset(), entry.getCellLength());
         return true;
+    }
+
+    private int findAddress(long hash, byte[] key, int offset, int length) {
+        HashIndex index = hashIndex;
+        if (index != null) {
+            int address = index.findAddress(hash);
+            if (address == HashIndex.ABSENT || arena.compareKey(address, key, offset, length) == 0) {
+                return address;
+            }
+        }
+        // There is no index, or another key has the same hash bits.
+        int entryCount = appendOrder.getPublishedCount();
+        long[] descriptors = appendOrder.getDescriptors();
+        int match = entryCount;
+        do {
+            match = AppendOrder.findLastMatch(descriptors, match, hash);
+        } while (match >= 0 && arena.compareKey((int) descriptors[match], key, offset, length) != 0);
+        searchedHashCount += entryCount - match;
+        return match < 0 ? HashIndex.ABSENT : (int) descriptors[match];
+    }
+
+    /** Sorts all entries, and returns the number of distinct keys. */
+    public int countKeys() {
+        return Arrays.stream(partitions)
+                .mapToInt(partition -> partition.getSortedAddresses().length)
+                .sum();
     }
 
     /** Returns the entries from {@code fromKey} on. Those from {@code toKey} on, unless it is empty, may be omitted. */
@@ -111,16 +159,18 @@ public final class Memtable {
 
     /** For the appending thread, or after the last append. */
     public Size getSize() {
-        return new Size(hashIndex.getKeyCount(), appendOrder.getPublishedCount());
+        HashIndex index = hashIndex;
+        return new Size(index == null ? 0 : index.getHashCount(), appendOrder.getPublishedCount());
     }
 
     /** Includes the key order, as if all partitions were sorted. For the appending thread, or after the last append. */
     public long getMemoryBytes() {
+        HashIndex index = hashIndex;
         return FIXED_MEMORY_BYTES
                 + arena.getAllocatedBytes()
-                + hashIndex.getMemoryBytes()
+                + (index == null ? 0 : index.getMemoryBytes())
                 + appendOrder.getMemoryBytes()
-                + (long) Integer.BYTES * hashIndex.getKeyCount();
+                + (long) Integer.BYTES * appendOrder.getPublishedCount();
     }
 
     public void recycleMemory() {
@@ -163,6 +213,10 @@ public final class Memtable {
                 }
                 addresses = partitions[++partition].getSortedAddresses();
                 nextIndex = 0;
+            }
+            if (nextIndex % PREFETCH_ENTRY_COUNT == 0) {
+                prefetchSink = arena.prefetchEntries(
+                        addresses, nextIndex, Math.min(addresses.length, nextIndex + PREFETCH_ENTRY_COUNT));
             }
             entry.readEntry(arena.openEntry(addresses[nextIndex++], reader));
             keyArray = reader.getArray();

@@ -15,11 +15,9 @@ public final class ParsedSegment {
 
     int entryCount;
     int[] endOffsets = new int[INITIAL_CAPACITY];
-    long[] hashes = new long[INITIAL_CAPACITY];
-    byte[] partitions = new byte[INITIAL_CAPACITY];
 
-    /** Scratch space for {@link Memtable#appendSegment}. */
-    int[] addresses = new int[INITIAL_CAPACITY];
+    /** {@link Memtable#appendSegment} adds the addresses. */
+    long[] descriptors = new long[INITIAL_CAPACITY];
 
     public ParsedSegment(KeyHasher hasher) {
         this.hasher = hasher;
@@ -27,27 +25,25 @@ public final class ParsedSegment {
 
     /** Replaces the contents with those of {@code entries}. */
     public void parseEntries(byte[] entries) {
-        if (hashes.length > MAX_RETAINED_CAPACITY) {
+        if (descriptors.length > MAX_RETAINED_CAPACITY) {
             resizeArrays(INITIAL_CAPACITY);
         }
         int count = 0;
         for (ByteReader reader = new ByteReader(entries); reader.getRemainingBytes() > 0; count++) {
-            if (count == hashes.length) {
+            if (count == descriptors.length) {
                 resizeArrays(2 * count);
             }
             cursor.readEntry(reader);
             endOffsets[count] = reader.getPosition();
-            hashes[count] = hasher.hashKey(entries, cursor.getKeyOffset(), cursor.getKeyLength());
-            partitions[count] =
-                    (byte) (cursor.getKeyLength() == 0 ? 0 : Memtable.getPartition(entries[cursor.getKeyOffset()]));
+            descriptors[count] = AppendOrder.createDescriptor(
+                    hasher.hashKey(entries, cursor.getKeyOffset(), cursor.getKeyLength()),
+                    cursor.getKeyLength() == 0 ? 0 : Memtable.getPartition(entries[cursor.getKeyOffset()]));
         }
         entryCount = count;
     }
 
     private void resizeArrays(int capacity) {
         endOffsets = Arrays.copyOf(endOffsets, capacity);
-        addresses = new int[capacity];
-        hashes = Arrays.copyOf(hashes, capacity);
-        partitions = Arrays.copyOf(partitions, capacity);
+        descriptors = Arrays.copyOf(descriptors, capacity);
     }
 }

@@ -48,7 +48,12 @@ final class BloomFilter {
         return (getMask(hash) & ~words[index]) | (getMask(hash >>> (3 * INDEX_BITS)) & ~words[index + 1]);
     }
 
-    private int getWordIndex(long hash) {
+    /** Loads the words at a {@link #getWordIndex word index} into the CPU cache. The caller must consume the result. */
+    long prefetchWords(int index) {
+        return words[index] + words[index + 1];
+    }
+
+    int getWordIndex(long hash) {
         return 2 * (int) (((hash >>> Integer.SIZE) * blockCount) >>> Integer.SIZE);
     }
 

@@ -59,9 +59,8 @@ public final class Run {
         return filter.getMissingBits(hash);
     }
 
-    /** Loads the objects that {@link #getMissingFilterBits} passes. The caller must consume the result. */
-    public long prefetchFilterHeader() {
-        return filter.getWordCount();
+    BloomFilter getFilter() {
+        return filter;
     }
 
     Table findTable(byte[] key, int offset, int length) {

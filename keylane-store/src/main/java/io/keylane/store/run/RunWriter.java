@@ -26,6 +26,11 @@ public final class RunWriter {
     private final SparseIndex.Builder tableIndex = new SparseIndex.Builder();
     private final SparseIndex.Builder blockIndex = new SparseIndex.Builder();
     private final RunStatistics.Builder statistics = new RunStatistics.Builder();
+
+    /** Hashes enter the filter in groups, so that their cache misses overlap. */
+    private final long[] pendingHashes = new long[256];
+
+    private int pendingHashCount;
     private byte[] previousKey = new byte[64];
     private int previousKeyLength;
     private int blockStart;
@@ -82,10 +87,18 @@ public final class RunWriter {
         }
         System.arraycopy(key, offset, previousKey, 0, length);
         previousKeyLength = length;
-        if (filter != null) {
-            filter.addHash(hash);
+        pendingHashes[pendingHashCount++] = hash;
+        if (pendingHashCount == pendingHashes.length) {
+            addPendingHashes();
         }
         return start;
+    }
+
+    private void addPendingHashes() {
+        for (int index = 0; filter != null && index < pendingHashCount; index++) {
+            filter.addHash(pendingHashes[index]);
+        }
+        pendingHashCount = 0;
     }
 
     private void writeHeader(int sharedLength, int suffixLength, int cellLength) {
@@ -140,6 +153,7 @@ public final class RunWriter {
             return null;
         }
         finishTable();
+        addPendingHashes();
         RunStatistics runStatistics = statistics.build();
         BloomFilter finalFilter = filter == null
                 ? BloomFilter.MATCH_ALL
