@@ -24,10 +24,10 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
             "send.buffer.bytes", "-1",
             "enable.metrics.push", "false");
 
-    /** The broker answers a fetch when it has 1 MiB or after 10 ms, so the cost per fetch is paid 100 times per second. */
+    /** The broker answers a fetch when it has 1 MiB or after 20 ms, so the cost per fetch is paid 50 times per second. */
     private static final Map<String, String> CONSUMER_DEFAULTS = Map.of(
             "fetch.min.bytes", "1048576",
-            "fetch.max.wait.ms", "10",
+            "fetch.max.wait.ms", "20",
             "fetch.max.bytes", "8388608",
             "max.poll.records", "4096");
 

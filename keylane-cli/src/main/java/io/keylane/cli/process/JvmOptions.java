@@ -37,6 +37,9 @@ final class JvmOptions {
         if (node.role() == Role.COORDINATOR) {
             // Saves a third of a coordinator's CPU time (journal/raft-transport.md).
             options.add("-XX:TieredStopAtLevel=1");
+        } else {
+            // Less inlining halves the compiler's CPU time and shortens each recompilation (journal/worker-cpu.md).
+            options.addAll(List.of("-XX:InlineSmallCode=800", "-XX:FreqInlineSize=120"));
         }
         if (userOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(selectCollector(node.role()));

@@ -90,7 +90,7 @@ public final class Epoch {
         return next;
     }
 
-    void setNext(Epoch epoch) {
+    void setNext(@Nullable Epoch epoch) {
         next = epoch;
     }
 }

@@ -96,7 +96,10 @@ public final class EpochQueue {
         boolean isAnyStaged = oldestEpoch.isDrained();
         while (oldestEpoch.isDrained()) {
             stageEpoch(oldestEpoch);
-            oldestEpoch = Objects.requireNonNull(oldestEpoch.getNext());
+            Epoch stagedEpoch = oldestEpoch;
+oldestEpoch = Objects.requireNonNull(stagedEpoch.getNext());
+// A dead epoch in the old generation would otherwise keep all later ones alive until a full collection.
+stagedEpoch.setNext(null);
         }
         return isAnyStaged;
     }

@@ -22,7 +22,7 @@ public record ExchangeSettings(
     public static final ExchangeSettings DEFAULT = new ExchangeSettings(
             4 << 20,
             1 << 20,
-            Duration.ofMillis(2).toNanos(),
+            Duration.ofMillis(4).toNanos(),
             Duration.ofMillis(20).toNanos(),
             Duration.ofMillis(100).toNanos(),
             Duration.ofMillis(500).toNanos());

@@ -21,6 +21,6 @@ public record TaskLimits(
         long prefetchWindowNanos) {
     /** Returns the default limits for a cache budget. */
     public static TaskLimits createDefault(long stateCacheBytes) {
-        return new TaskLimits(stateCacheBytes, 16 << 20, 16 << 20, 2 << 20, 10_000, 2_000_000, 15_000_000);
+        return new TaskLimits(stateCacheBytes, 16 << 20, 16 << 20, 2 << 20, 2_500, 4_000_000, 16_000_000);
     }
 }
