@@ -33,6 +33,11 @@ final class TestBroker implements AutoCloseable {
 
     /** Starts a new cluster if {@code controller} is null, and otherwise joins its cluster. */
     TestBroker(Path directory, TestBroker controller) throws IOException {
+        this(directory, controller, Map.of());
+    }
+
+    TestBroker(Path directory, TestBroker controller, Map<String, String> extraProperties) throws IOException {
+        properties.putAll(extraProperties);
         boolean isController = controller == null;
         controllerAddress = isController ? findFreeAddress() : controller.controllerAddress;
         String proxiedAddress = findFreeAddress();

@@ -5,6 +5,7 @@ import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -16,7 +17,7 @@ public final class InputLog<T> implements Source<T> {
 
     private final List<List<Optional<T>>> partitions = new ArrayList<>();
     private final List<Reader> waitingReaders = new ArrayList<>();
-    private final long[] readOffsets;
+    private long[] readOffsets;
     private boolean startsAtEnd;
 
     public InputLog(int partitionCount) {
@@ -29,6 +30,11 @@ public final class InputLog<T> implements Source<T> {
     /** Makes a new job start at the offsets that the partitions end at when it discovers them. */
     public void startAtEnd() {
         startsAtEnd = true;
+    }
+
+    public void addPartition() {
+        partitions.add(new ArrayList<>());
+        readOffsets = Arrays.copyOf(readOffsets, partitions.size());
     }
 
     public void appendRecord(int partition, T record) {

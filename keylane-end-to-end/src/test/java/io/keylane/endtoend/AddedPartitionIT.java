@@ -1,0 +1,107 @@
+package io.keylane.endtoend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.cli.demo.Checker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+
+class AddedPartitionIT extends FraudClusterFixture {
+    private static final int MAX_PART_BYTES = 256 << 10;
+
+    @Test
+    void readsAddedPartitionAndTruncatesItsOversizedInvalidRecords() throws Exception {
+        Checker.Workload workload = createTopics("smoke");
+        List<String> jobArguments = checker.getJobArguments(workload);
+        String address = jobArguments.get(jobArguments.indexOf("--bootstrap-servers") + 1);
+        String topic = workload.topicPrefix() + "payments";
+        startCluster(workload).requireSuccess();
+        byte[] atLimit = createBytes(MAX_PART_BYTES);
+        byte[] largeKey = createBytes(MAX_PART_BYTES + 1);
+        byte[] largeValue = createBytes(700_000);
+
+        int partition = addPartition(address, topic);
+        try (var producer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", address), new ByteArraySerializer(), new ByteArraySerializer())) {
+            producer.send(new ProducerRecord<>(topic, partition, atLimit, atLimit))
+                    .get();
+            producer.send(new ProducerRecord<>(topic, partition, largeKey, largeValue))
+                    .get();
+            producer.send(new ProducerRecord<>(topic, partition, null, largeValue))
+                    .get();
+        }
+        var rejected = readRecords(address, workload.topicPrefix() + "rejected-payments", 3);
+        rejected.sort(
+                (first, second) -> getHeader(first, "source-offset").compareTo(getHeader(second, "source-offset")));
+
+        assertThat(rejected).map(record -> getHeader(record, "source-offset")).containsExactly("0", "1", "2");
+        assertThat(rejected)
+                .map(record -> getHeader(record, "original-size"))
+                .containsExactly(null, "962145", "700000");
+        assertThat(rejected)
+                .map(ConsumerRecord::key)
+                .containsExactly(atLimit, Arrays.copyOf(largeKey, MAX_PART_BYTES), null);
+        byte[] truncatedValue = Arrays.copyOf(largeValue, MAX_PART_BYTES);
+        assertThat(rejected).map(ConsumerRecord::value).containsExactly(atLimit, truncatedValue, truncatedValue);
+        assertThat(getStatus().path("job_state").asText()).isEqualTo("RUNNING");
+    }
+
+    private static byte[] createBytes(int length) {
+        byte[] bytes = new byte[length];
+        new Random(length).nextBytes(bytes);
+        return bytes;
+    }
+
+    /** Returns the index of the new partition. */
+    private static int addPartition(String address, String topic) throws Exception {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", address))) {
+            int partitionCount = admin.describeTopics(List.of(topic))
+                    .allTopicNames()
+                    .get()
+                    .get(topic)
+                    .partitions()
+                    .size();
+            admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitionCount + 1)))
+                    .all()
+                    .get();
+            return partitionCount;
+        }
+    }
+
+    private static List<ConsumerRecord<byte[], byte[]>> readRecords(String address, String topic, int recordCount) {
+        Map<String, Object> config = Map.of(
+                "bootstrap.servers", address, "isolation.level", "read_committed", "auto.offset.reset", "earliest");
+        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+        try (var consumer = new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            consumer.assign(consumer.partitionsFor(topic).stream()
+                    .map(info -> new TopicPartition(topic, info.partition()))
+                    .toList());
+            Keylane.waitUntil("the rejected payments are visible", () -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+                return records.size() >= recordCount;
+            });
+        }
+        return records;
+    }
+
+    private static String getHeader(ConsumerRecord<byte[], byte[]> record, String name) {
+        Header header = record.headers().lastHeader(name);
+        return header == null ? null : new String(header.value(), UTF_8);
+    }
+}

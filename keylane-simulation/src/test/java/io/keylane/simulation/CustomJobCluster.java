@@ -1,0 +1,123 @@
+package io.keylane.simulation;
+
+import io.keylane.api.DataStream;
+import io.keylane.api.Job;
+import io.keylane.api.JobGraph;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.testing.SimulatedLog;
+import io.keylane.engine.model.EncodingSink;
+import io.keylane.engine.model.InputLog;
+import io.keylane.engine.output.FakeDestination;
+import io.keylane.engine.worker.PreparedJob;
+import io.keylane.engine.worker.Worker;
+import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.protocol.testing.SimulatedNode;
+import io.keylane.storage.StorageNode;
+import io.keylane.storage.latency.LatencyProfile;
+import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.storage.testing.SimulatedDisk;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** A whole simulated cluster that runs one hand-written keyed function. The test checks the output itself. */
+final class CustomJobCluster implements Job {
+    static final List<String> STORAGE_NAMES = List.of("storage-0", "storage-1", "storage-2");
+
+    private static final List<String> COORDINATOR_NAMES = List.of("coordinator-0", "coordinator-1", "coordinator-2");
+    private static final List<NodeEndpoint> COORDINATORS =
+            COORDINATOR_NAMES.stream().map(SimulatedNode::createEndpoint).toList();
+    private static final Duration TIMEOUT = Duration.ofMinutes(30);
+
+    /** An input record. It moves the watermark of its partition to {@code timeMillis} - 1. */
+    public record Event(String key, long timeMillis, String text) {}
+
+    final SimulatedCluster simulation = new SimulatedCluster(1);
+    final InputLog<Event> input;
+    final List<SimulatedDisk> disks = new ArrayList<>();
+    final List<MeterRegistry> storageMeters = new ArrayList<>();
+    final List<String> refusals = new ArrayList<>();
+    boolean hasSink = true;
+
+    private final KeyedFunction<String, Event, String> function;
+    private final FakeDestination destination = new FakeDestination();
+    private final SimulatedLog log = new SimulatedLog(simulation, COORDINATOR_NAMES);
+
+    /** Starts the coordinators and storage nodes. */
+    CustomJobCluster(KeyedFunction<String, Event, String> function, int partitionCount, StorageSettings storage) {
+        this.function = function;
+        this.input = new InputLog<>(partitionCount);
+        var settings = new CoordinatorSettings(
+                4, 1, 3, CoordinatorSettings.Checkpoints.DEFAULTS, CoordinatorSettings.Timeouts.DEFAULTS);
+        COORDINATOR_NAMES.forEach(name -> log.startCoordinator(simulation.startNode(name), settings));
+        STORAGE_NAMES.forEach(name -> startStorageNode(simulation.startNode(name), storage));
+    }
+
+    @Override
+    public String getName() {
+        return "custom";
+    }
+
+    @Override
+    public void defineGraph(JobGraph graph, List<String> arguments) {
+        DataStream<String> results = graph.readFrom("input", input)
+                .withEventTime(Event::timeMillis, Duration.ZERO)
+                .keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
+                .process("operator", function);
+        if (hasSink) {
+            results.writeTo(new EncodingSink<String>(destination, (text, writer) -> writer.writeUtf8(text)));
+        }
+    }
+
+    /** Starts a worker with two tasks, in place of a running one of that name, and returns its meters. */
+    MeterRegistry startWorker(String name, WorkerSettings settings, String... arguments) {
+        SimulatedNode previous = simulation.findRunningNode(name);
+        if (previous != null) {
+            previous.crash();
+        }
+        SimulatedNode node = simulation.startNode(name);
+        MeterRegistry meters = new SimpleMeterRegistry();
+        PreparedJob job = PreparedJob.prepareJob(this, List.of(arguments), 2);
+        node.getMainLoop().execute(new Worker(node, COORDINATORS, job, settings, meters, refusals::add)::start);
+        return meters;
+    }
+
+    JobRecord getJobRecord() {
+        return log.getCommittedState().findJob(getName());
+    }
+
+    /** Returns the visible output of the first worker. */
+    List<String> getOutputs() {
+        return destination.getRecords(0);
+    }
+
+    void runUntil(BooleanSupplier condition) {
+        simulation.runUntil(condition, TIMEOUT);
+    }
+
+    /** Runs until a checkpoint covers the input of all partitions that the job reads. */
+    void commitInput() {
+        runUntil(() -> getJobRecord() != null
+                && getJobRecord().hasAttemptCompletedCheckpoint()
+                && getJobRecord().recoveryPoint().positions().stream()
+                        .allMatch(position -> position.offset() == input.getEndOffset(position.partition())));
+    }
+
+    private void startStorageNode(SimulatedNode node, StorageSettings settings) {
+        SimulatedDisk disk = new SimulatedDisk();
+        MeterRegistry meters = new SimpleMeterRegistry();
+        StorageNode storageNode = new StorageNode(node, COORDINATORS, "", settings, disk, disk, meters);
+        storageNode.setLatencyProfile(LatencyProfile.parse("remote"));
+        node.getMainLoop().execute(storageNode::start);
+        disks.add(disk);
+        storageMeters.add(meters);
+    }
+}
