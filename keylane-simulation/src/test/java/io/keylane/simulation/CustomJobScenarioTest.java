@@ -100,7 +100,7 @@ class CustomJobScenarioTest {
                 // Of the 50,000 keys, 500 are live, and a replica may be a few checkpoints behind.
                 assertThat(cluster.disks).allMatch(disk -> disk.getStore().getEntryCount() < 1000);
                 assertThat(cluster.storageMeters)
-                        .allMatch(meters -> findMaximum(meters, "keylane.storage.log.bytes") < 3 * logBytes);
+                        .allMatch(meters -> findMaximum(meters, "keylane.storage.log.bytes") < 3L * logBytes);
             }
         }
 

@@ -1,0 +1,59 @@
+# Review for wrong answers and data loss
+
+The store, storage node, coordinator, publisher, task engine and Kafka connector were read by someone who wrote none of
+them. Each fix below has a test that fails without it. Findings about dependencies are in
+[dependency-assumptions.md](dependency-assumptions.md).
+
+## Fixed
+
+| Problem | Fix | Test |
+|---|---|---|
+| A segment of 256 to 512 MiB passed the transport and was acknowledged, but the store refuses it. Once committed, it would end each replica's process on each replay. | The task fails before staging it, and storage rejects it before logging it. | `rejectsSegmentThatTheStoreCouldNotApply`, `refusesSegmentAboveLimitBeforeSendingIt` |
+| Coordinators that had lost their logs created the job again, and sent its placement before noticing the loss. A restarted storage node accepts an equal version and deletes the shards that it omits, which defeats restoring the coordinators. | A node that is ahead of the log gets no placement. | `sendsNoPlacementToStorageNodeThatIsAheadOfLog` |
+| A read batch had no byte limit: 512 keys could need 8 GiB. With a budget of 1 MiB, 400 of 400 values of 100 KB were buffered. | Readers count results as they read, in steps of 1 MiB, and refuse the rest beyond the budget. Now 11 are buffered. | `refusesReadsOfLargeValuesBeyondQueueBudget` |
+| Partitions that were added to the input were not read, while the watermark passed them. | See below. | `readsPartitionThatIsAddedWhileJobRuns`, `AddedPartitionIT` |
+| Workers with different window sizes could run in one attempt. | See below. | `refusesWorkerWithOtherArgumentsWithoutNamingThem` |
+| A job with checkpoints could not gain its first sink: the missing progress record looked like a deleted one. | An attempt records whether it has a sink, and one without has no streams to take over. | `publishesOutputOfFirstSinkThatIsAddedAfterCheckpoints` |
+| The store deleted 100 shards with 100 manifests. | One manifest. | `deletesSeveralShardsWithOneCommit` |
+
+Limiting only one store call would not have bounded reads: readers drain the whole queue before the main loop counts
+anything.
+
+### Job arguments
+
+Comparing all arguments forbids per-host addresses. Comparing only values that a job declares leaves a job that declares
+none unprotected. So all arguments are compared by default, and a job may narrow that, as the fraud job does. They enter
+the graph's hash, which is no longer printed, because a weak password could be guessed from it.
+
+### Added partitions
+
+The Kafka fetcher already saw the topic grow, but only at its metadata refresh, every 5 minutes, and other sources had
+nothing. Now one worker repeats the source's own discovery every 10 s and registers again, and the leader starts an
+attempt. This needed no new message. Records that reach a new partition within those 10 s can still be late.
+
+## A fixture that was changed after a failure
+
+`ScriptedCluster.startWorkers` starts the replacements 10 ms after the kills; at first it did so at the same instant.
+
+- With the old timing, one test fails: `stopsAfterPublicationAndResumesWithNewWorkers` expects exactly attempt 2. The
+  first new worker registers before any sign of the other's death can arrive, so an extra attempt is legitimate.
+- No assertion is weaker for it. With the 10 ms, removing the leader's wait for a suspected worker still fails that test
+  and `resumesWithNewGraphStatesAndTaskCount`.
+- The change did leave the same-instant order untested. `resumesFromLastCheckpointWhenWorkersAreReplacedBeforeDisconnectHintsArrive`
+  now covers it: at most one extra attempt, and the same parent checkpoint.
+
+## Suspected, and found correct
+
+- Extent reuse: a run is freed only after a manifest without it is durable and all earlier reads have ended.
+- Tombstones: a merge drops one only if no older run's filter matches, and an unloaded filter matches everything.
+- Expiry: merges use the flushed watermark, which is in the same manifest as their output.
+- Outboxes of an aborted attempt: the next attempt's first segment removes them from the history, also during replay.
+- A replaced worker that opens a stream late can fence its successor, which costs an attempt, but publishes nothing.
+- Cache eviction against a slow read: a write pins its page through the newest epoch, which includes each pending read.
+
+## Open
+
+- A task estimates an unanswered read at 16 KiB until it has seen values. It can therefore request 1,024 values of
+  several MiB at once and exhaust the worker's heap. This follows from the code and was not run. A lower
+  `worker.pending-record-buffer` avoids it.
+- A job that writes more than 256 MiB to one key group in one checkpoint restarts with an error. Segments cannot be split.
