@@ -4,8 +4,11 @@ import io.keylane.coordinator.log.ReplicatedLog;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.message.RaftMessage;
 import io.keylane.protocol.runtime.Environment;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,7 +16,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -22,11 +24,10 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,8 +36,11 @@ import org.slf4j.LoggerFactory;
 public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
     private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
-    private static final List<Class<? extends Exception>> CORRUPTION_TYPES =
-            List.of(ChecksumException.class, CorruptedFileException.class, InvalidProtocolBufferException.class);
+    private static final List<Class<? extends Throwable>> ACCESS_FAILURE_TYPES = List.of(
+            FileSystemException.class,
+            FileNotFoundException.class,
+            OverlappingFileLockException.class,
+            VirtualMachineError.class);
 
     private final Environment environment;
     private final List<String> peerNames;
@@ -83,22 +87,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         try {
             startServer();
         } catch (IOException | RuntimeException e) {
-            Throwable corruption = findCorruption(e);
-            if (corruption == null) {
-                throw new StartupException(
-                        ("Cannot load the coordinator log in '%s': %s. If it is damaged and the other"
-                                        + " coordinators are intact, move the directory away and start again")
-                                .formatted(directory, e),
-                        e);
+            if (isAccessFailure(e)) {
+                throw createStartupException(e);
             }
-            Path corruptDirectory =
-                    directory.resolveSibling(directory.getFileName() + "-corrupt-" + environment.getEpochMillis());
-            LOG.error(
-                    "The coordinator log is corrupt; moving it to '{}' and copying a peer's: {}",
-                    corruptDirectory,
-                    corruption.toString());
-            Files.move(directory, corruptDirectory);
-            startServer();
+            startOnEmptyLog(e);
         }
         queryThread.start();
     }
@@ -216,10 +208,34 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         }
     }
 
-    private static @Nullable Throwable findCorruption(Throwable error) {
-        return Stream.iterate(error, Objects::nonNull, Throwable::getCause)
-                .filter(cause -> CORRUPTION_TYPES.stream().anyMatch(type -> type.isInstance(cause)))
-                .findFirst()
-                .orElse(null);
+    /**
+     * Ratis reports damaged files with many unspecific exceptions. So the files count as corrupt if it starts without them,
+     * and are put back otherwise.
+     */
+    private void startOnEmptyLog(Exception loadFailure) throws IOException {
+        Path corruptDirectory =
+                directory.resolveSibling(directory.getFileName() + "-corrupt-" + environment.getEpochMillis());
+        Files.move(directory, corruptDirectory);
+        try {
+            startServer();
+        } catch (IOException | RuntimeException e) {
+            FileUtils.deleteFully(directory);
+            Files.move(corruptDirectory, directory);
+            throw createStartupException(e);
+        }
+        LOG.error(
+                "The coordinator log is corrupt; moved it to '{}' to copy a peer's: {}",
+                corruptDirectory,
+                loadFailure.toString());
+    }
+
+    private StartupException createStartupException(Exception cause) {
+        return new StartupException("Cannot load the coordinator log in '%s': %s".formatted(directory, cause), cause);
+    }
+
+    private boolean isAccessFailure(Throwable error) {
+        return !Files.isDirectory(directory)
+                || Stream.iterate(error, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(cause -> ACCESS_FAILURE_TYPES.stream().anyMatch(type -> type.isInstance(cause)));
     }
 }
