@@ -77,7 +77,7 @@ final class ChaosRun {
         SystemUnderTest system = startSystem(producerWorkload, workload.getPreloadEventCount() > 0);
         Recorder recorder =
                 new Recorder(installation, directory, topics, workload, system.getClient(), violations, log);
-        recorder.startRecording(processMonitor, plan.exportsDuringFaults());
+        recorder.startRecording(processMonitor, plan.checksState());
         InputLoad load = InputLoad.startLoad(checker, producerWorkload, topics, plan.eventsPerSecond());
         log.logEvent("Sending %,d payments per second".formatted(plan.eventsPerSecond()));
 

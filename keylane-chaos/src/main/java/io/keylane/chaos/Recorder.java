@@ -85,7 +85,7 @@ final class Recorder {
                 log);
     }
 
-    void startRecording(ProcessMonitor processMonitor, boolean exportsDuringFaults) {
+    void startRecording(ProcessMonitor processMonitor, boolean checksState) {
         tasks.add(new RepeatingTask("score-observer", Duration.ZERO, observer::pollScores));
         tasks.add(new RepeatingTask("process-monitor", POLL_PAUSE, processMonitor::sampleNodes));
         tasks.add(new RepeatingTask("checkpoint-poller", POLL_PAUSE, () -> {
@@ -95,7 +95,7 @@ final class Recorder {
                 log.logEvent("No checkpoint history: " + exception.getMessage());
             }
         }));
-        if (exportsDuringFaults) {
+        if (checksState) {
             exportTask = new RepeatingTask("state-sampler", EXPORT_PAUSE, sampler::sampleState);
         }
     }
@@ -110,9 +110,9 @@ final class Recorder {
     VerifyReport verifyResults() throws Exception {
         if (exportTask != null) {
             exportTask.stopTask();
-        }
-        if (!sampler.sampleState() && violations.isEmpty()) {
-            violations.addViolation(Promise.P2, "the state of the healthy cluster cannot be exported");
+            if (!sampler.sampleState() && violations.isEmpty()) {
+                violations.addViolation(Promise.P2, "the state of the healthy cluster cannot be exported");
+            }
         }
         log.logEvent("Comparing all output with the model");
         VerifyReport report = new Verifier(

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  * The load and the cluster of one run.
  *
  * @param inputDuration the time for which payments are sent, unless the scenario ends earlier and {@code stopsInput}
- * @param exportsDuringFaults whether state is exported throughout the run, and not only at its end
+ * @param checksState whether exports are compared with the model, whose load would distort a measurement
  */
 record RunPlan(
         long seed,
@@ -21,7 +21,7 @@ record RunPlan(
         long eventsPerSecond,
         Duration inputDuration,
         boolean stopsInput,
-        boolean exportsDuringFaults,
+        boolean checksState,
         int storageNodeCount,
         int workerCount,
         Map<String, String> settings,

@@ -188,7 +188,8 @@ final class RatisLogTest {
         "log_\\d+-\\d+,0.05",
         "log_\\d+-\\d+,0.5",
         "log_\\d+-\\d+,0.99",
-        "snapshot\\.\\d+_\\d+,0.5"
+        "snapshot\\.\\d+_\\d+,0.5",
+        "raft-meta,0.9999"
     })
     void replacesCorruptLogByPeerCopy(String filePattern, double position) throws IOException {
         cluster.commitCommands(70);
