@@ -59,6 +59,7 @@ broker's retries off, publishes until the broker has returned both errors, and f
 | Assumption | Code | Verdict |
 |---|---|---|
 | `fdatasync` covers an appended file's size, and a new file needs a sync of its directory. | `LogWriter.writeBuffer` syncs the file, then the directory, before the first acknowledgment. | Holds. |
+| An fsync through one descriptor covers direct writes through another, and an appending write follows them. | `FileDisk.appendBytes` writes each block in one way only, on one thread, and then syncs. | Holds: the size and the sync belong to the inode. |
 | After a failed fsync, Linux may drop the pages and report success next time. | `LogWriter` truncates and writes again. The store stops, and its manifest does not name the unsynced extents. | Holds. |
 | Bytes that a killed process left in the page cache are not durable. | `LogRecovery` syncs the last file and the directory; `FileStoreDisk` syncs its directory on opening. | Holds. Earlier log files were synced before the next one began. |
 | A rename is atomic, and durable after a directory sync. | `Committer`: sync the data, write and sync `manifest.tmp`, rename, sync the directory, and only then free extents. | Holds. |
