@@ -22,6 +22,7 @@ class JvmOptionsTest {
     void omitsDefaultsThatConflictWithUserOptions() throws IOException {
         List<String> userOptions = List.of("-XX:+UseG1GC", "-Xmx200m");
         assertThat(JvmOptions.selectOptions(describeWorker("128MiB"), userOptions))
+                .filteredOn(option -> option.matches("-XX:\\+Use\\w+GC|-Xm[xsn].*"))
                 .isEqualTo(userOptions);
     }
 

@@ -97,9 +97,9 @@ public final class EpochQueue {
         while (oldestEpoch.isDrained()) {
             stageEpoch(oldestEpoch);
             Epoch stagedEpoch = oldestEpoch;
-oldestEpoch = Objects.requireNonNull(stagedEpoch.getNext());
-// A dead epoch in the old generation would otherwise keep all later ones alive until a full collection.
-stagedEpoch.setNext(null);
+            oldestEpoch = Objects.requireNonNull(stagedEpoch.getNext());
+            // A dead epoch in the old generation would otherwise keep all later ones alive until a full collection.
+            stagedEpoch.setNext(null);
         }
         return isAnyStaged;
     }

@@ -110,9 +110,12 @@ public final class KeyedExecutor {
     /** Queues started records in order, and runs those that can run. A record of a later epoch is held. */
     public void submitRecords(List<Invocation> records) {
         loader.lookUpRequests();
-        loader.prefetchEntries(records);
-        for (int index = 0; index < records.size(); index++) {
-            submitRecord(records.get(index));
+        for (int start = 0; start < records.size(); start += BATCH_SIZE) {
+            List<Invocation> batch = records.subList(start, Math.min(records.size(), start + BATCH_SIZE));
+            loader.prefetchEntries(batch);
+            for (int index = 0; index < batch.size(); index++) {
+                submitRecord(batch.get(index));
+            }
         }
     }
 
@@ -120,9 +123,7 @@ public final class KeyedExecutor {
     public void releaseHeldRecords() {
         List<Invocation> records = heldRecords;
         heldRecords = new ArrayList<>();
-        for (int start = 0; start < records.size(); start += BATCH_SIZE) {
-            submitRecords(records.subList(start, Math.min(records.size(), start + BATCH_SIZE)));
-        }
+        submitRecords(records);
     }
 
     /** Queues a timer that the cursor passes. The timer of an operator that the job no longer has is deleted. */

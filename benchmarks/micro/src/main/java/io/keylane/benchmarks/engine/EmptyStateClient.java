@@ -1,0 +1,44 @@
+package io.keylane.benchmarks.engine;
+
+import io.keylane.engine.client.StateClient;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.StorageMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/** Storage that has no entries and discards segments. It answers the queued reads when they are flushed. */
+final class EmptyStateClient implements StateClient {
+    private static final byte[] ABSENT_CELL = {0};
+
+    private final List<Read> reads = new ArrayList<>();
+
+    @Override
+    public void readEntry(Read read) {
+        reads.add(read);
+    }
+
+    @Override
+    public void flushReads() {
+        reads.forEach(read -> read.handleCell(ABSENT_CELL, 0, ABSENT_CELL.length));
+        reads.clear();
+    }
+
+    @Override
+    public void scanEntries(
+            int shard, CheckpointId floor, byte[] fromKey, byte[] toKey, int maxEntryCount, PageCallback callback) {
+        throw new UnsupportedOperationException("The benchmark has no timers");
+    }
+
+    @Override
+    public void setReadFloor(CheckpointId floor) {}
+
+    @Override
+    public void stageEpoch(long epoch, long watermark, List<StorageMessage.Segment> segments, IntConsumer onDurable) {}
+
+    @Override
+    public void completeCheckpoint(long epoch) {}
+
+    @Override
+    public void close() {}
+}

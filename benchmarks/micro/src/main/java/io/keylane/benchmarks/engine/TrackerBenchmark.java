@@ -1,0 +1,140 @@
+package io.keylane.benchmarks.engine;
+
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.Output;
+import io.keylane.api.function.SideOutput;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.graph.Operation;
+import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.State;
+import io.keylane.api.state.StateFuture;
+import io.keylane.api.state.ValueState;
+import io.keylane.engine.cache.StateCache;
+import io.keylane.engine.epoch.Epoch;
+import io.keylane.engine.epoch.EpochQueue;
+import io.keylane.engine.keyed.Invocation;
+import io.keylane.engine.keyed.KeyedExecutor;
+import io.keylane.engine.keyed.KeyedOperator;
+import io.keylane.engine.keyed.OperatorKey;
+import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.timer.TimerService;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.format.KeyGroups;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import org.openjdk.jmh.annotations.Param;
+
+/** The time for one record that reads and writes one value, from its arrival until its key is released. */
+public class TrackerBenchmark extends EngineBenchmark {
+    private static final int RECORDS_PER_EPOCH = 8192;
+    private static final int KEY_GROUP_COUNT = 256;
+    private static final ValueState<Long> COUNT = ValueState.declare("count", Serializers.LONG);
+
+    /** With one key, all records wait in one queue. With many, nearly every read misses the cache. */
+    @Param({"1", "100000000"})
+    public int keyCount;
+
+    /** Whether reads return before their records reach the tracker, as most do within the prefetch window. */
+    @Param({"true", "false"})
+    public boolean areReadsEarly;
+
+    private final SplittableRandom random = new SplittableRandom();
+    private final EmptyStateClient client = new EmptyStateClient();
+    private final long[] watermarks = new long[KEY_GROUP_COUNT];
+    private final int[] shards = IntStream.range(0, KEY_GROUP_COUNT).toArray();
+    private final StateCache cache = new StateCache(CACHE_BYTES, 0);
+    private final TimerService timers = new TimerService(client, shards, watermarks, CheckpointId.INITIAL, 0, () -> {});
+    private final EpochQueue epochs = new EpochQueue(0, shards, cache, timers, client, (epoch, outbox, version) -> {});
+    private final CountFunction function = new CountFunction();
+    private final KeyedExecutor executor =
+            new KeyedExecutor(epochs, cache, timers, client, new OutboxTarget(), watermarks, function);
+    private final KeyedOperator operator = createOperator(function);
+
+    @Benchmark
+    @OperationsPerInvocation(RECORDS_PER_EPOCH)
+    public void runEpoch() {
+        Epoch epoch = epochs.getOpenEpoch();
+        List<Invocation> records = new ArrayList<>(RECORDS_PER_EPOCH);
+        for (int index = 0; index < RECORDS_PER_EPOCH; index++) {
+            Integer key = random.nextInt(keyCount);
+            byte[] keyBytes = Serializers.INTEGER.toBytes(key);
+            int hash = KeyGroups.hashKey(keyBytes, 0, keyBytes.length);
+            Invocation record = new Invocation(
+                    new OperatorKey(operator, keyBytes, hash, KEY_GROUP_COUNT),
+                    epoch,
+                    key,
+                    0,
+                    index,
+                    0,
+                    keyBytes.length);
+            executor.startInvocation(record, key);
+            records.add(record);
+        }
+        executor.startReads();
+        if (areReadsEarly) {
+            client.flushReads();
+        }
+        executor.submitRecords(records);
+        client.flushReads();
+        executor.runReadyKeys(Integer.MAX_VALUE);
+        if (function.finishedCount != epoch.getNumber() * RECORDS_PER_EPOCH) {
+            throw new IllegalStateException("Records are unfinished: finishedCount=" + function.finishedCount);
+        }
+        epochs.closeEpoch(epoch.getNumber());
+        epochs.stageDrainedEpochs();
+        epochs.completeCheckpoint(epoch.getNumber());
+        timers.completeCheckpoint(new CheckpointId(1, epoch.getNumber()));
+        cache.completeCheckpoint(epoch.getNumber());
+        cache.evictPages(0);
+    }
+
+    @SuppressWarnings("unchecked")
+    private static KeyedOperator createOperator(CountFunction function) {
+        Serializer<Object> serializer = (Serializer<Object>) (Serializer<?>) Serializers.INTEGER;
+        StateCatalog catalog = new StateCatalog(List.of(
+                new StateSchema("counter", "", StateSchema.Kind.TIMERS, "", "", ""),
+                new StateSchema("counter", COUNT.getName(), StateSchema.Kind.VALUE, "", "", "")));
+        var operation = new Operation.Process<Object, Object, Object>(
+                "counter", record -> record, serializer, serializer, function, function.getStates(), null);
+        return new KeyedOperator(operation, catalog, function);
+    }
+
+    /** Counts each key's records. It emits nothing, and is also the executor's listener. */
+    private static final class CountFunction
+            implements KeyedFunction<Object, Object, Object>, Output<Object>, KeyedExecutor.Listener {
+        long finishedCount;
+
+        @Override
+        public List<State<?>> getStates() {
+            return List.of(COUNT);
+        }
+
+        @Override
+        public Callback<Object> processRecord(Object key, Object record, StateReader reader) {
+            StateFuture<Long> count = reader.read(COUNT);
+            return context -> context.put(COUNT, count.getOrDefault(0L) + 1);
+        }
+
+        @Override
+        public void handleFinishedRecord(int senderIndex, int byteCount) {
+            finishedCount++;
+        }
+
+        @Override
+        public void handleProgress() {}
+
+        @Override
+        public void emit(Object record) {}
+
+        @Override
+        public <S> void emit(SideOutput<S> tag, S record) {}
+    }
+}
