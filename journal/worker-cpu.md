@@ -1,0 +1,67 @@
+# CPU time of a worker
+
+## Problem
+
+The first whole version (`baseline`) spent 15 to 17 us per event in its task threads, against an estimate of 6 us for
+the whole worker. The profile was flat, and its top entries were plain field loads.
+
+Unless stated, figures are microseconds of CPU per event on `standard` with 3 million cards at 150,000 events/s, with
+the whole cluster on one 8-core virtual machine (AMD EPYC, JDK 17). Each is a single run. Identical runs on two such
+machines differed by up to 20%, so small differences below mean little.
+
+## The cause: memory latency
+
+A pointer-chasing loop on the same machines:
+
+| Working set | Dependent load | Independent load |
+|---|---|---|
+| 1 MB | 8 ns | 2 ns |
+| 16 MB | 164 ns | 6 ns |
+| 256 MB | 191 ns | 8 ns |
+
+The shared L3 cache is of no use, and a task allocates about 3 KB per event, so anything that was last touched a few
+hundred events ago costs 165 ns. A record that waits 6 ms for its read is cold in all its objects. I had assumed L3 hits.
+
+## Changes
+
+| Change | Effect |
+|---|---|
+| Prefetch window: records run in arrival order, which is allocation order, and most need no key queue | Task thread 11.5 with the window set to 0, 10.2 with 15 ms (200,000 events/s, both saturated) |
+| No table of shared fetches; cache lookups in batches with a pass of independent loads first | Not measured alone in a cluster. `StateCacheBenchmark` has the lookup alone. |
+| Timer changes in logs, sorted in bulk | Timer insertion fell from 7% to 2% of the task's samples, and sorting added 3% |
+| Request slots in rotation, responses in two passes | Response handling fell from 10% to 5% of the samples |
+| LZ4 on the outbox | Staged bytes 1,050 to 625 per event. Costs 0.33; the network thread saved 0.3, and the log writer nothing. Neutral on loopback; kept for real networks and disks. |
+| Fetch wait 25 ms and batch delay 20 ms, instead of 10 and 2 | Worker 17.8 to 16.4, but hedges rose from 0.12 to 0.27 per event because responses waited in the mailbox. Chosen: 20 ms and 4 ms. |
+| `-XX:InlineSmallCode=800 -XX:FreqInlineSize=120` | Compiler threads 2.0 to 1.0, task thread unchanged. Kept. |
+| `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`, against deoptimization by rare invalid records | Task thread 13.1, compiler unchanged. Rejected. |
+| `-XX:+UseCondCardMark` | No visible effect. Rejected. |
+| JDK 25 with compact object headers | Worker 17.9 against 18.0 on JDK 17. No gain. |
+| One worker with two tasks instead of two | Worker 14.4: half the compilation, and no network exchange |
+
+The prefetch window delays a record by at most a fixed time for the sake of batching. It adds no visible latency,
+because an epoch drains only when its slowest read has returned.
+
+What remains is flat. Shares of the task thread: JSON parsing 11%, staging 10%, output encoding 8%, serializing and
+deserializing state 13%, applying writes 6%, responses 5%, cache lookups and prefetch 8%, timers 5%. The Kafka client
+threads add 2.2 us. A worker allocates 5.4 KB per event, 36% of it in the Kafka clients and 12% in Jackson.
+
+## Stalls
+
+- **Held records.** Records behind an early barrier filled the pending budget, and the rule "admit one record if nothing
+  else can run" then let the rest of the epoch in one read latency at a time. Checkpoints on a backlog took 5 s and
+  more. Simulated tests passed, since they assert progress and not speed. Held records now do not count against the
+  input before their barrier.
+- **Full collections of 170 to 490 ms.** Each epoch pointed to the next, so one dead epoch in the old generation kept
+  all later ones alive.
+- **A latency spike at each window boundary.** 10,000 timers per epoch are over 100 ms of work. The quota is now 2,500.
+
+## Dependent reads
+
+A key whose cold reads depend on earlier reads ran at one round trip per such read. With run-ahead, each blocked record
+of such a key also runs once at arrival with its effects discarded. In simulated time, 2,000 such records of one key
+finish within 1 s; one read at a time needs about 7 s. The shadow runs the function's body again instead of reusing the
+callback, because a callback may close over mutable objects.
+
+Not built: a bound on a queue's drain time. Any detection delay is multiplied by the ratio of arrival to service rate,
+which can be 600, and the exchange has already granted 4 MB of credit. It needs credit that starts small and is granted
+by the receiver.
