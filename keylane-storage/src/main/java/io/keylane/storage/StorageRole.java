@@ -41,7 +41,7 @@ public final class StorageRole implements NodeRole {
             SettingParsers.createIntParser(1, 1024));
     public static final Setting<Long> LOG_FLUSH_SIZE = new Setting<>(
             "storage.log-flush-size",
-            "1GiB",
+            "1536MiB",
             "The size of a job's log beyond the store's flushed position at which a flush is forced.",
             SettingParsers.createByteSizeParser("1MiB", "64GiB"));
     public static final Setting<Long> LOG_RETENTION_SIZE = new Setting<>(

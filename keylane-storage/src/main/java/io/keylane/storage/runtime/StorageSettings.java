@@ -13,7 +13,7 @@ public record StorageSettings(
     public static final StorageSettings DEFAULT = new StorageSettings(
             MILLISECONDS.toNanos(100),
             SECONDS.toNanos(1),
-            new Log(64L << 20, 1L << 30, 1L << 30),
+            new Log(64L << 20, 1536L << 20, 1L << 30),
             new Staging(128L << 20, 64L << 20, 256L << 20, SECONDS.toNanos(1)),
             new Reads(MILLISECONDS.toNanos(2), MILLISECONDS.toNanos(50), 16, 64L << 20, 1 << 20),
             new Repair(MILLISECONDS.toNanos(100), MILLISECONDS.toNanos(500), SECONDS.toNanos(1), 4 << 20, 128L << 20));
