@@ -6,6 +6,7 @@ import io.keylane.store.ReadBatch;
 import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.FilterProbes;
 import io.keylane.store.run.Run;
+import io.keylane.store.run.RunFilters;
 import io.keylane.store.run.RunLookups;
 import java.util.Arrays;
 
@@ -72,7 +73,7 @@ final class BatchReader {
     private void prefetchMemtableSlots(int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += views[index].memtables().length + views[index].runs().length;
+            sum += views[index].memtables().length;
         }
         for (int index = 0; index < count; index++) {
             Memtable[] memtables = views[index].memtables();
@@ -87,11 +88,11 @@ final class BatchReader {
     }
 
     private void queryFilters(int count) {
-        Run[][] runsByKey = new Run[count][];
+        RunFilters[] filtersByKey = new RunFilters[count];
         for (int index = 0; index < count; index++) {
-            runsByKey[index] = views[index].runs();
+            filtersByKey[index] = views[index].filters();
         }
-        prefetchSink = probes.queryFilters(runsByKey, hashes, candidateRuns);
+        prefetchSink = probes.queryFilters(filtersByKey, hashes, candidateRuns);
     }
 
     /** Finds each key's block in its newest candidate run, and prefetches its memtable entry. */
@@ -120,7 +121,8 @@ final class BatchReader {
         }
         Run[] runs = views[index].runs();
         for (int age = Long.numberOfTrailingZeros(candidateRuns[index]); age < runs.length; age++) {
-            if (runs[age].getMissingFilterBits(hashes[index]) == 0
+            if ((age >= Long.SIZE || ((candidateRuns[index] >>> age) & 1) != 0)
+                    && runs[age].getMissingFilterBits(hashes[index]) == 0
                     && lookups.readCell(index, runs[age], keys, offset, length, cells)) {
                 return true;
             }

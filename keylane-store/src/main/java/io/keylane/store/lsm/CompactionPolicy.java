@@ -25,6 +25,12 @@ final class CompactionPolicy {
     /** Below this count, a shard is only a few memtables large, and overwritten values do not justify a merge. */
     private static final int MIN_SPACE_MERGE_RUN_COUNT = 4;
 
+    /** A replica that gets only hedged reads has about 50 writes per read, and the preferred replica about 2. */
+    private static final int MIN_WRITES_PER_RARE_READ = 8;
+
+    /** Bounds the filters that a lookup queries when a rarely read shard takes over the reads of a failed replica. */
+    private static final int MAX_DEFERRED_RUN_COUNT = 20;
+
     private static final double MAX_GARBAGE_FRACTION = 0.4;
 
     private CompactionPolicy() {}
@@ -49,6 +55,15 @@ final class CompactionPolicy {
             }
         }
         return chosenCount == 0 && idleCount >= FORCED_MERGE_RUN_COUNT ? idleCount / 2 : chosenCount;
+    }
+
+    static boolean isRarelyRead(long readCount, long writeCount) {
+        return readCount * MIN_WRITES_PER_RARE_READ < writeCount;
+    }
+
+    /** Returns whether a merge would only speed up reads. Merging more runs at once rewrites each entry less often. */
+    static boolean canDeferMerge(List<RunStatistics> runs, long watermark) {
+        return runs.size() < MAX_DEFERRED_RUN_COUNT && !hasExcessGarbage(runs, watermark) && !hasExcessOverwrites(runs);
     }
 
     /** Returns whether expired entries, and the entries that tombstones hide, take too much of the space. */

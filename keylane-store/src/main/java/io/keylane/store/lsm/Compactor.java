@@ -92,7 +92,10 @@ final class Compactor {
                 break;
             }
         }
-        return CompactionPolicy.chooseRunCount(statistics, idleCount, shard.flushedPosition.watermark());
+        long watermark = shard.flushedPosition.watermark();
+        return shard.isRarelyRead && CompactionPolicy.canDeferMerge(statistics, watermark)
+                ? 0
+                : CompactionPolicy.chooseRunCount(statistics, idleCount, watermark);
     }
 
     private @Nullable Merge beginMerge(Shard shard) {

@@ -19,10 +19,21 @@ final class Maintenance {
     }
 
     void runNextRound() {
-        context.runs().balanceFilters(lock::isStopped);
+        context.runs()
+                .balanceFilters(
+                        lock::isStopped, () -> context.shards().listShards().forEach(this::refreshFilters));
         context.file().truncateFreeSpace();
         context.shards().listShards().forEach(this::flushWatermarkIfEntriesExpired);
         lock.waitUntil(() -> false, INTERVAL_NANOS);
+    }
+
+    private void refreshFilters(Shard shard) {
+        ShardView view = shard.view;
+        if (!view.filters().isCurrent(view.runs())) {
+            try (var unused = lock.acquire()) {
+                shard.view = new ShardView(shard.view.memtables(), shard.view.runs());
+            }
+        }
     }
 
     /** Compaction uses the flushed watermark, because a restart returns to it. The flush then triggers the merge. */

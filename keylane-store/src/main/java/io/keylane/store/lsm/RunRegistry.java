@@ -98,9 +98,13 @@ final class RunRegistry {
     /**
      * Keeps the smallest filters in memory, which save the most reads per byte. A lookup in a run without a filter reads
      * one block, so loading a filter page on demand would save nothing.
+     *
+     * @param onChange runs after filters may have been unloaded, and again after others have been loaded
      */
-    void balanceFilters(BooleanSupplier isCancelled) {
-        for (Run run : selectFiltersToLoad()) {
+    void balanceFilters(BooleanSupplier isCancelled, Runnable onChange) {
+        List<Run> selectedRuns = selectFiltersToLoad();
+        onChange.run();
+        for (Run run : selectedRuns) {
             if (isCancelled.getAsBoolean()) {
                 return;
             }
@@ -111,6 +115,9 @@ final class RunRegistry {
             } catch (StoreException e) {
                 handleUnreadableFilter(run, e);
             }
+        }
+        if (!selectedRuns.isEmpty()) {
+            onChange.run();
         }
     }
 

@@ -31,13 +31,21 @@ final class Shard {
     /** Damage that a compaction found. Reads report it, so that the node replaces the shard. */
     volatile @Nullable StoreException corruption;
 
+    /** The lookups and scans since the last memtable was sealed. A hint, so races between readers are harmless. */
+    long readCount;
+
+    /** Whether the shard had few reads per write while its last sealed memtable was active. */
+    boolean isRarelyRead;
+
     volatile boolean isDeleted;
 
     Shard(long id) {
         this.id = id;
     }
 
+    /** Returns the view for one lookup or scan, and counts it. */
     ShardView getReadableView() {
+        readCount++;
         StoreException cause = corruption;
         if (cause != null) {
             throw new StoreException("Cannot read shard=%d: %s".formatted(id, cause.getMessage()), true, cause);

@@ -124,6 +124,8 @@ final class WriteBuffer {
         Memtable memtable = getActiveMemtable(shard);
         shard.activeMemtable = null;
         shard.previousMemtableSize = memtable.getSize();
+        shard.isRarelyRead = CompactionPolicy.isRarelyRead(shard.readCount, shard.previousMemtableSize.entryCount());
+        shard.readCount = 0;
         activeShards.remove(shard);
         activeBytes -= memtable.getMemoryBytes();
         sealedBytes += memtable.getMemoryBytes();

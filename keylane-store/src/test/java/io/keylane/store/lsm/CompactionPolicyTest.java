@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.api.state.State;
 import io.keylane.store.run.RunStatistics;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,22 @@ class CompactionPolicyTest {
                 .toList();
 
         assertThat(CompactionPolicy.chooseRunCount(runs, 33, 0)).isEqualTo(16);
+    }
+
+    @Test
+    void defersMergesOnlyWhileRunsAreFewAndHaveLittleGarbage() {
+        RunStatistics liveRun = createRun(1 << 20);
+        RunStatistics expiredRun = new RunStatistics(1000, 0, 1 << 20, 0, new long[] {0});
+        RunStatistics overwritingRun = new RunStatistics(1000, 0, 1 << 20, 1 << 20, new long[] {State.NO_EXPIRY});
+
+        assertThat(CompactionPolicy.canDeferMerge(Collections.nCopies(19, liveRun), 0))
+                .isTrue();
+        assertThat(CompactionPolicy.canDeferMerge(Collections.nCopies(20, liveRun), 0))
+                .isFalse();
+        assertThat(CompactionPolicy.canDeferMerge(Collections.nCopies(8, expiredRun), 0))
+                .isFalse();
+        assertThat(CompactionPolicy.canDeferMerge(Collections.nCopies(8, overwritingRun), 0))
+                .isFalse();
     }
 
     @Test
