@@ -46,3 +46,37 @@ registration before the broker starts, which avoids the defect.
 The first soak ended after 6 minutes: a storage node refused to start, because the changed bytes had hit `node.identity`.
 Every other file was repaired without an operator. Rewriting the file would keep the replica, but would trust data whose
 owner is unknown. The node now moves the directory's content aside and starts empty.
+
+## A damaged `raft-meta` stopped a coordinator
+
+The second soak ended after 10 minutes. The coordinator recognized corruption by three exception types, but Ratis reports
+a damaged `raft-meta` with a plain `IOException`. The rule is now the reverse: any failure that is not about access counts
+as corruption, provided that Ratis starts on an empty directory. Otherwise the files are put back. A run of 35 corruptions
+passed afterwards.
+
+## Output gaps
+
+All runs were on a shared virtual machine, and none had idle cores to itself.
+
+| Storage collector | Cores | Storage node killed, wiped, rewound: longest gap, ms | Longest storage pause seen |
+|---|---|---|---|
+| Parallel | 8, shared with a soak | 1,258; 1,666; 697 (one run each) | 1,657 ms |
+| G1 | 8, shared with a soak | 645 and 610; 296; 393 (run ended early) | 446 ms |
+| G1 | 5 | 273 to 636; 445 to 533; 197 to 407 (three each) | not summarized |
+
+The first row's gaps came after the node's return, so repair was the first suspect. The collector logs showed young
+collections instead: replicas allocate alike, so two of them paused together for 1.1 s, which leaves no quorum.
+
+The run that ended early also had worker gaps of 2.6, 4.3 and 5.3 s (killed, paused, cut off). Two earlier runs on
+oversubscribed cores never kept up with 20,000 events/s, and one of them had three false worker failovers.
+
+The return of a killed worker misses its 2 s target in each repetition. In the worst one, the new attempt's first checkpoint
+took 3.0 s, and the next ones 0.7 to 3 s for 5 s more, against 60 ms before. The likely cause is the cold JVM on saturated
+cores; it was not profiled. Not tried: a class data archive, or a warm-up before the worker registers.
+The worst pause (6.4 s) came directly after such a return, so the only remaining worker had run for 4 s.
+
+## Can the checks fail?
+
+Unit tests feed each check a wrong history. In addition, a build whose publisher did not wait for the checkpoint ran for
+25 s with pauses only. Its output and state were right, and P3 reported 77 scores, among them some that were visible
+about 0.8 s early.
