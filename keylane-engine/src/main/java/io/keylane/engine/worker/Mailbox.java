@@ -47,8 +47,13 @@ final class Mailbox {
         if (!wasPolling) {
             loop.execute(this::pollActions);
         } else if (isUrgent && isStarted) {
-            loop.execute(() -> runActions(false));
+            loop.execute(this::runPendingActions);
         }
+    }
+
+    /** Must be called on the task's loop, outside the actions of this mailbox. */
+    void runPendingActions() {
+        runActions(false);
     }
 
     private void pollActions() {

@@ -39,8 +39,9 @@ final class TaskHandle implements ExchangeReceiver {
         this.assignment = assignment;
         this.slotIndex = slotIndex;
         this.taskIndex = taskIndex;
-        loop = context.taskLoops().get(slotIndex);
-        mailbox = new Mailbox(loop, context.settings().deliveryIntervalNanos());
+        EventLoop slotLoop = context.taskLoops().get(slotIndex);
+        mailbox = new Mailbox(slotLoop, context.settings().deliveryIntervalNanos());
+        loop = new MailboxFirstLoop(slotLoop, mailbox);
         mailbox.addAction(() -> createTask(listener), false);
     }
 

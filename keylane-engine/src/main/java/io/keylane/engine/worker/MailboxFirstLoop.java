@@ -1,0 +1,48 @@
+package io.keylane.engine.worker;
+
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * A task's loop on which a timeout runs only after the responses that have already arrived. Otherwise a task that was
+ * busy would hedge reads whose answers are in its mailbox.
+ */
+final class MailboxFirstLoop implements EventLoop {
+    private final EventLoop loop;
+    private final Mailbox mailbox;
+
+    MailboxFirstLoop(EventLoop loop, Mailbox mailbox) {
+        this.loop = loop;
+        this.mailbox = mailbox;
+    }
+
+    @Override
+    public long getNanos() {
+        return loop.getNanos();
+    }
+
+    @Override
+    public void execute(Runnable action) {
+        loop.execute(action);
+    }
+
+    @Override
+    public ScheduledAction schedule(long delayNanos, Runnable action) {
+        AtomicBoolean isCancelled = new AtomicBoolean();
+        ScheduledAction scheduled = loop.schedule(delayNanos, () -> {
+            mailbox.runPendingActions();
+            if (!isCancelled.get()) {
+                action.run();
+            }
+        });
+        return () -> {
+            isCancelled.set(true);
+            scheduled.cancel();
+        };
+    }
+
+    @Override
+    public void shutDown() {
+        loop.shutDown();
+    }
+}
