@@ -17,10 +17,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Merges adjacent runs of one shard at a time, on several threads. One thread is kept free of large merges, so that the
  * run counts stay low while a merge of gigabytes proceeds. The {@link StoreLock} guards all fields.
+ *
+ * <p>Shards grow at the same rate, so their merges become due together. Small merges therefore run one at a time, which
+ * leaves the other cores to reads, unless a shard has {@code URGENT_RUN_COUNT} runs.
  */
 final class Compactor {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
     private static final long LARGE_MERGE_BYTES = 256 << 20;
+    private static final int URGENT_RUN_COUNT = CompactionPolicy.MAX_RUN_COUNT / 2;
 
     private record Merge(Shard shard, List<Run> inputs, Run[] olderRuns, long watermark, boolean isLarge) {}
 
@@ -29,6 +33,8 @@ final class Compactor {
     private final Committer committer;
     private final int threadCount;
     private final Set<Shard> candidates = new LinkedHashSet<>();
+    private final Set<Shard> urgentCandidates = new LinkedHashSet<>();
+    private int smallMergeCount;
     private int largeMergeCount;
 
     Compactor(StoreContext context, Committer committer, int threadCount) {
@@ -42,6 +48,9 @@ final class Compactor {
     void addCandidate(Shard shard) {
         if (chooseInputCount(shard) > 0) {
             candidates.add(shard);
+            if (shard.view.runs().length >= URGENT_RUN_COUNT) {
+                urgentCandidates.add(shard);
+            }
         }
     }
 
@@ -49,8 +58,11 @@ final class Compactor {
     void compactNextShard(RunMerger merger) {
         Merge merge;
         try (var unused = lock.acquire()) {
-            lock.waitUntil(() -> !candidates.isEmpty());
-            Shard shard = candidates.iterator().next();
+            lock.waitUntil(() -> !urgentCandidates.isEmpty() || (smallMergeCount == 0 && !candidates.isEmpty()));
+            Shard shard = (urgentCandidates.isEmpty() ? candidates : urgentCandidates)
+                    .iterator()
+                    .next();
+            urgentCandidates.remove(shard);
             candidates.remove(shard);
             merge = beginMerge(shard);
         }
@@ -111,6 +123,7 @@ final class Compactor {
                         CompactionPolicy.getStatistics(runs).subList(0, inputCount))
                 >= LARGE_MERGE_BYTES;
         largeMergeCount += isLarge ? 1 : 0;
+        smallMergeCount += isLarge ? 0 : 1;
         return new Merge(
                 shard,
                 inputs,
@@ -138,6 +151,7 @@ final class Compactor {
                 // Other shards may have been refused a large merge.
                 context.shards().listShards().forEach(this::addCandidate);
             } else {
+                smallMergeCount--;
                 addCandidate(merge.shard());
             }
         }

@@ -1,0 +1,66 @@
+# The CPU time of storage nodes
+
+## Problem
+
+The three storage nodes took about 14 us per event with 3 million cards, and 23 to 30 us with 10 million. The goal was 8.
+**The goal is missed**: the changes below save about a fifth. End-to-end p99 on these machines stayed above 440 ms.
+
+## Method
+
+Each run had a whole cluster on one 8-core virtual machine, and Kafka on another. The same worker code took 15 to 24 us
+per event from run to run, so separate runs cannot be compared. Instead, the three storage nodes of one cluster ran
+different builds. A figure is one node's CPU time times three, in us per event. The first node also gets about 12% more
+reads, through hedging.
+
+## Result
+
+The `standard` workload at full size and 140,000 events/s, from event 5 million to 17.6 million. Two runs; in the second,
+the old build was the first node.
+
+| Threads | Before | After |
+|---|---|---|
+| Readers | 8.5, 9.6 | 7.1, 8.1 |
+| Flush | 4.2, 4.7 | 3.8, 4.2 |
+| Main loop | 4.0, 4.0 | 4.1, 4.1 |
+| Apply | 2.4, 2.5 | 1.1, 1.2 |
+| Log | 2.2, 2.5 | 0.7, 0.7 |
+| Compaction and commit | 1.0, 0.7 | 0.2, 0.2 |
+| Garbage collector and compiler | 1.1, 1.0 | 1.2, 1.2 |
+| Process | 23.5, 25.0 | 18.3, 19.9 |
+| Longest of the last 25 pauses, ms | 112, 152 | 50, 44 |
+
+The new build had not started to merge in this interval, which flatters it. With 3 million cards and a cache of 160 MiB,
+merges run all the time. That run took 27.9 before and 23.2 after, of which compaction and commit were 4.5 and 3.0.
+
+## Options
+
+| Option | Result |
+|---|---|
+| G1 instead of the parallel collector | No full collections, which took 82 to 565 ms. Most young pauses take 10 to 60 ms on a busy machine, the longest seen 106. About the same CPU time. |
+| G1 with a fixed young generation, 8 MiB regions and early promotion | 19.4 against 19.9, and 20.0 against 19.5. Not kept. |
+| Direct I/O for the whole blocks of a log append | Log thread 2.3 to 0.7. Replay and repair now read from the device; their slowdown was not measured. |
+| Memtable hash index built on demand, without key comparisons, and shards prefetched in groups of 32 | Apply thread 2.4 to 1.2. Searching unindexed memtables adds 2 to 4% to the readers. |
+| Filter probes in flat loops; the filters listed in the shard's view | Readers per key: about 5% and 3% less, both within the noise |
+| Radix digits from byte ranks; prefetching in the flush | Flush thread about 10% less |
+| Merges compare cached key words, and fill the filter in groups | 47 to 35 ns per compacted byte |
+| Flush forced at 1.5 GiB of log instead of 1 GiB | The store's own flush comes first. Bytes compacted per event and node by event 17.6 million: 4 against 33 and 63. This mostly postpones merges. |
+| Rarely read replicas merge at 20 runs | 71 against 89 compacted bytes per event and node, with the small cache |
+| Small merges one at a time | With the small cache, on two machines: 20.7 against 20.8, and an end-to-end p99 of 474 against 456 ms. No gain at this rate. Kept, because all shards become due together, and 12 merging threads would compete with the readers at higher rates. |
+| Less inlining | Compiler 1.3 to 0.8 or 0.6; the other threads within the noise |
+
+## Wrong guesses
+
+- **Overlapping the filter probes would make them nearly free.** They were 34% of the readers and still were 29%. On a busy
+  host an independent miss costs about 25 ns and not 7, and a lookup queries every run of its shard.
+- **Sorting all partitions before writing any was free.** A memtable is larger than the L2 cache, so the writer missed on
+  every entry until it prefetched.
+
+## Not built
+
+- **Mapped reads.** `pread` is 35% of the readers, mostly cache misses in the kernel that a mapping could overlap. That gain
+  exists only while the data is in the page cache. A device error would also end the process instead of one read, and a
+  slow page fault would block safepoints.
+- **Fewer copies of segments.** Copying is about a tenth of the main loop. More of it is system calls and wake-ups, which
+  depend on the number of requests and ticks.
+- **One filter for all runs of a shard, and flushing or merging once for three replicas.** These are the largest remaining
+  gains, and both need new formats.
