@@ -104,6 +104,23 @@ final class RepairTest {
     }
 
     @Test
+    void copiesEachSnapshotOnceWhenCopyOutlastsConfiguredLogSize() {
+        StorageSettings.Repair repair = StorageCluster.SMALL_SETTINGS.repair();
+        startJob(
+                StorageCluster.SMALL_SETTINGS
+                        .withLog(new StorageSettings.Log(1, 1, 0))
+                        .withRepair(new StorageSettings.Repair(
+                                repair.delayNanos(), repair.lagNanos(), repair.timeoutNanos(), 1, 500)),
+                SHARD_COUNT);
+        job.runEpochs(100);
+        cluster.replaceDisk("c", new SimulatedDisk());
+
+        job.runEpochs(500);
+        assertThat(cluster.isHealthy("c")).isTrue();
+        assertThat(cluster.getCount("c", "imported.shards")).isEqualTo(SHARD_COUNT);
+    }
+
+    @Test
     void ignoresThrottleWithoutQuorum() {
         StorageSettings.Repair repair = StorageCluster.SMALL_SETTINGS.repair();
         startJob(

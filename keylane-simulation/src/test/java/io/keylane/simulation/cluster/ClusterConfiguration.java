@@ -74,7 +74,7 @@ public record ClusterConfiguration(
                 Duration.ofMillis(chooseOne(random, 0, 5, 30)),
                 random.nextInt(8) == 0,
                 createWorkerSettings(random),
-                createStorageSettings(random, keyGroupCount, maxSyncMillis),
+                createStorageSettings(random, keyGroupCount),
                 createCoordinatorSettings(random, keyGroupCount, workerCount, storageNodeCount));
     }
 
@@ -116,12 +116,11 @@ public record ClusterConfiguration(
                         chooseOne(random, 1, 500, LARGE_BYTES), chooseOne(random, 1, 5000, LARGE_BYTES, LARGE_BYTES)));
     }
 
-    /** A replica can rejoin the live segments only if its disk outpaces them and its budgets hold a few epochs. */
-    private static StorageSettings createStorageSettings(RandomGenerator random, int keyGroupCount, int maxSyncMillis) {
+    private static StorageSettings createStorageSettings(RandomGenerator random, int keyGroupCount) {
         int idleEpochBytes = keyGroupCount * LogRecord.SEGMENT_OVERHEAD_BYTES;
-        int fileBytes = chooseOne(random, 1 + maxSyncMillis * idleEpochBytes, 40 * idleEpochBytes, LARGE_BYTES);
-        int backlogBytes = chooseOne(random, 16 * idleEpochBytes, LARGE_BYTES);
-        int pageBytes = chooseOne(random, 200, idleEpochBytes, backlogBytes / 16);
+        int fileBytes = chooseOne(random, 1, 2000, 40 * idleEpochBytes, LARGE_BYTES);
+        int backlogBytes = chooseOne(random, 1, 4 * idleEpochBytes, 16 * idleEpochBytes, LARGE_BYTES);
+        int pageBytes = chooseOne(random, 1, 200, idleEpochBytes, LARGE_BYTES);
         return new StorageSettings(
                 100 * MILLISECOND,
                 chooseOne(random, 20, 300) * MILLISECOND,
@@ -129,7 +128,7 @@ public record ClusterConfiguration(
                         fileBytes, chooseOne(random, 1, 10_000, 100_000), chooseOne(random, 0, 0, 20_000, 100_000)),
                 new StorageSettings.Staging(
                         chooseOne(random, 0, 2000, LARGE_BYTES),
-                        chooseOne(random, 2 * idleEpochBytes, LARGE_BYTES),
+                        chooseOne(random, 0, 2000, 2 * idleEpochBytes, LARGE_BYTES),
                         backlogBytes,
                         chooseOne(random, 100, 1000) * MILLISECOND),
                 new StorageSettings.Reads(

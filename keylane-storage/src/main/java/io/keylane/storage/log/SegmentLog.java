@@ -62,8 +62,7 @@ public final class SegmentLog {
     }
 
     public LogEntry appendRecord(LogRecord record) {
-        if (!isLastFileWritable
-                || getLastFile().getWeightBytes() >= context.getSettings().log().fileBytes()) {
+        if (!isLastFileWritable || isLastFileFull()) {
             files.add(new LogFile(jobId, files.isEmpty() ? 1 : getLastFile().getNumber() + 1));
             isLastFileWritable = true;
             enqueueRecord(stateSupplier.get());
@@ -88,6 +87,14 @@ public final class SegmentLog {
 
     public boolean isDurable(LogEntry entry) {
         return entry.getSequenceNumber() <= durableSequenceNumber;
+    }
+
+    public long getLastSequenceNumber() {
+        return lastSequenceNumber;
+    }
+
+    public long getDurableSequenceNumber() {
+        return durableSequenceNumber;
     }
 
     /** Returns the files from oldest to newest. */
@@ -132,6 +139,13 @@ public final class SegmentLog {
                         throw new UncheckedIOException("Cannot delete log file " + file.getName(), exception);
                     }
                 }));
+    }
+
+    /** A group commit ends with its file, so a file takes records at least until its first fsync. */
+    private boolean isLastFileFull() {
+        LogFile file = getLastFile();
+        return file.getWeightBytes() >= context.getSettings().log().fileBytes()
+                && isDurable(file.getEntries().get(0));
     }
 
     private LogFile getLastFile() {

@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the main loop, except {@link #readBatches}.
  */
 public final class LogServer {
+    /** With fewer epochs per round trip and fsync, repair might be no faster than the live segments. */
+    private static final int MIN_PAGE_EPOCH_COUNT = 8;
+
+    /** The size at which a page ends even with fewer epochs, well below the transport's send buffer. */
+    private static final int MAX_EXTENDED_PAGE_BYTES = 8 << 20;
+
     private record Selection(LogEntry entry, BitSet shards) {}
 
     private final StorageContext context;
@@ -130,7 +136,9 @@ public final class LogServer {
                 }
                 BitSet shards = findNeededShards(entry, tips);
                 if (!shards.isEmpty()) {
-                    if (selectedBytes >= pageBytes) {
+                    boolean needsMoreEpochs = selectedBytes < MAX_EXTENDED_PAGE_BYTES
+                            && entry.getCheckpoint().epoch() <= lowestTip.epoch() + MIN_PAGE_EPOCH_COUNT;
+                    if (selectedBytes >= pageBytes && !needsMoreEpochs) {
                         return false;
                     }
                     selections.add(new Selection(entry, shards));

@@ -91,6 +91,7 @@ public final class RepairClient {
         } else if (response instanceof OutboxCopyResponse outboxes) {
             handleOutboxes(transfer, outboxes);
         }
+        job.recordRepairPage();
         finishTransfer(transfer);
     }
 

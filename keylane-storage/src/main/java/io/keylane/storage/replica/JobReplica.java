@@ -44,6 +44,7 @@ public final class JobReplica {
     private final SegmentApplier applier;
     private int placementVersion;
     private long generation;
+    private long repairSequenceNumber;
     private long durablePublishedEpoch = -1;
     private LogRecord.@Nullable JobState loggedState;
 
@@ -97,9 +98,18 @@ public final class JobReplica {
         return isBacklogAbove(context.getSettings().staging().backlogBytes());
     }
 
-    /** Repair uses half of the backlog. If it used all, the refused live segments would open the next gap. */
+    /**
+     * Repair uses half of the backlog, and leaves the rest to live segments. It may always have one page, or the live
+     * segments of other shards could starve it.
+     */
     public boolean canAcceptRepair() {
-        return !isBacklogAbove(context.getSettings().staging().backlogBytes() / 2);
+        return !isBacklogAbove(context.getSettings().staging().backlogBytes() / 2)
+                || (log.getFailure().isEmpty() && !applier.hasBacklogThrough(repairSequenceNumber));
+    }
+
+    /** Notes that the log ends with a page from a peer. */
+    public void recordRepairPage() {
+        repairSequenceNumber = log.getLastSequenceNumber();
     }
 
     private boolean isBacklogAbove(long byteCount) {

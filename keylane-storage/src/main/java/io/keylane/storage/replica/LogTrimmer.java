@@ -19,6 +19,9 @@ public final class LogTrimmer {
     /** Leases are ignored once the log is this many times its configured size. */
     private static final int MAX_LEASED_SIZE_FACTOR = 8;
 
+    /** Leases always hold up to this size. Otherwise a small log would end before each snapshot copy does. */
+    private static final long MIN_LEASED_BYTES = 1L << 30;
+
     private record Lease(long afterEpoch, long expiryNanos) {}
 
     private final StorageContext context;
@@ -98,7 +101,8 @@ public final class LogTrimmer {
         leases.values().removeIf(lease -> nowNanos - lease.expiryNanos >= 0);
         long leasedEpoch =
                 leases.values().stream().mapToLong(Lease::afterEpoch).min().orElse(Long.MAX_VALUE);
-        long maxLeasedBytes = MAX_LEASED_SIZE_FACTOR * (settings.retainedBytes() + settings.flushBytes());
+        long maxLeasedBytes =
+                Math.max(MIN_LEASED_BYTES, MAX_LEASED_SIZE_FACTOR * (settings.retainedBytes() + settings.flushBytes()));
         List<LogFile> files = log.getFiles();
         while (log.hasDeletableFile()) {
             LogFile file = files.get(0);

@@ -103,6 +103,12 @@ public final class SegmentApplier {
         return queuedBytes;
     }
 
+    /** Returns whether a log record through {@code sequenceNumber} waits for its fsync or for the next batch. */
+    boolean hasBacklogThrough(long sequenceNumber) {
+        return log.getDurableSequenceNumber() < sequenceNumber
+                || (!queue.isEmpty() && queue.element().segment.logEntry().getSequenceNumber() <= sequenceNumber);
+    }
+
     boolean tryReserveMemory(int byteCount) {
         boolean isAvailable = nodeMemoryBytes.get() + byteCount
                 <= context.getSettings().staging().memoryBytes();

@@ -23,13 +23,17 @@ import java.util.TreeMap;
 
 /**
  * Handles the stage requests of one job. A segment is acknowledged once it and all its ancestors are durable. An
- * orphan, whose parent is missing, waits in bounded memory until the parent arrives from the worker or from a peer.
+ * orphan, whose parent is missing, waits in bounded memory until the parent arrives from the worker or from a peer. A
+ * request that finds the backlog full waits in the same buffer.
  *
  * <p>Thread ownership: the main loop.
  */
 public final class SegmentStager {
     /** An orphan expires after this many times {@code lagNanos}. Its worker resends it, or a peer provides it. */
     private static final int ORPHAN_LIFETIME_FACTOR = 10;
+
+    /** How often per repair delay the requests that wait for a full backlog are retried. */
+    private static final int RETRIES_PER_REPAIR_DELAY = 20;
 
     private record PendingRequest(
             String senderName, Client client, long requestId, long arrivalNanos, SegmentBatch batch) {
@@ -49,6 +53,8 @@ public final class SegmentStager {
     private final NavigableMap<CheckpointId, List<PendingRequest>> orphansByParent = new TreeMap<>();
     private final BitSet evictedShards = new BitSet();
     private long orphanBytes;
+    private int orphanSegmentCount;
+    private boolean isRetryScheduled;
 
     public SegmentStager(StorageContext context, JobReplica job, ResponseScheduler scheduler) {
         this.context = context;
@@ -71,7 +77,7 @@ public final class SegmentStager {
         }
     }
 
-    /** Stages the orphans whose parents repair has provided. */
+    /** Stages the orphans whose parents repair has provided, and the requests that waited for the backlog. */
     public void retryAllOrphans() {
         List.copyOf(orphansByParent.keySet()).forEach(this::retryOrphans);
     }
@@ -104,8 +110,14 @@ public final class SegmentStager {
             sendResponse(request, Status.FENCED, new int[0]);
             return false;
         }
-        if (job.isOverloaded()) {
+        if (!job.getLog().getFailure().isEmpty()) {
             sendResponse(request, Status.UNAVAILABLE, new int[0]);
+            return false;
+        }
+        if (job.isOverloaded()) {
+            // A refusal would open a gap, whose repair would fill the backlog again.
+            holdOrphan(request);
+            scheduleRetry();
             return false;
         }
         List<Segment> appended = job.appendSegments(batch);
@@ -116,6 +128,16 @@ public final class SegmentStager {
         context.getMetrics().stagedBytes.increment((double) appendedBytes);
         acknowledgeOrHoldSegments(request);
         return !appended.isEmpty();
+    }
+
+    private void scheduleRetry() {
+        if (!isRetryScheduled) {
+            isRetryScheduled = true;
+            context.schedule(context.getSettings().repair().delayNanos() / RETRIES_PER_REPAIR_DELAY, () -> {
+                isRetryScheduled = false;
+                retryAllOrphans();
+            });
+        }
     }
 
     private void acknowledgeOrHoldSegments(PendingRequest request) {
@@ -159,11 +181,26 @@ public final class SegmentStager {
                 .computeIfAbsent(orphan.batch.parent(), parent -> new ArrayList<>())
                 .add(orphan);
         orphanBytes += orphan.getWeightBytes();
-        while (orphanBytes > context.getSettings().staging().orphanBytes()) {
-            for (PendingRequest evicted : removeOrphans(orphansByParent.firstKey())) {
-                evicted.batch.segments().forEach(segment -> evictedShards.set(segment.shard()));
+        orphanSegmentCount += orphan.batch.segments().size();
+        while (isOrphanBufferFull()) {
+            List<PendingRequest> oldestOrphans = orphansByParent.firstEntry().getValue();
+            PendingRequest evicted = oldestOrphans.remove(0);
+            if (oldestOrphans.isEmpty()) {
+                orphansByParent.pollFirstEntry();
             }
+            releaseOrphan(evicted);
+            evicted.batch.segments().forEach(segment -> evictedShards.set(segment.shard()));
         }
+    }
+
+    /**
+     * One epoch, which has one segment per shard, may exceed the budget. A peer serves an epoch only after its fsync, so
+     * a replica that could not hold the next one meanwhile would never rejoin the live segments.
+     */
+    private boolean isOrphanBufferFull() {
+        return orphanBytes > context.getSettings().staging().orphanBytes()
+                && orphanSegmentCount
+                        > job.getShards().stream().filter(ShardReplica::isOwned).count();
     }
 
     private List<PendingRequest> removeOrphans(CheckpointId parent) {
@@ -171,8 +208,13 @@ public final class SegmentStager {
         if (orphans == null) {
             return List.of();
         }
-        orphans.forEach(orphan -> orphanBytes -= orphan.getWeightBytes());
+        orphans.forEach(this::releaseOrphan);
         return orphans;
+    }
+
+    private void releaseOrphan(PendingRequest orphan) {
+        orphanBytes -= orphan.getWeightBytes();
+        orphanSegmentCount -= orphan.batch.segments().size();
     }
 
     private void sendResponse(PendingRequest request, Status status, int[] durableShards) {

@@ -29,8 +29,8 @@ public record StorageSettings(
 
     /**
      * @param memoryBytes for unapplied segments of all jobs; beyond it, they are read back from the log
-     * @param orphanBytes per job, for segments whose parent is missing
-     * @param backlogBytes per job, of unwritten or committed but unapplied segments; beyond it, staging is refused
+     * @param orphanBytes per job, for segments whose parent is missing; one epoch may exceed it
+     * @param backlogBytes per job, of unwritten or committed but unapplied segments; beyond it, staging waits
      * @param pinWaitNanos how long apply waits for the directive that says whether a checkpoint is pinned
      */
     public record Staging(long memoryBytes, long orphanBytes, long backlogBytes, long pinWaitNanos) {}
