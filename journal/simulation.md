@@ -30,12 +30,46 @@ after rescaling. The cluster test found no wrong answer, but these failures:
 | Two such replicas made each checkpoint wait for resent segments (1 of 1,000). | An evicted orphan left no trace, so repair began only when its commit was overdue. | Eviction marks the shard for repair. | None of its own |
 | A replica alternated between repair and refusal (7 of about 6,000). | A repair page filled the backlog, so the next live segment was refused and opened a new gap. | Repair uses half of the backlog. | None of its own |
 
-The last three needed budgets far below the defaults, and the fixes do not cover all such budgets. A replica whose
-orphan buffer is smaller than one epoch, or whose backlog is smaller than a repair page, can still follow only through
-repair, about one epoch behind. So the random configurations were narrowed: the orphan buffer holds at least two idle
-epochs and the backlog sixteen, and a slow disk does not start a log file for each record. Both changes were made
-together with the last fix, whose own effect was therefore not measured. Letting the peer wait for its fsync before it
-answers was tried for the small orphan buffer. It did not help, and was removed.
+The last three needed budgets far below the defaults, and the fixes did not cover all such budgets: a replica could
+still follow only through repair, about one epoch behind. Letting the peer wait for its fsync before it answers did not
+help, and was removed. The random configurations were then narrowed, which was wrong, because it hid the failures below.
+
+## Small storage budgets
+
+The earlier ranges had not been committed, so the orphan buffer, backlog, repair page and log file are now each drawn from
+0 or 1 byte up. With these, 27 of 2,000 seeds failed, all because a replica never acknowledged again.
+
+| Cause | Fix | Failed seeds without this fix only |
+|---|---|---|
+| A page of one record per round trip and fsync is slower than the live segments. | A page has 8 epochs if they fit in 8 MiB. | Not run alone. Without it and the next fix: 28 of 2,000 |
+| With a file per record, each record needs its own fsync, so a replica cannot catch up. | A file takes records until its first fsync. | 1 of 2,000 |
+| The orphan buffer evicted the epoch that would have joined the chain. | It always holds one segment per shard. | 1 of 2,000 |
+| A full backlog refused live segments, also the orphans that repair had just connected. | They wait in the orphan buffer. | 8 of 20,000, against 1 of 20,000 with it |
+| A snapshot outlasted its lease of 8 times the log size, and started again for ever. | A lease holds at least 1 GiB. | 6 of 40,000 without this and the next fix |
+| Live segments of other shards kept the backlog above half, so repair hardly ever started. | Repair may always have one page in the backlog. | See above; at least one of the six |
+
+Each row was measured before the last two fixes existed. `SmallBudgetTest` and
+`RepairTest.copiesEachSnapshotOnceWhenCopyOutlastsConfiguredLogSize` have one test per row, which fails without its fix.
+
+Wrong guesses: the orphan buffer and the backlog were taken for the main causes, but fixing both changed nothing (28 of
+2,000). The wait for the backlog then seemed unnecessary after 2,000 seeds and was removed, until 20,000 seeds disagreed.
+The last two causes are not limited to the simulation: the smallest log settings allowed a lease of 16 MiB, and a saturated
+disk fills any backlog. One limit remains by design: a replica whose disk or link is slower than the job's writes never
+catches up, because the job does not wait for its third replica.
+
+## Fencing in storage has no planted bug
+
+With `KnownProgress.isFenced` always false, 2,000 of 2,000 seeds pass. No promise depends on it:
+
+- The coordinators' log accepts `CompleteCheckpoint` only for the current attempt, and storage learns of an attempt only
+  after its start is in that log. So nothing that a replaced worker stages or reads afterwards is ever committed.
+- A replica applies a segment only if its whole identifier (attempt, epoch) is committed. An old attempt's segment cannot
+  displace a newer one, since a chain only accepts identifiers after its tip.
+- A replaced worker may read newer state, but it publishes only committed outboxes, and the destination fences its streams.
+  Skipping that fencing is a planted bug, and is detected.
+
+Storage fencing saves the log space and the reads that a replaced worker would use.
+`StagingTest.fencesEarlierAttemptAcrossRestart` tests it directly.
 
 ## Weaknesses that the planted bugs exposed
 
