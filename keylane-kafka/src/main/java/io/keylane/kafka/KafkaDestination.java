@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.jspecify.annotations.Nullable;
 
 /** The output side of a {@link KafkaCluster}. The first sink that opens checks the topics of all, with one client. */
@@ -46,7 +47,16 @@ final class KafkaDestination implements Destination {
         Map<String, TopicLimits> limits = new HashMap<>();
         topics.forEach(topic -> limits.put(topic, checker.checkOutputTopic(topic, maxProducerBytes)));
         checker.prepareProgressTopic(progressTopic);
+        warmUpClients();
         return limits;
+    }
+
+    /** Loads the classes of the producer and the consumer now, while the worker's start delays no running job. */
+    private void warmUpClients() {
+        try (var producer = new KafkaProducer<byte[], byte[]>(properties.createProducerConfig())) {
+            producer.partitionsFor(progressTopic);
+        }
+        new ProgressLog(properties, progressTopic, "").fetchOnce();
     }
 
     @Override

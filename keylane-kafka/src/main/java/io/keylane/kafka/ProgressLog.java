@@ -54,6 +54,15 @@ final class ProgressLog {
                 : runConsumer(IsolationLevel.READ_COMMITTED, consumer -> searchBackwards(consumer, log));
     }
 
+    /** Fetches and discards the first records, if there are any. */
+    void fetchOnce() {
+        runConsumer(IsolationLevel.READ_COMMITTED, consumer -> {
+            OffsetRange log = readOffsetRange(consumer);
+            consumer.seekToBeginning(List.of(partition));
+            return log.start() == log.end() ? null : consumer.poll(POLL_TIMEOUT);
+        });
+    }
+
     /** Makes a current or later {@link #readProgress} fail. Any thread may call it. */
     void cancelReads() {
         isCancelled = true;
