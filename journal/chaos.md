@@ -80,3 +80,11 @@ The worst pause (6.4 s) came directly after such a return, so the only remaining
 Unit tests feed each check a wrong history. In addition, a build whose publisher did not wait for the checkpoint ran for
 25 s with pauses only. Its output and state were right, and P3 reported 77 scores, among them some that were visible
 about 0.8 s early.
+
+## A checkpoint seemed to complete without a quorum
+
+The third soak (24 minutes, 149 faults, 3.6 million records) had one violation: a checkpoint was listed as triggered and
+completed while two storage nodes were down. Its offsets showed that it was cut 0.3 s before they were killed, just as
+its leader died. The next leader learned of it from the workers, listed that moment as its trigger time, and rightly
+committed it with the earlier acknowledgments. The history was wrong, not the checkpoint. A new leader now lists a lower
+bound, the trigger time of the last completed checkpoint. The check is unchanged.

@@ -54,6 +54,27 @@ final class LeaderFaultTest {
     }
 
     @Test
+    void reportsNoLaterTriggerTimeForCheckpointOfFormerLeader() {
+        ScriptedCluster cluster = new ScriptedCluster(7, 3);
+        List<ScriptedWorker> workers = cluster.startWorkers();
+        cluster.runUntilState(JobState.RUNNING, 1);
+        workers.forEach(worker -> worker.isAcknowledging = false);
+        cluster.runForMillis(2000);
+        long lastEpoch = workers.get(0).triggeredEpoch;
+        long changeEpochMillis = workers.get(0).environment.getEpochMillis();
+
+        cluster.log.changeLeader();
+        cluster.runForMillis(1000);
+        workers.forEach(worker -> worker.isAcknowledging = true);
+        cluster.runForMillis(1000);
+
+        assertThat(cluster.getCheckpoints())
+                .filteredOn(checkpoint -> checkpoint.epoch() == lastEpoch)
+                .singleElement()
+                .matches(checkpoint -> checkpoint.triggerEpochMillis() < changeEpochMillis);
+    }
+
+    @Test
     void failsWhenWorkerIsAheadOfLog() {
         ScriptedCluster cluster = new ScriptedCluster(5, 3);
         ScriptedWorker worker = cluster.startWorkers().get(0);

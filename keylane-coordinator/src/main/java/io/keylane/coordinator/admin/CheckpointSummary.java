@@ -6,7 +6,7 @@ import java.util.List;
  * The outcome of one checkpoint.
  *
  * @param identifier {@code attempt-epoch}
- * @param triggerEpochMillis the leader's wall-clock time at the trigger
+ * @param triggerEpochMillis the leader's wall-clock time at the trigger; a lower bound if a former leader triggered it
  * @param completionEpochMillis for a completed checkpoint, the leader's wall-clock time when it proposed the commit,
  *     which precedes all visible output of the checkpoint; otherwise the time of the outcome
  * @param sourceOffsets the next offset of each partition; empty unless the outcome is COMPLETED

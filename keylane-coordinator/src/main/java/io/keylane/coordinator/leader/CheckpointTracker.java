@@ -81,7 +81,12 @@ final class CheckpointTracker {
 
     void handleReport(int workerIndex, WorkerReport report, JobRecord job) {
         workers.get(workerIndex).mergeReport(report, job.decidedEpoch());
-        advanceTriggeredEpoch(report.triggeredEpoch());
+        if (report.triggeredEpoch() > triggeredEpoch) {
+            // Another leader triggered it, at an unknown time after the trigger of the last completed checkpoint.
+            CheckpointSummary previous = context.state.getHistory(job.name()).findLastCompleted();
+            triggeredEpoch = report.triggeredEpoch();
+            triggers.put(triggeredEpoch, createTrigger(previous == null ? 0 : previous.triggerEpochMillis()));
+        }
     }
 
     void handleCommit(JobRecord job) {
@@ -221,7 +226,11 @@ final class CheckpointTracker {
     }
 
     private Trigger createTrigger() {
-        return new Trigger(loop.getNanos(), context.clock.getNanos(), context.environment.getEpochMillis());
+        return createTrigger(context.environment.getEpochMillis());
+    }
+
+    private Trigger createTrigger(long epochMillis) {
+        return new Trigger(loop.getNanos(), context.clock.getNanos(), epochMillis);
     }
 
     private Trigger getTrigger(long epoch) {
