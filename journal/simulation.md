@@ -51,6 +51,9 @@ The earlier ranges had not been committed, so the orphan buffer, backlog, repair
 Each row was measured before the last two fixes existed. `SmallBudgetTest` and
 `RepairTest.copiesEachSnapshotOnceWhenCopyOutlastsConfiguredLogSize` have one test per row, which fails without its fix.
 
+Seeds 0 to 99,999 then passed, but seed 159,850 did not. The 8 epochs were counted from the lowest requested tip, whose
+records came much later in the peer's log, so each page had one record again. They now count from the page's first record.
+
 Wrong guesses: the orphan buffer and the backlog were taken for the main causes, but fixing both changed nothing (28 of
 2,000). The wait for the backlog then seemed unnecessary after 2,000 seeds and was removed, until 20,000 seeds disagreed.
 The last two causes are not limited to the simulation: the smallest log settings allowed a lease of 16 MiB, and a saturated

@@ -90,13 +90,16 @@ final class SmallBudgetTest {
     }
 
     @Test
-    void servesSeveralEpochsInOneRepairPage() {
-        IntStream.rangeClosed(1, 20).forEach(this::stageEpoch);
+    void servesSeveralEpochsInOneRepairPageWhateverTheLowestTip() {
+        for (int epoch = 1; epoch <= 30; epoch++) {
+            sendSegment(epoch, 0);
+        }
+        cluster.runFor(50);
         List<Message> responses = new ArrayList<>();
         SimulatedNode peer = cluster.simulation.startNode("peer");
         peer.getTransport().setHandler((senderName, message) -> responses.add(message));
 
-        List<ShardTip> tips = List.of(new ShardTip(0, 0, INITIAL));
+        List<ShardTip> tips = List.of(new ShardTip(0, 10, new CheckpointId(1, 10)), new ShardTip(1, 0, INITIAL));
         peer.getTransport().sendMessage("a", new SegmentRequest(1, 1, new JobProgress(List.of(), 0), tips));
         cluster.waitUntil(() -> !responses.isEmpty());
 
@@ -122,11 +125,13 @@ final class SmallBudgetTest {
 
     /** Sends one request per shard, as separate tasks do. */
     private void sendEpoch(int epoch) {
+        IntStream.range(0, SHARD_COUNT).forEach(shard -> sendSegment(epoch, shard));
+    }
+
+    private void sendSegment(int epoch, int shard) {
         CheckpointId parent = epoch == 1 ? INITIAL : new CheckpointId(1, epoch - 1);
-        for (int shard = 0; shard < SHARD_COUNT; shard++) {
-            probe.sendSegments(
-                    "a", new CheckpointId(1, epoch), parent, List.of(StorageProbe.createSegment(shard, Map.of(), "")));
-        }
+        probe.sendSegments(
+                "a", new CheckpointId(1, epoch), parent, List.of(StorageProbe.createSegment(shard, Map.of(), "")));
     }
 
     private BitSet getAcknowledgedShards(int epoch) {

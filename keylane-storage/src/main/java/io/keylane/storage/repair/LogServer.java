@@ -136,8 +136,11 @@ public final class LogServer {
                 }
                 BitSet shards = findNeededShards(entry, tips);
                 if (!shards.isEmpty()) {
+                    // Not the lowest tip: repair may have put that shard's records much later in this log.
+                    LogEntry firstEntry = selections.isEmpty() ? entry : selections.get(0).entry;
                     boolean needsMoreEpochs = selectedBytes < MAX_EXTENDED_PAGE_BYTES
-                            && entry.getCheckpoint().epoch() <= lowestTip.epoch() + MIN_PAGE_EPOCH_COUNT;
+                            && entry.getCheckpoint().epoch()
+                                    < firstEntry.getCheckpoint().epoch() + MIN_PAGE_EPOCH_COUNT;
                     if (selectedBytes >= pageBytes && !needsMoreEpochs) {
                         return false;
                     }
