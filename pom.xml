@@ -32,6 +32,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <keylane.parallelism>1</keylane.parallelism>
     <kafka.version>4.4.0</kafka.version>
     <ratis.version>3.3.0</ratis.version>
     <jmh.version>1.37</jmh.version>

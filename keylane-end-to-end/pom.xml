@@ -48,8 +48,10 @@
         </executions>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <forkCount>${keylane.parallelism}</forkCount>
           <systemPropertyVariables>
             <keylane.home>${project.basedir}/../keylane-distribution/target/keylane</keylane.home>
+            <keylane.port-offset>${surefire.forkNumber}000</keylane.port-offset>
             <keylane.test-classes>${project.build.testOutputDirectory}</keylane.test-classes>
             <junit.jupiter.tempdir.cleanup.mode.default>ON_SUCCESS</junit.jupiter.tempdir.cleanup.mode.default>
           </systemPropertyVariables>

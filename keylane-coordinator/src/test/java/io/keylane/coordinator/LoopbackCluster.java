@@ -10,10 +10,10 @@ import io.keylane.node.config.Setting;
 import io.keylane.node.security.ClusterAuthority;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.testing.TestPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +27,8 @@ import java.util.stream.Collectors;
 
 /** The configuration of three coordinators on loopback ports, and scripted nodes on the real transport. */
 final class LoopbackCluster implements AutoCloseable {
+    private static final TestPorts PORTS = new TestPorts(12_000);
+
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
     private final Path directory;
@@ -42,8 +44,8 @@ final class LoopbackCluster implements AutoCloseable {
         ClusterAuthority.createCluster(securityDirectory);
         client = AdminClient.create(securityDirectory, isTlsEnabled);
         for (String name : ScriptedCluster.COORDINATOR_NAMES) {
-            ports.put(name, findFreePort());
-            adminPorts.put(name, findFreePort());
+            ports.put(name, PORTS.takePort());
+            adminPorts.put(name, PORTS.takePort());
         }
         settings.add("cluster.security-directory=" + securityDirectory);
         settings.add("cluster.tls=" + isTlsEnabled);
@@ -135,12 +137,6 @@ final class LoopbackCluster implements AutoCloseable {
 
     private InetSocketAddress getAdminAddress(String name) {
         return new InetSocketAddress(InetAddress.getLoopbackAddress(), adminPorts.get(name));
-    }
-
-    private static int findFreePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 
     private record ScriptedRole(String name, Consumer<Environment> starter) implements NodeRole {

@@ -19,6 +19,7 @@ import java.util.function.BooleanSupplier;
 
 /** Runs the distribution's {@code bin/keylane} as a user does. */
 final class Keylane {
+
     static final Duration TIMEOUT = Duration.ofMinutes(5);
     static final int PORT_COUNT = 100;
 
@@ -54,7 +55,8 @@ final class Keylane {
     private Keylane() {}
 
     static int findFreePorts() {
-        return LoopbackPorts.findFreeBlock(Integer.getInteger("keylane.first-port", 17_000), PORT_COUNT);
+        int forkOffset = Integer.getInteger("keylane.port-offset", 0);
+        return LoopbackPorts.findFreeBlock(Integer.getInteger("keylane.first-port", 17_000) + forkOffset, PORT_COUNT);
     }
 
     /** An argument that is a list stands for its elements. */

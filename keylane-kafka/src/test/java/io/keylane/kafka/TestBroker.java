@@ -2,12 +2,11 @@ package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.protocol.testing.TestPorts;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.Writer;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +22,8 @@ import org.apache.kafka.common.utils.Time;
 
 /** A real Kafka broker in the test's JVM. It has a second listener that clients reach through a {@link CommitProxy}. */
 final class TestBroker implements AutoCloseable {
+    private static final TestPorts PORTS = new TestPorts(14_000);
+
     private static final String CLUSTER_ID = "a2V5bGFuZS10ZXN0LWlkMQ";
 
     private final Properties properties = new Properties();
@@ -71,9 +72,7 @@ final class TestBroker implements AutoCloseable {
     }
 
     static String findFreeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        }
+        return "127.0.0.1:" + PORTS.takePort();
     }
 
     void startServer() {
