@@ -88,3 +88,15 @@ completed while two storage nodes were down. Its offsets showed that it was cut 
 its leader died. The next leader learned of it from the workers, listed that moment as its trigger time, and rightly
 committed it with the earlier acknowledgments. The history was wrong, not the checkpoint. A new leader now lists a lower
 bound, the trigger time of the last completed checkpoint. The check is unchanged.
+
+## Gaps on dedicated machines
+
+Three runs on 8-core virtual machines of their own met every target in 98 of 99 faults; `docs/guarantees.md` has the table.
+So the misses above came from the saturated cores. The exception was a rewind with 723 ms, of which only 160 ms fell in the
+5 s before the old directory was restored. Contention for the shared disk is the likely cause; it was not confirmed.
+
+One of the three runs loaded the Kafka client classes before the worker registers. Its worker kills took 1,204, 800 and
+1,006 ms, against 1,918, 1,060, 1,261 and 1,817, 1,124, 1,033 without.
+
+Three SIGKILLs of an unmodified broker (down for 1, 10 and 25 s) at 20,000 events/s caused no new attempt, and all output
+verified.

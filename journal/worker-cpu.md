@@ -27,11 +27,12 @@ hundred events ago costs 165 ns. A record that waits 6 ms for its read is cold i
 | Change | Effect |
 |---|---|
 | Prefetch window: records run in arrival order, which is allocation order, and most need no key queue | Task thread 11.5 with the window set to 0, 10.2 with 15 ms (200,000 events/s, both saturated) |
-| No table of shared fetches; cache lookups in batches with a pass of independent loads first | Not measured alone in a cluster. `StateCacheBenchmark` has the lookup alone. |
+| No table of shared fetches; cache lookups in batches with a pass of independent loads first | Not measured alone in a cluster. `StateCacheBenchmark`: 532 ns per update without the pass, 326 ns with it. |
 | Timer changes in logs, sorted in bulk | Timer insertion fell from 7% to 2% of the task's samples, and sorting added 3% |
 | Request slots in rotation, responses in two passes | Response handling fell from 10% to 5% of the samples |
 | LZ4 on the outbox | Staged bytes 1,050 to 625 per event. Costs 0.33; the network thread saved 0.3, and the log writer nothing. Neutral on loopback; kept for real networks and disks. |
 | Fetch wait 25 ms and batch delay 20 ms, instead of 10 and 2 | Worker 17.8 to 16.4, but hedges rose from 0.12 to 0.27 per event because responses waited in the mailbox. Chosen: 20 ms and 4 ms. |
+| Timeouts run after the responses that are already in the mailbox | Hedges 0.24 to 0.05 per event |
 | `-XX:InlineSmallCode=800 -XX:FreqInlineSize=120` | Compiler threads 2.0 to 1.0, task thread unchanged. Kept. |
 | `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`, against deoptimization by rare invalid records | Task thread 13.1, compiler unchanged. Rejected. |
 | `-XX:+UseCondCardMark` | No visible effect. Rejected. |
