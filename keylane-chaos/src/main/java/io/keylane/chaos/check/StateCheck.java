@@ -43,7 +43,9 @@ public final class StateCheck {
 
     public Result compareExport(BufferedReader export) throws IOException {
         ExportHeader header = AdminJson.MAPPER.readValue(export.readLine(), ExportHeader.class);
-        advanceModels(header);
+        long inputWatermark = advanceModels(header);
+        // A checkpoint can fall between two timers of the time that follows its watermark, if the input has reached it.
+        long lastTimerTime = Math.min(header.maxWatermark() + 1, inputWatermark);
         Map<EntryId, Entry> remaining = ExpectedState.collectEntries(models, parameters, header.minWatermark());
         long entryCount = 0;
         for (String line; (line = export.readLine()) != null; entryCount++) {
@@ -56,7 +58,10 @@ public final class StateCheck {
             }
         }
         remaining.forEach((id, entry) -> {
-            if (entry.removalTime() > header.maxWatermark()) {
+            if (entry.removalTime()
+                    > (entry.partner() == null
+                            ? header.maxWatermark()
+                            : Math.max(header.maxWatermark(), lastTimerTime))) {
                 addViolation(header, "lacks %s with %s".formatted(id, entry.fields()));
             } else if (entry.partner() != null && !remaining.containsKey(entry.partner())) {
                 addViolation(header, "has %s without %s".formatted(entry.partner(), id));
@@ -65,7 +70,8 @@ public final class StateCheck {
         return new Result(header, entryCount);
     }
 
-    private void advanceModels(ExportHeader header) {
+    /** Returns the watermark of the input up to the header's offsets. */
+    private long advanceModels(ExportHeader header) {
         for (ExportHeader.Position position : header.sourceOffsets()) {
             int partition = position.partition();
             if (position.offset() < modelOffsets[partition]) {
@@ -85,6 +91,7 @@ public final class StateCheck {
                     "checkpoint %s has max_watermark=%d, above the watermark=%d of its input"
                             .formatted(header.checkpoint(), header.maxWatermark(), inputWatermark));
         }
+        return inputWatermark;
     }
 
     private void addViolation(ExportHeader header, String description) {
