@@ -100,3 +100,18 @@ One of the three runs loaded the Kafka client classes before the worker register
 
 Three SIGKILLs of an unmodified broker (down for 1, 10 and 25 s) at 20,000 events/s caused no new attempt, and all output
 verified.
+
+## A checkpoint between timers of one time
+
+A soak (seed 204) reported 3,576 P2 violations on checkpoint 18-4047: absent merchant windows and their timers. The ten
+printed ones had the time 1700003299999, as did 204 lines of the export. All key groups had the watermark 1700003299998,
+and the input 1700003300637. The check assumed that a timer fires only at or below the checkpoint's watermark. But the
+cursor can stop between timers of one time, and the watermark then stays 1 ms below it. The check now accepts an absent
+timer with its hold or window at `max_watermark` + 1, if the input has reached that time. TTL entries keep the old limit.
+
+An independent review found **the check wrong and such a state legal**. A timer's deletion, state changes and output
+share one epoch, and recovery scans from watermark + 1, so it finds exactly the remaining timers. A new case in
+`TaskTimerTest` recovers and rescales three times within one time. The relaxed check would have accepted the loss of any
+window at that time, so it now also requires that absent timers precede the exported ones of their operator and key group.
+It cannot require that one remains: the cursor also stops at the end of a loaded page. The order rule has unit tests
+only, and was not applied to the export of seed 204.

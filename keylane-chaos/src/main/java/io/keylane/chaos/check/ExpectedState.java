@@ -14,11 +14,16 @@ import org.jspecify.annotations.Nullable;
  * The entries that an export of the fraud job may contain, derived from the sequential model.
  *
  * <p>A timer or a TTL removes an entry when its key group's watermark reaches the entry's removal time. The export names
- * only the extremes of these watermarks, so an entry whose removal time lies between them is optional.
+ * only the extremes of these watermarks, so an entry whose removal time lies between them is optional. A timer
+ * can also have fired while the watermark is 1 ms below its time.
  */
 final class ExpectedState implements StateVisitor {
     /** {@code state} is {@link #TIMER} for a timer, whose {@code mapKey} is its tag. */
-    record EntryId(String operator, String key, String state, String mapKey) {}
+    record EntryId(String operator, String key, String state, String mapKey) {
+        boolean isTimer() {
+            return state.equals(TIMER);
+        }
+    }
 
     /** @param partner the entry that must be present exactly if this one is: a timer's state, or the state's timer */
     record Entry(

@@ -3,7 +3,8 @@ package io.keylane.chaos.check;
 import java.util.List;
 
 /** The first line of {@code state export}. The watermarks are the extremes over all key groups. */
-public record ExportHeader(String checkpoint, List<Position> sourceOffsets, long minWatermark, long maxWatermark) {
+public record ExportHeader(
+        String checkpoint, List<Position> sourceOffsets, int keyGroupCount, long minWatermark, long maxWatermark) {
     /** The next offset of one input partition. */
     public record Position(int partition, long offset) {}
 }

@@ -44,27 +44,32 @@ public final class StateCheck {
     public Result compareExport(BufferedReader export) throws IOException {
         ExportHeader header = AdminJson.MAPPER.readValue(export.readLine(), ExportHeader.class);
         long inputWatermark = advanceModels(header);
-        // A checkpoint can fall between two timers of the time that follows its watermark, if the input has reached it.
-        long lastTimerTime = Math.min(header.maxWatermark() + 1, inputWatermark);
+        long maxWatermark = header.maxWatermark();
+        // A checkpoint can fall between two timers at maxWatermark + 1, if inputWatermark has reached that time.
+        long maxFiredTime = maxWatermark < inputWatermark ? maxWatermark + 1 : maxWatermark;
+        TimerOrder timerOrder = new TimerOrder(header.keyGroupCount());
         Map<EntryId, Entry> remaining = ExpectedState.collectEntries(models, parameters, header.minWatermark());
         long entryCount = 0;
         for (String line; (line = export.readLine()) != null; entryCount++) {
             JsonNode entry = AdminJson.MAPPER.readTree(line);
-            Entry expected = remaining.remove(parseEntryId(entry));
+            EntryId id = parseEntryId(entry);
+            Entry expected = remaining.remove(id);
             if (expected == null) {
                 addViolation(header, "has the unexpected or repeated entry " + line);
             } else if (!expected.fields().equals(parseFields(entry))) {
                 addViolation(header, "has %s, expected %s".formatted(line, expected.fields()));
+            } else if (id.isTimer()) {
+                timerOrder.addExportedTimer(id, expected.removalTime());
             }
         }
         remaining.forEach((id, entry) -> {
-            if (entry.removalTime()
-                    > (entry.partner() == null
-                            ? header.maxWatermark()
-                            : Math.max(header.maxWatermark(), lastTimerTime))) {
+            long maxRemovalTime = entry.partner() == null ? maxWatermark : maxFiredTime;
+            if (entry.removalTime() > maxRemovalTime) {
                 addViolation(header, "lacks %s with %s".formatted(id, entry.fields()));
             } else if (entry.partner() != null && !remaining.containsKey(entry.partner())) {
                 addViolation(header, "has %s without %s".formatted(entry.partner(), id));
+            } else if (id.isTimer() && timerOrder.followsExportedTimer(id, entry.removalTime())) {
+                addViolation(header, "lacks %s, but has a preceding timer of its key group".formatted(id));
             }
         });
         return new Result(header, entryCount);

@@ -60,6 +60,38 @@ class TaskTimerTest {
     }
 
     @Test
+    void firesExactlyRemainingTimersAfterRecoveryBetweenTimersOfOneTime() {
+        int timerCount = 200;
+        int timersPerEpoch = 10;
+        LambdaFunction<String> function = new LambdaFunction<>(
+                List.of(),
+                (event, reader) -> context -> {
+                    if (!event.text().equals("advance")) {
+                        context.setTimer(100, event.text());
+                    }
+                },
+                (timer, reader) -> context -> context.emit(timer.tag()));
+        TaskLimits limits = new TaskLimits(256 << 10, 64 << 10, 1 << 20, 1 << 20, timersPerEpoch, 100_000, 1_000_000);
+        TaskScenario scenario = new TaskScenario(function, limits, TaskTiming.DEFAULT);
+        List<String> tags =
+                IntStream.range(0, timerCount).mapToObj(Integer::toString).toList();
+        tags.forEach(tag -> scenario.sendEvent("key-" + tag, 0, tag));
+        scenario.commitInput();
+
+        scenario.sendEvent("clock", 101, "advance");
+        for (int taskCount : new int[] {2, 3, 1}) {
+            int firedCount = scenario.outputs.size();
+            scenario.runUntil(() -> scenario.outputs.size() > firedCount);
+            assertThat(scenario.outputs).hasSizeLessThan(timerCount);
+            scenario.cluster.startAttempt(taskCount);
+        }
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(scenario.outputs).containsExactlyInAnyOrderElementsOf(tags);
+        assertThat(scenario.readStoredEntries()).isEmpty();
+    }
+
+    @Test
     void spreadsHundredThousandTimersOfOneKeyOverCheckpoints() {
         int timerCount = 100_000;
         int timersPerEpoch = 2_000;
