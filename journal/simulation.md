@@ -60,6 +60,14 @@ The last two causes are not limited to the simulation: the smallest log settings
 disk fills any backlog. One limit remains by design: a replica whose disk or link is slower than the job's writes never
 catches up, because the job does not wait for its third replica.
 
+## A move that replaced a working replica
+
+Seed 81,325 stalled for good. A shard was moving off a paused node, whose learner was then lost, as was another replica
+about 250 ms later. The paused node had returned, but a new leader finished the joint move before it had noticed either loss.
+That deleted a working replica and left one of three. No data was lost. Now a returning node also cancels a joint move
+(`ShardMoveTest.cancelsJointMovesWhenNodeReturns`). If two replicas of a shard do vanish, the job still waits until one of
+them is started again, on an empty disk if need be.
+
 ## Fencing in storage has no planted bug
 
 With `KnownProgress.isFenced` always false, 2,000 of 2,000 seeds pass. No promise depends on it:

@@ -64,6 +64,23 @@ final class ShardMoveTest {
     }
 
     @Test
+    void cancelsJointMovesWhenNodeReturns() {
+        startMovesWithLaggingLearners();
+        int[] replicas = cluster.getJob().placement().replicas();
+        workers.get(0).acceptsPlacements = false;
+        finishRepairs();
+        cluster.runForMillis(2000);
+        assertThat(getMoves()).isNotEmpty().allMatch(ShardMove::isJoint);
+
+        cluster.simulation.findRunningNode("storage-0").setPaused(false);
+        cluster.runForMillis(2000);
+        workers.get(0).acceptsPlacements = true;
+        cluster.runForMillis(2000);
+        assertThat(getMoves()).isEmpty();
+        assertThat(cluster.getJob().placement().replicas()).isEqualTo(replicas);
+    }
+
+    @Test
     void movesShardsOffFailedDisk() {
         cluster.storageNodes.get(2).diskFailure = "No space left on device";
         cluster.runForMillis(35_000);

@@ -84,8 +84,8 @@ public final class PlacementPlanner {
         NavigableMap<Integer, ShardMove> moves = new TreeMap<>();
         for (ShardMove move : placement.moves()) {
             StorageNodeView learner = nodes.get(move.toNode());
-            if (learner.isUnavailable()
-                    || (!move.isJoint() && nodes.get(move.fromNode()).isAvailable())) {
+            // Also if joint: the learner may have failed unnoticed, and finishing would delete a working replica.
+            if (learner.isUnavailable() || nodes.get(move.fromNode()).isAvailable()) {
                 continue;
             }
             if (move.isJoint() && isJointCommitted) {
