@@ -115,3 +115,15 @@ share one epoch, and recovery scans from watermark + 1, so it finds exactly the 
 window at that time, so it now also requires that absent timers precede the exported ones of their operator and key group.
 It cannot require that one remains: the cursor also stops at the end of a loaded page. The order rule has unit tests
 only, and was not applied to the export of seed 204.
+
+## Soaks after the fixes
+
+Each ran at 5,000 events/s on an 8-core virtual machine of its own, and none had a violation.
+
+| Commit | Seed and options | Minutes | Faults | Exports compared |
+|---|---|---|---|---|
+| e4e10b3 | 205, TLS, four storage nodes | 30 | 238 | 113 |
+| 6e9273a | 204, the seed that had exposed the wrong timer check | 30 | 240 | 112 |
+| 6e9273a | 100, TLS, the seed that had exposed the wrong trigger time | 30 | 255 | 113 |
+| 871c385 | 301, 20 timers per epoch, to exercise the order rule | 10 | 94 | 44 |
+| 02eecb1 | 302, TLS, four storage nodes | 11 | 89 | 41 |
