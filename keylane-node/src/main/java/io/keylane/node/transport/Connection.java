@@ -62,10 +62,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         channel.flush();
     }
 
-    String getRemoteAddress() {
-        return String.valueOf(channel.remoteAddress());
-    }
-
     /** Called once per ping interval. */
     void checkLiveness() {
         if (++silentIntervalCount > settings.maxSilentPingIntervals()) {
