@@ -22,8 +22,7 @@ class JvmOptionsTest {
     void omitsDefaultsThatConflictWithUserOptions() throws IOException {
         List<String> userOptions = List.of("-XX:+UseG1GC", "-Xmx200m");
         assertThat(JvmOptions.selectOptions(describeWorker("128MiB"), userOptions))
-                .filteredOn(option -> option.matches("-XX:\\+Use\\w+GC|-Xm[xsn].*"))
-                .isEqualTo(userOptions);
+                .containsExactly("-XX:InlineSmallCode=800", "-XX:FreqInlineSize=120", "-XX:+UseG1GC", "-Xmx200m");
     }
 
     private long getHeapMebibytes(String stateCache) throws IOException {
