@@ -2,7 +2,6 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.StopResponse;
-import io.keylane.coordinator.planning.PlacementPlanner;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.ChangePlacement;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
@@ -13,15 +12,10 @@ import io.keylane.coordinator.state.Change.StartAttempt;
 import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
-import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Failure;
-import io.keylane.protocol.Placement;
-import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
-import io.keylane.protocol.message.ControlMessage.WorkerDirective;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.runtime.EventLoop;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -39,8 +33,6 @@ import org.slf4j.LoggerFactory;
  */
 final class JobController {
     private static final Logger LOG = LoggerFactory.getLogger(JobController.class);
-    /** Placement changes are at least this many ticks apart, so that one version covers many shards. */
-    private static final int PLACEMENT_PERIOD_TICKS = 10;
 
     final String jobName;
     final WorkerRegistry workers;
@@ -48,15 +40,14 @@ final class JobController {
     final PinLeases pins;
     private final LeaderContext context;
     private final StorageRegistry storage;
-    private final List<CompletableFuture<StopResponse>> stopRequests = new ArrayList<>();
+    private final WorkerMessenger messenger;
+    private final PlacementScheduler placements;
+    private final LogLossDetector logLoss;
+    private final StopRequests stopRequests = new StopRequests();
     private @Nullable CheckpointTracker tracker;
     private EventLoop.@Nullable ScheduledAction intervalAction;
-    /** The latest report of a worker that was ahead of the log, to be compared again at each revision. */
-    private @Nullable WorkerReport reportAhead;
-
     private long proposedRevision = -1;
     private long proposalNanos;
-    private long placementCheckNanos;
 
     JobController(LeaderContext context, StorageRegistry storage, String jobName) {
         this.context = context;
@@ -65,6 +56,9 @@ final class JobController {
         this.workers = new WorkerRegistry(context);
         this.scheduler = new AttemptScheduler(context, workers, storage);
         this.pins = new PinLeases(context);
+        this.messenger = new WorkerMessenger(context, workers);
+        this.placements = new PlacementScheduler(context, storage);
+        this.logLoss = new LogLossDetector(storage);
         JobRecord job = findJob();
         if (job != null && !job.lifecycle().needsNewWorker()) {
             workers.expectWorkers(job.attempt());
@@ -84,13 +78,12 @@ final class JobController {
     }
 
     boolean isStopRequested() {
-        stopRequests.removeIf(CompletableFuture::isDone);
-        return !stopRequests.isEmpty();
+        return stopRequests.hasRequest();
     }
 
     /** The stop continues until {@code request} is completed or cancelled, or the leadership ends. */
     void requestStop(CompletableFuture<StopResponse> request) {
-        stopRequests.add(request);
+        stopRequests.addRequest(request);
         update();
     }
 
@@ -109,15 +102,13 @@ final class JobController {
         }
         JobRecord job = findJob();
         int workerIndex = job == null ? -1 : job.attempt().findWorker(workerName, report.incarnation());
-        if (isAhead(report, job)) {
-            reportAhead = report;
-        } else if (job != null && workerIndex >= 0) {
+        if (!logLoss.checkReport(report, job) && job != null && workerIndex >= 0) {
             if (report.attempt() < job.attempt().number()) {
-                sendAssignment(workerName, job);
+                messenger.sendAssignment(workerName, job);
             } else {
                 getTracker(job).handleReport(workerIndex, report, job);
                 if (report.placementVersion() < job.placement().version()) {
-                    context.sendMessage(workerName, new PlacementUpdate(job.jobId(), job.placement()));
+                    messenger.sendPlacement(workerName, job);
                 }
             }
         }
@@ -149,7 +140,7 @@ final class JobController {
             scheduler.recordPhaseStart();
             workers.expectWorkers(job.attempt());
             workers.repeatAdmissions(job);
-            names.forEach(name -> sendAssignment(name, job));
+            messenger.broadcastAssignment(job);
         } else if (change instanceof HaltJob) {
             Failure failure = job.lifecycle().failure();
             LOG.warn(
@@ -211,7 +202,7 @@ final class JobController {
                         () -> planLogLoss(job, checkpoints),
                         () -> scheduler.planFailure(job, checkpoints),
                         () -> scheduler.planAttempt(job, checkpoints, isAfterCheckpoint),
-                        () -> planPlacement(job),
+                        () -> placements.planPlacement(job),
                         () -> pins.planRelease(job),
                         () -> job.lifecycle().isActive() ? planCheckpoint(job, checkpoints) : null)
                 .map(Supplier::get)
@@ -225,40 +216,8 @@ final class JobController {
      * if it commits at all, and its expected revision makes it ineffective.
      */
     private @Nullable Change planLogLoss(JobRecord job, CheckpointTracker checkpoints) {
-        String evidence = reportAhead != null && isAhead(reportAhead, job)
-                ? "a worker has attempt=%d, publishedEpoch=%d"
-                        .formatted(reportAhead.attempt(), reportAhead.publishedEpoch())
-                : storage.findNodeAhead(job);
-        if (evidence == null) {
-            return null;
-        }
-        String message = ("The coordinators have lost committed log entries: %s, but the log ends at attempt=%d,"
-                        + " checkpoint=%s, placementVersion=%d. Restore the newest data directories of the coordinators")
-                .formatted(
-                        evidence,
-                        job.attempt().number(),
-                        job.getCompleted(),
-                        job.placement().version());
-        return scheduler.createHalt(job, checkpoints, Lifecycle.Phase.LOG_LOST, new Failure(true, message, "", -1, -1));
-    }
-
-    private static boolean isAhead(WorkerReport report, @Nullable JobRecord job) {
-        return job == null
-                ? report.attempt() > 0
-                : report.attempt() > job.attempt().number()
-                        || (report.attempt() > 0
-                                && report.publishedEpoch() > job.getCompleted().epoch());
-    }
-
-    private @Nullable Change planPlacement(JobRecord job) {
-        if (!context.clock.hasElapsed(
-                placementCheckNanos, context.timeouts.tick().multipliedBy(PLACEMENT_PERIOD_TICKS))) {
-            return null;
-        }
-        placementCheckNanos = context.clock.getNanos();
-        Placement placement = PlacementPlanner.advancePlacement(
-                job.placement(), storage.getViews(job), job.recoveryPoint().placementVersion());
-        return placement == null ? null : new ChangePlacement(placement);
+        Failure failure = logLoss.findLogLoss(job);
+        return failure == null ? null : scheduler.createHalt(job, checkpoints, Lifecycle.Phase.LOG_LOST, failure);
     }
 
     private @Nullable Change planCheckpoint(JobRecord job, CheckpointTracker checkpoints) {
@@ -288,8 +247,7 @@ final class JobController {
     /** Answers the requests that wait for a checkpoint, when none will follow. */
     private void answerRequests(JobRecord job) {
         if (job.lifecycle().phase() == Lifecycle.Phase.STOPPED) {
-            stopRequests.forEach(request -> request.complete(
-                    new StopResponse(jobName, job.getCompleted().toString())));
+            stopRequests.completeRequests(job);
         }
         if (isStopRequested() || pins.hasRequest()) {
             Failure failure = job.lifecycle().failure();
@@ -300,37 +258,21 @@ final class JobController {
     }
 
     private void failRequests(RuntimeException cause) {
-        stopRequests.forEach(request -> request.completeExceptionally(cause));
+        stopRequests.failRequests(cause);
         pins.failRequests(cause);
     }
 
-    private void sendAssignment(String workerName, JobRecord job) {
-        if (job.lifecycle().isActive() && !job.hasAttemptCompletedCheckpoint()) {
-            context.sendMessage(workerName, job.toAssignment());
-        }
-    }
-
     private void broadcastDirectives(JobRecord job) {
-        workers.getAdmitted().forEach(session -> sendDirective(session, job));
+        messenger.broadcastDirectives(job, getProgress(job));
     }
 
     private void sendDirective(WorkerSession session, @Nullable JobRecord job) {
-        // A directive names no job, so it goes only to a process that has named this job itself.
-        if (session.registration == null) {
-            return;
-        }
-        session.lastDirectiveNanos = context.clock.getNanos();
-        long sequenceNumber = context.allocateSequenceNumber();
-        context.sendMessage(
-                session.getName(),
-                job == null
-                        ? new WorkerDirective(context.term, sequenceNumber, 0, 0, CheckpointId.INITIAL, false)
-                        : new WorkerDirective(
-                                context.term,
-                                sequenceNumber,
-                                job.attempt().number(),
-                                getTracker(job).getTriggeredEpoch(),
-                                job.getCompleted(),
-                                isStopRequested() || !job.lifecycle().isActive()));
+        messenger.sendDirective(session, job, job == null ? WorkerMessenger.Progress.NONE : getProgress(job));
+    }
+
+    private WorkerMessenger.Progress getProgress(JobRecord job) {
+        return new WorkerMessenger.Progress(
+                getTracker(job).getTriggeredEpoch(),
+                isStopRequested() || !job.lifecycle().isActive());
     }
 }

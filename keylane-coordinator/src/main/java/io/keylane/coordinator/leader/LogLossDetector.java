@@ -1,0 +1,54 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import org.jspecify.annotations.Nullable;
+
+/** Finds nodes that have acted on commands that the leader's log lacks, for one job. */
+final class LogLossDetector {
+    private final StorageRegistry storage;
+    /** The latest report of a worker that was ahead of the log, to be compared again at each revision. */
+    private @Nullable WorkerReport reportAhead;
+
+    LogLossDetector(StorageRegistry storage) {
+        this.storage = storage;
+    }
+
+    /** Returns whether {@code report} is ahead of the log, and so must not be used. */
+    boolean checkReport(WorkerReport report, @Nullable JobRecord job) {
+        if (!isAhead(report, job)) {
+            return false;
+        }
+        reportAhead = report;
+        return true;
+    }
+
+    /** Returns the failure that describes a node that is ahead of {@code job}, or null. */
+    @Nullable
+    Failure findLogLoss(JobRecord job) {
+        String evidence = reportAhead != null && isAhead(reportAhead, job)
+                ? "a worker has attempt=%d, publishedEpoch=%d"
+                        .formatted(reportAhead.attempt(), reportAhead.publishedEpoch())
+                : storage.findNodeAhead(job);
+        if (evidence == null) {
+            return null;
+        }
+        String message = ("The coordinators have lost committed log entries: %s, but the log ends at attempt=%d,"
+                        + " checkpoint=%s, placementVersion=%d. Restore the newest data directories of the coordinators")
+                .formatted(
+                        evidence,
+                        job.attempt().number(),
+                        job.getCompleted(),
+                        job.placement().version());
+        return new Failure(true, message, "", -1, -1);
+    }
+
+    private static boolean isAhead(WorkerReport report, @Nullable JobRecord job) {
+        return job == null
+                ? report.attempt() > 0
+                : report.attempt() > job.attempt().number()
+                        || (report.attempt() > 0
+                                && report.publishedEpoch() > job.getCompleted().epoch());
+    }
+}

@@ -1,0 +1,35 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.coordinator.planning.PlacementPlanner;
+import io.keylane.coordinator.state.Change;
+import io.keylane.coordinator.state.Change.ChangePlacement;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.Placement;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when the placement of one job changes. */
+final class PlacementScheduler {
+    /** Placement changes are at least this many ticks apart, so that one version covers many shards. */
+    private static final int PLACEMENT_PERIOD_TICKS = 10;
+
+    private final LeaderContext context;
+    private final StorageRegistry storage;
+    private long placementCheckNanos;
+
+    PlacementScheduler(LeaderContext context, StorageRegistry storage) {
+        this.context = context;
+        this.storage = storage;
+    }
+
+    @Nullable
+    Change planPlacement(JobRecord job) {
+        if (!context.clock.hasElapsed(
+                placementCheckNanos, context.timeouts.tick().multipliedBy(PLACEMENT_PERIOD_TICKS))) {
+            return null;
+        }
+        placementCheckNanos = context.clock.getNanos();
+        Placement placement = PlacementPlanner.advancePlacement(
+                job.placement(), storage.getViews(job), job.recoveryPoint().placementVersion());
+        return placement == null ? null : new ChangePlacement(placement);
+    }
+}

@@ -1,0 +1,30 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.coordinator.admin.StopResponse;
+import io.keylane.coordinator.state.JobRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The admin requests that wait for one job to stop. A stop continues until its requests are completed or cancelled. */
+final class StopRequests {
+    private final List<CompletableFuture<StopResponse>> requests = new ArrayList<>();
+
+    void addRequest(CompletableFuture<StopResponse> request) {
+        requests.add(request);
+    }
+
+    boolean hasRequest() {
+        requests.removeIf(CompletableFuture::isDone);
+        return !requests.isEmpty();
+    }
+
+    void completeRequests(JobRecord job) {
+        requests.forEach(request ->
+                request.complete(new StopResponse(job.name(), job.getCompleted().toString())));
+    }
+
+    void failRequests(RuntimeException cause) {
+        requests.forEach(request -> request.completeExceptionally(cause));
+    }
+}

@@ -1,0 +1,60 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.ControlMessage.WorkerDirective;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the committed state of one job, and the leader's triggers, to the job's workers. */
+final class WorkerMessenger {
+    /** The part of a directive that is not replicated. */
+    record Progress(long triggeredEpoch, boolean areSourcesPaused) {
+        static final Progress NONE = new Progress(0, false);
+    }
+
+    private final LeaderContext context;
+    private final WorkerRegistry workers;
+
+    WorkerMessenger(LeaderContext context, WorkerRegistry workers) {
+        this.context = context;
+        this.workers = workers;
+    }
+
+    void broadcastAssignment(JobRecord job) {
+        job.attempt()
+                .workers()
+                .forEach(worker -> sendAssignment(worker.endpoint().name(), job));
+    }
+
+    void sendAssignment(String workerName, JobRecord job) {
+        if (job.lifecycle().isActive() && !job.hasAttemptCompletedCheckpoint()) {
+            context.sendMessage(workerName, job.toAssignment());
+        }
+    }
+
+    void sendPlacement(String workerName, JobRecord job) {
+        context.sendMessage(workerName, new PlacementUpdate(job.jobId(), job.placement()));
+    }
+
+    void broadcastDirectives(JobRecord job, Progress progress) {
+        workers.getAdmitted().forEach(session -> sendDirective(session, job, progress));
+    }
+
+    void sendDirective(WorkerSession session, @Nullable JobRecord job, Progress progress) {
+        // A directive names no job, so it goes only to a process that has named this job itself.
+        if (session.registration == null) {
+            return;
+        }
+        session.lastDirectiveNanos = context.clock.getNanos();
+        context.sendMessage(
+                session.getName(),
+                new WorkerDirective(
+                        context.term,
+                        context.allocateSequenceNumber(),
+                        job == null ? 0 : job.attempt().number(),
+                        progress.triggeredEpoch(),
+                        job == null ? CheckpointId.INITIAL : job.getCompleted(),
+                        progress.areSourcesPaused()));
+    }
+}
