@@ -68,7 +68,7 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
         resources.push(environment);
         InetSocketAddress adminAddress =
                 new InetSocketAddress(bindAddress, configuration.get(CommonSettings.ADMIN_PORT));
-        adminServer = new AdminServer(adminAddress, credentials.getAdminToken(), tls, failureHandler);
+        adminServer = new AdminServer(adminAddress, credentials, tls, failureHandler);
         resources.push(adminServer);
     }
 

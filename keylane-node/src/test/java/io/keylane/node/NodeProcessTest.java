@@ -145,6 +145,13 @@ class NodeProcessTest {
             for (String path : List.of("/health", "/metrics", "/missing")) {
                 assertThat(getStatusCode(node, path, null, null)).isEqualTo(401);
             }
+            ClusterCredentials credentials = ClusterCredentials.load(securityDirectory);
+            assertThat(getStatusCode(node, "/metrics", credentials.getMonitorToken(), null))
+                    .isEqualTo(200);
+            assertThat(getStatusCode(node, "/missing", credentials.getMonitorToken(), null))
+                    .isEqualTo(401);
+            assertThat(getStatusCode(node, "/metrics", credentials.getAdminToken(), null))
+                    .isEqualTo(401);
             InetSocketAddress address = getAddress(node.getAdminPort());
             assertError(
                     AdminClient.create(directory.resolve("foreign"), false), address, "/faults/network", 401, "token");
@@ -174,8 +181,8 @@ class NodeProcessTest {
 
     @Test
     void answersUnavailableUntilStarted() {
-        String token = ClusterCredentials.load(securityDirectory).getAdminToken();
-        try (AdminServer server = new AdminServer(getAddress(0), token, null, failures::add)) {
+        ClusterCredentials credentials = ClusterCredentials.load(securityDirectory);
+        try (AdminServer server = new AdminServer(getAddress(0), credentials, null, failures::add)) {
             AdminClient client = AdminClient.create(securityDirectory, false);
             assertThat(client.isHealthy(getAddress(server.getPort()))).isFalse();
             server.markStarted();

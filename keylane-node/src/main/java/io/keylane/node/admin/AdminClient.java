@@ -19,18 +19,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the admin API of a cluster's nodes. An error response throws {@link AdminException}; an unreachable or silent
- * node throws another {@link IOException}. Immutable.
+ * node throws another {@link IOException}. It never sends the token, and sends a request only to a node that has proved
+ * to have it, as {@link AdminSigner} describes. Immutable.
  */
 public final class AdminClient {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration DEFAULT_RESPONSE_TIMEOUT = Duration.ofSeconds(10);
 
-    private final String token;
+    private final AdminSigner signer;
     private final @Nullable SSLSocketFactory socketFactory;
     private final Duration responseTimeout;
 
-    private AdminClient(String token, @Nullable SSLSocketFactory socketFactory, Duration responseTimeout) {
-        this.token = token;
+    private AdminClient(AdminSigner signer, @Nullable SSLSocketFactory socketFactory, Duration responseTimeout) {
+        this.signer = signer;
         this.socketFactory = socketFactory;
         this.responseTimeout = responseTimeout;
     }
@@ -39,12 +40,12 @@ public final class AdminClient {
     public static AdminClient create(Path securityDirectory, boolean isTlsEnabled) {
         ClusterCredentials credentials = ClusterCredentials.load(securityDirectory);
         SSLSocketFactory factory = isTlsEnabled ? credentials.loadTlsContexts().createSocketFactory() : null;
-        return new AdminClient(credentials.getAdminToken(), factory, DEFAULT_RESPONSE_TIMEOUT);
+        return new AdminClient(new AdminSigner(credentials.getAdminToken()), factory, DEFAULT_RESPONSE_TIMEOUT);
     }
 
     /** Returns a client that waits up to {@code timeout} for a response, instead of 10 s. */
     public AdminClient withTimeout(Duration timeout) {
-        return new AdminClient(token, socketFactory, timeout);
+        return new AdminClient(signer, socketFactory, timeout);
     }
 
     /** Sends a GET request, and maps the response to a record, an array of records or a {@code JsonNode}. */
@@ -72,8 +73,14 @@ public final class AdminClient {
     /** Sends a request and returns the body of the response. */
     public String sendRequest(String method, InetSocketAddress address, String path, Map<String, String> parameters)
             throws IOException {
-        HttpURLConnection connection = openConnection(address, path, parameters);
+        QueryStringEncoder query = new QueryStringEncoder(path);
+        parameters.forEach(query::addParam);
+        String uri = query.toString();
+        String challenge = requestChallenge(address);
+        HttpURLConnection connection = openConnection(address, uri);
         try {
+            connection.setRequestProperty(AdminSigner.CHALLENGE_HEADER, challenge);
+            connection.setRequestProperty(AdminSigner.PROOF_HEADER, signer.signRequest(challenge, method, uri));
             connection.setRequestMethod(method);
             if (method.equals("POST")) {
                 // In streaming mode, the JDK does not silently repeat a request.
@@ -81,26 +88,67 @@ public final class AdminClient {
                 connection.setFixedLengthStreamingMode(0);
                 connection.getOutputStream().close();
             }
-            int statusCode = connection.getResponseCode();
-            if (statusCode == HttpURLConnection.HTTP_OK) {
-                return new String(connection.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-            }
-            throw new AdminException(statusCode, readError(connection, statusCode));
+            return readResponse(connection, challenge);
         } finally {
             connection.disconnect();
         }
     }
 
-    private HttpURLConnection openConnection(InetSocketAddress address, String path, Map<String, String> parameters)
-            throws IOException {
+    /** Returns a challenge of a node that has the admin token. */
+    private String requestChallenge(InetSocketAddress address) throws IOException {
+        HttpURLConnection connection = openConnection(address, AdminSigner.CHALLENGE_PATH);
+        try {
+            String nonce = AdminSigner.generateNonce();
+            connection.setRequestProperty(AdminSigner.NONCE_HEADER, nonce);
+            int statusCode = connection.getResponseCode();
+            String challenge = connection.getHeaderField(AdminSigner.CHALLENGE_HEADER);
+            InetSocketAddress expectedAddress =
+                    socketFactory == null ? new InetSocketAddress(address.getHostString(), address.getPort()) : null;
+            if (statusCode != HttpURLConnection.HTTP_OK
+                    || challenge == null
+                    || !AdminSigner.isSameSecret(
+                            signer.signChallenge(nonce, challenge, expectedAddress),
+                            connection.getHeaderField(AdminSigner.PROOF_HEADER))) {
+                throw new AdminException(
+                        HttpURLConnection.HTTP_UNAUTHORIZED,
+                        "The server at port=%d did not prove that it has the admin token; it may belong to another cluster"
+                                .formatted(address.getPort()));
+            }
+            return challenge;
+        } finally {
+            connection.disconnect();
+        }
+    }
+
+    private String readResponse(HttpURLConnection connection, String challenge) throws IOException {
+        int statusCode = connection.getResponseCode();
+        InputStream stream =
+                statusCode == HttpURLConnection.HTTP_OK ? connection.getInputStream() : connection.getErrorStream();
+        String body = stream == null ? "" : new String(stream.readAllBytes(), StandardCharsets.UTF_8);
+        if (!AdminSigner.isSameSecret(
+                signer.signResponse(challenge, statusCode, body),
+                connection.getHeaderField(AdminSigner.PROOF_HEADER))) {
+            // For example, the node has restarted since it issued the challenge.
+            throw new IOException("The response with HTTP status=%d has no valid signature".formatted(statusCode));
+        }
+        if (statusCode == HttpURLConnection.HTTP_OK) {
+            return body;
+        }
+        String fallback = "HTTP status " + statusCode;
+        throw new AdminException(
+                statusCode,
+                "application/json".equals(connection.getContentType())
+                        ? AdminJson.MAPPER.readTree(body).path("error").asText(fallback)
+                        : fallback);
+    }
+
+    private HttpURLConnection openConnection(InetSocketAddress address, String uri) throws IOException {
         String host = address.getHostString();
         if (socketFactory == null && !InetAddress.getByName(host).isLoopbackAddress()) {
-            throw new IOException("Cannot send the admin token to host=%s without TLS".formatted(host));
+            throw new IOException("Cannot send an admin request to host=%s without TLS".formatted(host));
         }
-        QueryStringEncoder query = new QueryStringEncoder(path);
-        parameters.forEach(query::addParam);
         String scheme = socketFactory == null ? "http" : "https";
-        URL url = new URL(scheme, host, address.getPort(), query.toString());
+        URL url = new URL(scheme, host, address.getPort(), uri);
         HttpURLConnection connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
         if (connection instanceof HttpsURLConnection secureConnection) {
             secureConnection.setSSLSocketFactory(socketFactory);
@@ -110,18 +158,7 @@ public final class AdminClient {
         connection.setInstanceFollowRedirects(false);
         connection.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
         connection.setReadTimeout((int) Math.max(1, Math.min(Integer.MAX_VALUE, responseTimeout.toMillis())));
-        connection.setRequestProperty("Authorization", "Bearer " + token);
-        return connection;
-    }
 
-    private static String readError(HttpURLConnection connection, int statusCode) throws IOException {
-        if (statusCode == HttpURLConnection.HTTP_UNAUTHORIZED) {
-            return "The node refused the admin token; it may belong to another cluster";
-        }
-        InputStream body = connection.getErrorStream();
-        String fallback = "HTTP status " + statusCode;
-        return body != null && "application/json".equals(connection.getContentType())
-                ? AdminJson.MAPPER.readTree(body).path("error").asText(fallback)
-                : fallback;
+        return connection;
     }
 }

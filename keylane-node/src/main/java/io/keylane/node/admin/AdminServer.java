@@ -3,6 +3,7 @@ package io.keylane.node.admin;
 import io.keylane.node.StartupException;
 import io.keylane.node.config.CommonSettings;
 import io.keylane.node.loop.SocketLoop;
+import io.keylane.node.security.ClusterCredentials;
 import io.keylane.node.security.TlsContexts;
 import io.keylane.protocol.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
@@ -24,7 +25,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
@@ -34,7 +34,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The admin API: one request per connection, each with the bearer token. It has its own socket thread, so it never
+ * The admin API: one request per connection, each checked by {@link AdminAuthenticator}. It has its own socket thread, so it never
  * delays the main loop, and only an authenticated request occupies a handler thread.
  */
 public final class AdminServer implements AutoCloseable {
@@ -43,7 +43,7 @@ public final class AdminServer implements AutoCloseable {
     private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final AdminRoutes routes = new AdminRoutes();
-    private final byte[] expectedToken;
+    private final AdminAuthenticator authenticator;
     private final SocketLoop loop;
     private final ExecutorService handlerThreads = new ThreadPoolExecutor(
             0,
@@ -56,8 +56,11 @@ public final class AdminServer implements AutoCloseable {
 
     /** Listens on {@code address}. Until {@link #markStarted}, it answers 503. */
     public AdminServer(
-            InetSocketAddress address, String token, @Nullable TlsContexts tls, Consumer<Throwable> failureHandler) {
-        expectedToken = token.getBytes(StandardCharsets.UTF_8);
+            InetSocketAddress address,
+            ClusterCredentials credentials,
+            @Nullable TlsContexts tls,
+            Consumer<Throwable> failureHandler) {
+        authenticator = new AdminAuthenticator(credentials, tls != null);
         SslContext context = tls == null ? null : tls.createServerContext();
         loop = new SocketLoop("admin-loop", failureHandler);
         try {
@@ -96,18 +99,13 @@ public final class AdminServer implements AutoCloseable {
         channel.pipeline().addLast(new HttpServerCodec(), new HttpObjectAggregator(MAX_BODY_BYTES), handler);
     }
 
-    private boolean isAuthenticated(FullHttpRequest request) {
-        String[] fields =
-                request.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
-        return fields.length == 2
-                && fields[0].equalsIgnoreCase("Bearer")
-                && MessageDigest.isEqual(expectedToken, fields[1].getBytes(StandardCharsets.UTF_8));
-    }
-
     @SuppressWarnings("FutureReturnValueIgnored") // The connection closes whether or not a write succeeds.
     private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         private final EventLoop.ScheduledAction requestTimeout;
         private boolean hasRequest;
+
+        /** The challenge of an accepted signed request. */
+        private @Nullable String challenge;
 
         RequestHandler(EventLoop.ScheduledAction requestTimeout) {
             this.requestTimeout = requestTimeout;
@@ -121,11 +119,15 @@ public final class AdminServer implements AutoCloseable {
             hasRequest = true;
             if (request.decoderResult().isFailure()) {
                 sendResponse(context, AdminResponse.ofError(400, "Malformed or oversized HTTP request"));
-            } else if (!isAuthenticated(request)) {
-                sendResponse(
-                        context,
-                        AdminResponse.ofError(401, "Expected the header 'Authorization: Bearer <admin.token>'"));
+            } else if (request.uri().equals(AdminSigner.CHALLENGE_PATH)) {
+                FullHttpResponse message = createMessage(AdminResponse.ofJson(200, "{}"));
+                authenticator.issueChallenge(
+                        request, (InetSocketAddress) context.channel().localAddress(), message.headers());
+                context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+            } else if (!authenticator.authenticateRequest(request)) {
+                sendResponse(context, AdminResponse.ofError(401, AdminAuthenticator.REFUSAL));
             } else {
+                challenge = request.headers().get(AdminSigner.CHALLENGE_HEADER);
                 requestTimeout.cancel();
                 submitRequest(context, request.method().name(), request.uri());
             }
@@ -155,6 +157,14 @@ public final class AdminServer implements AutoCloseable {
         }
 
         private void sendResponse(ChannelHandlerContext context, AdminResponse response) {
+            FullHttpResponse message = createMessage(response);
+            if (challenge != null) {
+                authenticator.signResponse(challenge, response, message.headers());
+            }
+            context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+        }
+
+        private static FullHttpResponse createMessage(AdminResponse response) {
             ByteBuf body = Unpooled.wrappedBuffer(response.body().getBytes(StandardCharsets.UTF_8));
             HttpResponseStatus status = HttpResponseStatus.valueOf(response.statusCode());
             FullHttpResponse message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
@@ -165,7 +175,7 @@ public final class AdminServer implements AutoCloseable {
             if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
                 message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
             }
-            context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+            return message;
         }
     }
 }

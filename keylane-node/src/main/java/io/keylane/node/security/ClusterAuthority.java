@@ -73,6 +73,7 @@ public final class ClusterAuthority {
                     signCertificate(builder, keys.getPrivate()));
             PrivateFiles.writeFile(directory.resolve(ClusterCredentials.CLUSTER_SECRET_FILE), generateSecret());
             PrivateFiles.writeFile(directory.resolve(ClusterCredentials.ADMIN_TOKEN_FILE), generateSecret());
+            PrivateFiles.writeFile(directory.resolve(ClusterCredentials.MONITOR_TOKEN_FILE), generateSecret());
             writeNodeCertificate(directory, directory, "keylane", List.of());
             PrivateFiles.writeFile(directory.resolve(ClusterCredentials.CLUSTER_ID_FILE), clusterId + "\n");
             return clusterId;
@@ -102,6 +103,7 @@ public final class ClusterAuthority {
                     ClusterCredentials.AUTHORITY_CERTIFICATE_FILE,
                     ClusterCredentials.CLUSTER_SECRET_FILE,
                     ClusterCredentials.ADMIN_TOKEN_FILE,
+                    ClusterCredentials.MONITOR_TOKEN_FILE,
                     ClusterCredentials.CLUSTER_ID_FILE)) {
                 PrivateFiles.writeFile(
                         outputDirectory.resolve(fileName), Files.readString(authorityDirectory.resolve(fileName)));

@@ -19,6 +19,7 @@ public final class ClusterCredentials {
     static final String CLUSTER_ID_FILE = "cluster.id";
     static final String CLUSTER_SECRET_FILE = "cluster.secret";
     static final String ADMIN_TOKEN_FILE = "admin.token";
+    static final String MONITOR_TOKEN_FILE = "monitor.token";
     static final String AUTHORITY_CERTIFICATE_FILE = "ca.crt";
     static final String NODE_CERTIFICATE_FILE = "node.crt";
     static final String NODE_KEY_FILE = "node.key";
@@ -29,12 +30,14 @@ public final class ClusterCredentials {
     private final Path directory;
     private final String clusterId;
     private final String adminToken;
+    private final String monitorToken;
     private final Mac proofMac;
 
     private ClusterCredentials(Path directory) throws IOException, GeneralSecurityException {
         this.directory = directory;
         clusterId = readToken(directory.resolve(CLUSTER_ID_FILE));
         adminToken = readToken(checkPrivate(directory.resolve(ADMIN_TOKEN_FILE)));
+        monitorToken = readToken(checkPrivate(directory.resolve(MONITOR_TOKEN_FILE)));
         String secret = readToken(checkPrivate(directory.resolve(CLUSTER_SECRET_FILE)));
         proofMac = Mac.getInstance(PROOF_ALGORITHM);
         proofMac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.US_ASCII), PROOF_ALGORITHM));
@@ -59,6 +62,11 @@ public final class ClusterCredentials {
 
     public String getAdminToken() {
         return adminToken;
+    }
+
+    /** Returns the bearer token that reads only health and metrics. */
+    public String getMonitorToken() {
+        return monitorToken;
     }
 
     /** Returns a code for {@code transcript} that only a holder of the cluster secret can compute. */

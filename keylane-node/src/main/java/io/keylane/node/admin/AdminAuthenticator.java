@@ -1,0 +1,81 @@
+package io.keylane.node.admin;
+
+import io.keylane.node.security.ClusterCredentials;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Decides which admin requests a node accepts: those signed as {@link AdminSigner} describes, and monitoring requests
+ * with the monitor token. Without TLS, any local user may listen on a stopped node's port, so the admin token is
+ * accepted as a bearer token only under TLS.
+ *
+ * <p>Thread ownership: the server's socket loop, except {@link #signResponse}.
+ */
+final class AdminAuthenticator {
+    static final String REFUSAL =
+            "Expected a signed request, or 'Authorization: Bearer <monitor.token>' for GET /health"
+                    + " and /metrics; admin.token is a bearer token only with TLS";
+
+    private static final Set<String> MONITORING_PATHS = Set.of("/health", "/metrics");
+    private static final int MAX_OPEN_CHALLENGE_COUNT = 4096;
+
+    private final ClusterCredentials credentials;
+    private final AdminSigner signer;
+    private final boolean isTlsEnabled;
+
+    /** Oldest first. */
+    private final Set<String> openChallenges = new LinkedHashSet<>();
+
+    AdminAuthenticator(ClusterCredentials credentials, boolean isTlsEnabled) {
+        this.credentials = credentials;
+        this.isTlsEnabled = isTlsEnabled;
+        signer = new AdminSigner(credentials.getAdminToken());
+    }
+
+    /** Adds a new challenge, and the node's proof for the nonce of {@code request}, to {@code responseHeaders}. */
+    void issueChallenge(HttpRequest request, InetSocketAddress localAddress, HttpHeaders responseHeaders) {
+        if (openChallenges.size() == MAX_OPEN_CHALLENGE_COUNT) {
+            openChallenges.remove(openChallenges.iterator().next());
+        }
+        String challenge = AdminSigner.generateNonce();
+        openChallenges.add(challenge);
+        String nonce = request.headers().get(AdminSigner.NONCE_HEADER, "");
+        responseHeaders
+                .set(AdminSigner.CHALLENGE_HEADER, challenge)
+                .set(
+                        AdminSigner.PROOF_HEADER,
+                        signer.signChallenge(nonce, challenge, isTlsEnabled ? null : localAddress));
+    }
+
+    /** Consumes the request's challenge. A request that names one is accepted only with its signature. */
+    boolean authenticateRequest(HttpRequest request) {
+        String challenge = request.headers().get(AdminSigner.CHALLENGE_HEADER);
+        if (challenge != null) {
+            return openChallenges.remove(challenge)
+                    && AdminSigner.isSameSecret(
+                            signer.signRequest(challenge, request.method().name(), request.uri()),
+                            request.headers().get(AdminSigner.PROOF_HEADER));
+        }
+        String[] fields =
+                request.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
+        if (fields.length != 2 || !fields[0].equalsIgnoreCase("Bearer")) {
+            return false;
+        }
+        boolean isMonitoring = request.method().equals(HttpMethod.GET)
+                && MONITORING_PATHS.contains(new QueryStringDecoder(request.uri()).rawPath());
+        return (isMonitoring && AdminSigner.isSameSecret(credentials.getMonitorToken(), fields[1]))
+                || (isTlsEnabled && AdminSigner.isSameSecret(credentials.getAdminToken(), fields[1]));
+    }
+
+    /** Adds the proof for the response to an accepted request that named {@code challenge}. */
+    void signResponse(String challenge, AdminResponse response, HttpHeaders responseHeaders) {
+        responseHeaders.set(
+                AdminSigner.PROOF_HEADER, signer.signResponse(challenge, response.statusCode(), response.body()));
+    }
+}
