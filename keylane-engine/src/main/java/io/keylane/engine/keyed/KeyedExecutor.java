@@ -1,15 +1,12 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.api.function.Timer;
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
-import io.keylane.engine.timer.TimerChanges;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.engine.timer.TimerService;
-import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.format.StorageKeys;
 import java.nio.charset.StandardCharsets;
@@ -52,26 +49,23 @@ public final class KeyedExecutor {
     }
 
     private final EpochQueue epochs;
-    private final StateCache cache;
+
     private final TimerService timers;
     private final long[] keyGroupWatermarks;
     private final Listener listener;
     private final StateLoader loader;
     private final FunctionRunner runner;
     private final RunAhead runAhead;
+    private final EffectApplier effects;
     private final Map<Integer, KeyedOperator> operatorsById = new HashMap<>();
     private final Map<OperatorKey, KeyQueue> queues = new HashMap<>();
     private final ArrayDeque<KeyQueue> readyQueues = new ArrayDeque<>();
-    private final ByteReader entryReader = new ByteReader(new byte[0]);
-    private final EntryCursor entry = new EntryCursor();
+
     private List<Invocation> heldRecords = new ArrayList<>();
     private WriteSet spareWriteSet = new WriteSet();
     private long pendingCount;
     private long blockedCount;
     private long pendingInputBytes;
-    private long finishedRecordCount;
-    private long firedTimerCount;
-    private long timersSetByRecords;
 
     public KeyedExecutor(
             EpochQueue epochs,
@@ -82,13 +76,14 @@ public final class KeyedExecutor {
             long[] keyGroupWatermarks,
             Listener listener) {
         this.epochs = epochs;
-        this.cache = cache;
+
         this.timers = timers;
         this.keyGroupWatermarks = keyGroupWatermarks;
         this.listener = listener;
         loader = new StateLoader(cache, client, this::handleReadsComplete, listener::handleProgress);
         runner = new FunctionRunner(loader, outboxTarget);
         runAhead = new RunAhead(loader, runner);
+        effects = new EffectApplier(cache, timers, this::enqueueTimer);
     }
 
     public void addOperator(KeyedOperator operator) {
@@ -184,15 +179,15 @@ public final class KeyedExecutor {
     }
 
     public long getFinishedRecordCount() {
-        return finishedRecordCount;
+        return effects.getFinishedRecordCount();
     }
 
     public long getFiredTimerCount() {
-        return firedTimerCount;
+        return effects.getFiredTimerCount();
     }
 
     public long getTimersSetByRecords() {
-        return timersSetByRecords;
+        return effects.getTimersSetByRecords();
     }
 
     private void registerQueue(KeyQueue queue) {
@@ -300,7 +295,7 @@ public final class KeyedExecutor {
                 return;
             }
         }
-        applyEffects(queue, invocation, writeSet);
+        effects.applyEffects(queue, invocation, writeSet);
         writeSet.clear();
         loader.releaseReads(invocation);
         queue.releaseKey();
@@ -310,48 +305,6 @@ public final class KeyedExecutor {
         pendingInputBytes -= invocation.byteCount;
         if (invocation.senderIndex != Invocation.NO_SENDER) {
             listener.handleFinishedRecord(invocation.senderIndex, invocation.byteCount);
-        }
-    }
-
-    private void applyEffects(KeyQueue queue, Invocation invocation, WriteSet writeSet) {
-        Epoch epoch = invocation.epoch;
-        int shard = queue.key.shard;
-        if (invocation.timerKey == null) {
-            finishedRecordCount++;
-        } else if (!invocation.isCancelled) {
-            firedTimerCount++;
-            epoch.getTimerChanges().recordChange(shard, invocation.timerKey, false);
-        }
-        entryReader.reset(writeSet.entries.getArray(), 0, writeSet.entries.getSize());
-        while (entryReader.getRemainingBytes() > 0) {
-            int entryOffset = entryReader.getPosition();
-            entry.readEntry(entryReader);
-            cache.writeEntry(epoch.getDirtyEntries(), shard, entryReader.getArray(), entryOffset, entry);
-        }
-        epoch.getOutbox().writeBytes(writeSet.output.getArray(), 0, writeSet.output.getSize());
-        for (int index = 0; index < writeSet.timerChanges.size(); index++) {
-            WriteSet.TimerChange change = writeSet.timerChanges.get(index);
-            applyTimerChange(queue, invocation, change.timerKey(), change.isSet());
-        }
-    }
-
-    private void applyTimerChange(KeyQueue queue, Invocation cause, byte[] timerKey, boolean isSet) {
-        TimerChanges changes = cause.epoch.getTimerChanges();
-        long timeMillis = StorageKeys.getTimerTime(timerKey);
-        boolean isLate = timeMillis <= cause.watermark;
-        if (!isLate && !timers.getCursor().isDue(timerKey)) {
-            timersSetByRecords += isSet && cause.timerKey == null ? 1 : 0;
-            timers.changeTimer(changes, queue.key.shard, timerKey, isSet);
-            return;
-        }
-        changes.recordChange(queue.key.shard, timerKey, isSet);
-        Invocation dueTimer = queue.findTimer(timerKey);
-        if (dueTimer != null) {
-            dueTimer.isCancelled = !isSet;
-        } else if (isSet) {
-            Epoch epoch = isLate ? cause.epoch : cause.epoch.findFiringEpoch(timerKey);
-            enqueueTimer(
-                    queue, timerKey, StorageKeys.decodeKey(timerKey), epoch, isLate ? cause.watermark : timeMillis - 1);
         }
     }
 }

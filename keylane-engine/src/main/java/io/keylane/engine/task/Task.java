@@ -25,16 +25,12 @@ import org.slf4j.LoggerFactory;
  * and stages the epochs that have drained. Each part is bounded, so that the loop's other actions get their turn.
  *
  * <p>Thread ownership: the task's loop, except for the constructor.
- *
- * <p>A budget that only a checkpoint can relieve pauses sources and timers, but never input from the exchange, because
- * the barrier is behind that input.
  */
 public final class Task implements TaskInput {
     private static final Logger LOG = LoggerFactory.getLogger(Task.class);
     private static final int MAX_ADMISSIONS_PER_ROUND = 1024;
     private static final int MAX_RECORDS_PER_POLL = 128;
     private static final int MAX_CALLBACKS_PER_ROUND = 4096;
-    private static final int MAX_INCOMPLETE_EPOCH_BUDGETS = 4;
 
     private final int attempt;
     private final TaskLimits limits;
@@ -48,6 +44,7 @@ public final class Task implements TaskInput {
     private final KeyedExecutor executor;
     private final PrefetchWindow window;
     private final RecordRouter router;
+    private final TaskBudgets budgets;
     private final SourceDriver sources;
     private final InputCredits inputCredits;
     private final TimerAdmission timerAdmission;
@@ -56,15 +53,12 @@ public final class Task implements TaskInput {
     private boolean isRunning;
     private boolean isClosed;
     private boolean isRoundScheduled;
-    private boolean isPaused;
-    private boolean isCacheFull;
+
     private boolean mayHaveSourceRecords = true;
     private long nextPollNanos;
     private long outputCreditBytes;
     private long emittedWatermark = Long.MIN_VALUE;
     private long completedEpoch;
-    private long floorEpoch;
-    private long checkpointRequestEpoch;
 
     public Task(
             int taskIndex,
@@ -82,7 +76,7 @@ public final class Task implements TaskInput {
         attempt = assignment.attempt();
         outputCreditBytes = limits.outputCreditBytes();
         completedEpoch = assignment.parent().epoch();
-        floorEpoch = completedEpoch;
+
         int[] owners = assignment.keyGroupOwners();
         int[] shards = IntStream.range(0, owners.length)
                 .filter(shard -> owners[shard] == taskIndex)
@@ -106,10 +100,12 @@ public final class Task implements TaskInput {
         executor = new KeyedExecutor(
                 epochs, cache, timers, client, outboxTarget, assignment.keyGroupWatermarks(), new ExecutorListener());
         window = new PrefetchWindow(loop, limits.prefetchWindowNanos(), executor, this::scheduleRound);
+        budgets = new TaskBudgets(
+                limits, new CheckpointId(attempt, completedEpoch), cache, timers, epochs, executor, client);
         router = new RecordRouter(taskIndex, owners, executor, window);
         inputs = new ExchangeInput(epochs, executor, router, window, limits.pendingRecordBytes());
-        timerAdmission =
-                new TimerAdmission(executor, limits.timersPerEpoch(), MAX_ADMISSIONS_PER_ROUND, this::canAdmitNewWork);
+        timerAdmission = new TimerAdmission(
+                executor, limits.timersPerEpoch(), MAX_ADMISSIONS_PER_ROUND, budgets::canAdmitNewWork);
         sources = new SourceDriver(positions, epochs.getOpenEpoch(), outboxTarget);
         connectGraph = () -> Pipeline.connectGraph(graph, assignment.catalog(), sources, router, outboxTarget);
     }
@@ -175,7 +171,7 @@ public final class Task implements TaskInput {
 
     @Override
     public void setPaused(boolean paused) {
-        isPaused = paused;
+        budgets.setPaused(paused);
         scheduleRound();
     }
 
@@ -225,7 +221,7 @@ public final class Task implements TaskInput {
     }
 
     private void runRound() {
-        evictEntries();
+        budgets.evictEntries();
         timerAdmission.beginRound();
         timers.advanceCursor(timerAdmission);
         int admissionCount = inputs.admitInput(MAX_ADMISSIONS_PER_ROUND);
@@ -239,13 +235,11 @@ public final class Task implements TaskInput {
         boolean hasReadyKeys = executor.runReadyKeys(MAX_CALLBACKS_PER_ROUND);
         client.flushReads();
         boolean hasStaged = epochs.stageDrainedEpochs();
-        evictEntries();
-        boolean needsCheckpoint = needsCheckpoint();
-        if (!isPaused && !needsCheckpoint) {
+        budgets.evictEntries();
+        if (budgets.canReturnCredit()) {
             inputCredits.returnCredits(hasStaged || isDrained());
         }
-        if (needsCheckpoint && checkpointRequestEpoch < sources.getEpoch().getNumber()) {
-            checkpointRequestEpoch = sources.getEpoch().getNumber();
+        if (budgets.shouldRequestCheckpoint(sources.getEpoch().getNumber())) {
             listener.requestCheckpoint();
         }
 
@@ -280,10 +274,8 @@ public final class Task implements TaskInput {
         while (mayHaveSourceRecords
                 && sources.getRecordCount() - oldRecordCount < MAX_ADMISSIONS_PER_ROUND
                 && outputCreditBytes > router.getBufferedBytes()
-                && canAdmitNewWork()) {
-            long freeBytes = limits.pendingRecordBytes() - executor.getPendingBytes();
-            int maxRecordCount = (int)
-                    Math.max(1, Math.min(MAX_RECORDS_PER_POLL, freeBytes / KeyedExecutor.INVOCATION_OVERHEAD_BYTES));
+                && budgets.canAdmitNewWork()) {
+            int maxRecordCount = Math.min(MAX_RECORDS_PER_POLL, budgets.getFreeRecordCount());
             if (!sources.pollRecords(maxRecordCount)) {
                 mayHaveSourceRecords = false;
                 nextPollNanos = loop.getNanos() + limits.batchDelayNanos();
@@ -300,24 +292,6 @@ public final class Task implements TaskInput {
             outputCreditBytes -= router.getBufferedBytes();
             listener.emitOutput(epoch, router.takeChunks(epoch), watermark, closesEpoch);
         }
-    }
-
-    private void evictEntries() {
-        isCacheFull = !cache.evictPages(timers.getLoadedBytes());
-        if (cache.getEvictedEpoch() > floorEpoch) {
-            floorEpoch = cache.getEvictedEpoch();
-            client.setReadFloor(new CheckpointId(attempt, floorEpoch));
-        }
-    }
-
-    private boolean needsCheckpoint() {
-        return isCacheFull
-                || epochs.getOpenBytes() > limits.epochBytes()
-                || epochs.getIncompleteBytes() / MAX_INCOMPLETE_EPOCH_BUDGETS > limits.epochBytes();
-    }
-
-    private boolean canAdmitNewWork() {
-        return !isPaused && executor.getPendingBytes() < limits.pendingRecordBytes() && !needsCheckpoint();
     }
 
     private void acknowledgeEpoch(Epoch epoch, byte[] outbox, int placementVersion) {

@@ -1,0 +1,90 @@
+package io.keylane.engine.keyed;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.engine.cache.StateCache;
+import io.keylane.engine.epoch.Epoch;
+import io.keylane.engine.timer.TimerChanges;
+import io.keylane.engine.timer.TimerService;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.StorageKeys;
+
+/**
+ * Applies the write set of a finished invocation to the cache, the timers and the invocation's epoch.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+final class EffectApplier {
+    /** Queues a timer that an invocation set at or below the cursor. */
+    interface DueTimerQueue {
+        void enqueueTimer(KeyQueue queue, byte[] timerKey, StorageKeys.DecodedKey decoded, Epoch epoch, long watermark);
+    }
+
+    private final StateCache cache;
+    private final TimerService timers;
+    private final DueTimerQueue dueTimers;
+    private final ByteReader entryReader = new ByteReader(new byte[0]);
+    private final EntryCursor entry = new EntryCursor();
+    private long finishedRecordCount;
+    private long firedTimerCount;
+    private long timersSetByRecords;
+
+    EffectApplier(StateCache cache, TimerService timers, DueTimerQueue dueTimers) {
+        this.cache = cache;
+        this.timers = timers;
+        this.dueTimers = dueTimers;
+    }
+
+    void applyEffects(KeyQueue queue, Invocation invocation, WriteSet writeSet) {
+        Epoch epoch = invocation.epoch;
+        int shard = queue.key.shard;
+        if (invocation.timerKey == null) {
+            finishedRecordCount++;
+        } else if (!invocation.isCancelled) {
+            firedTimerCount++;
+            epoch.getTimerChanges().recordChange(shard, invocation.timerKey, false);
+        }
+        entryReader.reset(writeSet.entries.getArray(), 0, writeSet.entries.getSize());
+        while (entryReader.getRemainingBytes() > 0) {
+            int entryOffset = entryReader.getPosition();
+            entry.readEntry(entryReader);
+            cache.writeEntry(epoch.getDirtyEntries(), shard, entryReader.getArray(), entryOffset, entry);
+        }
+        epoch.getOutbox().writeBytes(writeSet.output.getArray(), 0, writeSet.output.getSize());
+        for (int index = 0; index < writeSet.timerChanges.size(); index++) {
+            WriteSet.TimerChange change = writeSet.timerChanges.get(index);
+            applyTimerChange(queue, invocation, change.timerKey(), change.isSet());
+        }
+    }
+
+    long getFinishedRecordCount() {
+        return finishedRecordCount;
+    }
+
+    long getFiredTimerCount() {
+        return firedTimerCount;
+    }
+
+    long getTimersSetByRecords() {
+        return timersSetByRecords;
+    }
+
+    private void applyTimerChange(KeyQueue queue, Invocation cause, byte[] timerKey, boolean isSet) {
+        TimerChanges changes = cause.epoch.getTimerChanges();
+        long timeMillis = StorageKeys.getTimerTime(timerKey);
+        boolean isLate = timeMillis <= cause.watermark;
+        if (!isLate && !timers.getCursor().isDue(timerKey)) {
+            timersSetByRecords += isSet && cause.timerKey == null ? 1 : 0;
+            timers.changeTimer(changes, queue.key.shard, timerKey, isSet);
+            return;
+        }
+        changes.recordChange(queue.key.shard, timerKey, isSet);
+        Invocation dueTimer = queue.findTimer(timerKey);
+        if (dueTimer != null) {
+            dueTimer.isCancelled = !isSet;
+        } else if (isSet) {
+            Epoch epoch = isLate ? cause.epoch : cause.epoch.findFiringEpoch(timerKey);
+            dueTimers.enqueueTimer(
+                    queue, timerKey, StorageKeys.decodeKey(timerKey), epoch, isLate ? cause.watermark : timeMillis - 1);
+        }
+    }
+}

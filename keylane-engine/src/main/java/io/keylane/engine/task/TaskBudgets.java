@@ -1,0 +1,93 @@
+package io.keylane.engine.task;
+
+import io.keylane.engine.cache.StateCache;
+import io.keylane.engine.client.StateClient;
+import io.keylane.engine.epoch.EpochQueue;
+import io.keylane.engine.keyed.KeyedExecutor;
+import io.keylane.engine.timer.TimerService;
+import io.keylane.protocol.CheckpointId;
+
+/**
+ * Keeps a task's memory within its {@link TaskLimits}, by evicting entries and by refusing new work.
+ *
+ * <p>Thread ownership: the task's loop.
+ *
+ * <p>A budget that only a checkpoint can relieve pauses sources and timers, but never input from the exchange, because
+ * the barrier is behind that input.
+ */
+final class TaskBudgets {
+    private static final int MAX_INCOMPLETE_EPOCH_BUDGETS = 4;
+
+    private final TaskLimits limits;
+    private final StateCache cache;
+    private final TimerService timers;
+    private final EpochQueue epochs;
+    private final KeyedExecutor executor;
+    private final StateClient client;
+    private CheckpointId floor;
+    private boolean isPaused;
+    private boolean isCacheFull;
+    private long checkpointRequestEpoch;
+
+    /** {@code floor} names the task's attempt and the epoch of its parent. */
+    TaskBudgets(
+            TaskLimits limits,
+            CheckpointId floor,
+            StateCache cache,
+            TimerService timers,
+            EpochQueue epochs,
+            KeyedExecutor executor,
+            StateClient client) {
+        this.limits = limits;
+        this.floor = floor;
+        this.cache = cache;
+        this.timers = timers;
+        this.epochs = epochs;
+        this.executor = executor;
+        this.client = client;
+    }
+
+    void setPaused(boolean paused) {
+        isPaused = paused;
+    }
+
+    /** Shrinks the cache to its budget. Later reads accept only a checkpoint that covers the evicted entries. */
+    void evictEntries() {
+        isCacheFull = !cache.evictPages(timers.getLoadedBytes());
+        if (cache.getEvictedEpoch() > floor.epoch()) {
+            floor = new CheckpointId(floor.attempt(), cache.getEvictedEpoch());
+            client.setReadFloor(floor);
+        }
+    }
+
+    /** Returns whether sources may be read and timers may become due. */
+    boolean canAdmitNewWork() {
+        return executor.getPendingBytes() < limits.pendingRecordBytes() && canReturnCredit();
+    }
+
+    /** Returns whether other tasks may be told to send more records. */
+    boolean canReturnCredit() {
+        return !isPaused && !needsCheckpoint();
+    }
+
+    /** Returns how many records fit into the budget for pending records; at least 1. */
+    int getFreeRecordCount() {
+        long freeBytes = limits.pendingRecordBytes() - executor.getPendingBytes();
+        return (int) Math.max(1, freeBytes / KeyedExecutor.INVOCATION_OVERHEAD_BYTES);
+    }
+
+    /** Returns true once for each {@code sourceEpoch} in which only a checkpoint can free memory. */
+    boolean shouldRequestCheckpoint(long sourceEpoch) {
+        if (checkpointRequestEpoch >= sourceEpoch || !needsCheckpoint()) {
+            return false;
+        }
+        checkpointRequestEpoch = sourceEpoch;
+        return true;
+    }
+
+    private boolean needsCheckpoint() {
+        return isCacheFull
+                || epochs.getOpenBytes() > limits.epochBytes()
+                || epochs.getIncompleteBytes() / MAX_INCOMPLETE_EPOCH_BUDGETS > limits.epochBytes();
+    }
+}
