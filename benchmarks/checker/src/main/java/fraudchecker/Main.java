@@ -1,6 +1,7 @@
 package fraudchecker;
 
 import fraudchecker.broker.BrokerCommand;
+import fraudchecker.distributed.DistributedCommand;
 import fraudchecker.produce.ProduceCommand;
 import fraudchecker.selftest.SelfTestCommand;
 import fraudchecker.util.Json;
@@ -23,7 +24,8 @@ import picocli.CommandLine.ScopeType;
             WatchCommand.class,
             VerifyCommand.class,
             RunCommand.class,
-            SelfTestCommand.class
+            SelfTestCommand.class,
+            DistributedCommand.class
         })
 public final class Main {
     private static final int ERROR_EXIT_CODE = 2;

@@ -6,6 +6,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.Callable;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "broker", description = "Runs a single-node KRaft Kafka broker in the foreground.")
+@Command(name = "broker", description = "Runs a KRaft Kafka broker in the foreground, alone or in a cluster.")
 public final class BrokerCommand implements Callable<Integer> {
     private static final Duration FENCING_TIMEOUT = Duration.ofMillis(100);
 
@@ -36,14 +37,31 @@ public final class BrokerCommand implements Callable<Integer> {
     @Nullable
     String advertisedHost;
 
+    @Option(
+            names = "--brokers",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "The advertised addresses of all brokers of a replicated cluster, in the same order on each.")
+    List<String> brokerAddresses = List.of();
+
+    @Option(names = "--rack", description = "The broker's failure domain in a cluster.")
+    @Nullable
+    String rack;
+
     @Override
     public Integer call() throws Exception {
         Path logDirectory = dataDirectory.toAbsolutePath().resolve("log");
         String advertisedAddress = (advertisedHost == null ? host : advertisedHost) + ":" + port;
         Properties properties = createProperties(logDirectory, advertisedAddress);
+        Uuid clusterId = Uuid.randomUuid();
+        if (!brokerAddresses.isEmpty()) {
+            BrokerCluster cluster = new BrokerCluster(brokerAddresses);
+            cluster.configureMember(properties, advertisedAddress, host, rack);
+            clusterId = cluster.computeClusterId();
+        }
         if (!Files.exists(logDirectory.resolve("meta.properties"))) {
-            formatStorage(properties);
-        } else {
+            formatStorage(properties, clusterId);
+        } else if (brokerAddresses.isEmpty()) {
             fencePreviousBroker(properties);
         }
         KafkaRaftServer server = new KafkaRaftServer(KafkaConfig.fromProps(properties, false), Time.SYSTEM);
@@ -98,12 +116,12 @@ public final class BrokerCommand implements Callable<Integer> {
         }
     }
 
-    private void formatStorage(Properties properties) throws IOException {
+    private void formatStorage(Properties properties, Uuid clusterId) throws IOException {
         Path configFile = Files.createDirectories(dataDirectory).resolve("server.properties");
         try (Writer writer = Files.newBufferedWriter(configFile)) {
             properties.store(writer, null);
         }
-        String[] arguments = {"format", "--config", configFile.toString(), "--cluster-id=" + Uuid.randomUuid()};
+        String[] arguments = {"format", "--config", configFile.toString(), "--cluster-id=" + clusterId};
         int exitCode = StorageTool.execute(arguments, System.err);
         if (exitCode != 0) {
             throw new IOException("formatting " + dataDirectory + " failed with exit code " + exitCode);

@@ -37,11 +37,20 @@ public final class TopicAdmin implements AutoCloseable {
 
     /** Creates the missing topics and returns when all partitions answer offset requests. */
     public void createTopics(int partitionCount) throws ExecutionException, InterruptedException {
+        createTopics(partitionCount, Map.of());
+    }
+
+    /** {@code configOverrides} holds topic configurations by topic name. */
+    public void createTopics(int partitionCount, Map<String, Map<String, String>> configOverrides)
+            throws ExecutionException, InterruptedException {
         Map<String, Integer> partitionCounts = new HashMap<>(Map.of(topics.getManifests(), 1));
         topics.getJobTopics().forEach(topic -> partitionCounts.put(topic, partitionCount));
         List<NewTopic> newTopics = new ArrayList<>();
-        partitionCounts.forEach(
-                (topic, count) -> newTopics.add(new NewTopic(topic, count, (short) -1).configs(TOPIC_CONFIG)));
+        partitionCounts.forEach((topic, count) -> {
+            Map<String, String> config = new HashMap<>(TOPIC_CONFIG);
+            config.putAll(configOverrides.getOrDefault(topic, Map.of()));
+            newTopics.add(new NewTopic(topic, count, (short) -1).configs(config));
+        });
         for (var creation : admin.createTopics(newTopics).values().values()) {
             try {
                 creation.get();

@@ -36,7 +36,7 @@ public final class PartitionModel {
         }
     }
 
-    void applyPayment(Payment payment) {
+    public void applyPayment(Payment payment) {
         if (payment.eventTime() <= watermark) {
             lateEventCount++;
         }

@@ -10,7 +10,7 @@ import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /** Writes to the input topic. A failed send makes the next call to writeRecord or close throw. */
-final class InputWriter implements AutoCloseable {
+public final class InputWriter implements AutoCloseable {
     private final String topic;
     private final KafkaProducer<byte[], byte[]> producer;
     private volatile @Nullable Exception sendFailure;
@@ -20,7 +20,7 @@ final class InputWriter implements AutoCloseable {
         }
     };
 
-    InputWriter(Topics topics, Map<String, Object> producerOverrides) {
+    public InputWriter(Topics topics, Map<String, Object> producerOverrides) {
         this.topic = topics.getPayments();
         this.producer = Clients.createProducer(topics, producerOverrides);
         producer.partitionsFor(topic);
@@ -28,7 +28,7 @@ final class InputWriter implements AutoCloseable {
 
     /** A null {@code timestampMs} means the current time. */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback records a failure.
-    void writeRecord(int partition, @Nullable Long timestampMs, byte @Nullable [] key, byte @Nullable [] value) {
+    public void writeRecord(int partition, @Nullable Long timestampMs, byte @Nullable [] key, byte @Nullable [] value) {
         throwIfFailed();
         producer.send(new ProducerRecord<>(topic, partition, timestampMs, key, value), callback);
     }

@@ -133,7 +133,7 @@ public final class PhaseProducer {
     }
 
     /** Returns the lag behind {@code epochMicros}. Sleeps at least 0.5 ms at a time to limit the wake-up rate. */
-    static long waitUntil(long epochMicros) {
+    public static long waitUntil(long epochMicros) {
         long lagMicros;
         while ((lagMicros = Clocks.getEpochMicros() - epochMicros) < 0) {
             LockSupport.parkNanos(Math.max(500, -lagMicros) * 1000);

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /** Scenarios for sampled verification, with corruptions inside and outside the sample. */
 final class SampleScenarios {
-    private static final KeySample SAMPLE = new KeySample(0.3, 1);
+    static final KeySample SAMPLE = new KeySample(0.3, 1);
 
     private SampleScenarios() {}
 
@@ -54,7 +54,7 @@ final class SampleScenarios {
         });
     }
 
-    private static <T> int findIndex(List<T> records, Function<T, String> keySelector, boolean isInSample) {
+    static <T> int findIndex(List<T> records, Function<T, String> keySelector, boolean isInSample) {
         return IntStream.range(0, records.size())
                 .filter(index -> SAMPLE.containsKey(keySelector.apply(records.get(index))) == isInSample)
                 .findFirst()

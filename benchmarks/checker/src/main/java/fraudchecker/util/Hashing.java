@@ -1,6 +1,7 @@
 package fraudchecker.util;
 
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Order-sensitive, non-cryptographic 64-bit hashing, built on the SplitMix64 finalizer. */
 public final class Hashing {
@@ -17,7 +18,7 @@ public final class Hashing {
         return addLong(hash, value.length());
     }
 
-    public static long addBytes(long hash, byte[] value) {
+    public static long addBytes(long hash, byte @Nullable [] value) {
         if (value == null) {
             return addLong(hash, -1);
         }

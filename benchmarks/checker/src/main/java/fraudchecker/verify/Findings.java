@@ -8,26 +8,26 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /** Counts the defects of one topic and keeps the first examples of each kind. Thread-safe. */
-final class Findings {
+public final class Findings {
     static final int EXAMPLE_LIMIT = 5;
 
     private final Map<Defect, Long> counts = new EnumMap<>(Defect.class);
     private final Map<Defect, List<Supplier<String>>> examples = new EnumMap<>(Defect.class);
 
     /** Returns whether {@code description} was kept as an example. It is evaluated by formatExamples. */
-    synchronized boolean addDefect(Defect defect, Supplier<String> description) {
+    public synchronized boolean addDefect(Defect defect, Supplier<String> description) {
         return counts.merge(defect, 1L, Long::sum) <= EXAMPLE_LIMIT
                 && examples.computeIfAbsent(defect, key -> new ArrayList<>()).add(description);
     }
 
     /** Returns the non-zero counts by defect label. */
-    synchronized Map<String, Long> getCounts() {
+    public synchronized Map<String, Long> getCounts() {
         Map<String, Long> countsByLabel = new LinkedHashMap<>();
         counts.forEach((defect, count) -> countsByLabel.put(defect.getLabel(), count));
         return countsByLabel;
     }
 
-    synchronized List<String> formatExamples() {
+    public synchronized List<String> formatExamples() {
         List<String> lines = new ArrayList<>();
         examples.forEach((defect, descriptions) ->
                 descriptions.forEach(description -> lines.add(defect.getLabel() + ": " + description.get())));

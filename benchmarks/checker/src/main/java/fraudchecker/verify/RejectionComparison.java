@@ -12,7 +12,7 @@ import org.apache.kafka.common.header.Header;
  * Compares key and value byte for byte, each truncated to 256 KiB. After a truncation, the header
  * {@code original-size} must be the key size plus the value size. The header {@code reason} may be any non-empty text.
  */
-final class RejectionComparison extends KeyedComparison<String, Rejection> {
+public final class RejectionComparison extends KeyedComparison<String, Rejection> {
     private static final int MAX_BYTES = 256 << 10;
 
     RejectionComparison(String topic, JobResult result) {
@@ -22,6 +22,10 @@ final class RejectionComparison extends KeyedComparison<String, Rejection> {
 
     @Override
     Rejection parseRecord(ConsumerRecord<byte[], byte[]> record) throws InvalidRecordException {
+        return parseRejection(record);
+    }
+
+    public static Rejection parseRejection(ConsumerRecord<byte[], byte[]> record) throws InvalidRecordException {
         try {
             return new Rejection(
                     Integer.parseInt(getHeader(record, "source-partition")),

@@ -6,16 +6,16 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** Latencies in microseconds, separately for the hot card and for all other cards. */
-record LatencyHistograms(Histogram hotCard, Histogram otherCards) {
-    LatencyHistograms(int significantDigits) {
+public record LatencyHistograms(Histogram hotCard, Histogram otherCards) {
+    public LatencyHistograms(int significantDigits) {
         this(new Histogram(significantDigits), new Histogram(significantDigits));
     }
 
-    void addLatency(boolean isHotCard, long latencyMicros) {
+    public void addLatency(boolean isHotCard, long latencyMicros) {
         (isHotCard ? hotCard : otherCards).recordValue(latencyMicros);
     }
 
-    WatchReport.Latencies summarizeLatencies() {
+    public WatchReport.Latencies summarizeLatencies() {
         return new WatchReport.Latencies(summarizeHistogram(hotCard), summarizeHistogram(otherCards));
     }
 
@@ -32,7 +32,7 @@ record LatencyHistograms(Histogram hotCard, Histogram otherCards) {
     }
 
     /** Returns null for an empty histogram. */
-    static WatchReport.@Nullable Percentiles summarizeHistogram(Histogram histogram) {
+    public static WatchReport.@Nullable Percentiles summarizeHistogram(Histogram histogram) {
         if (histogram.getTotalCount() == 0) {
             return null;
         }

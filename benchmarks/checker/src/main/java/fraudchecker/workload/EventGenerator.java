@@ -80,7 +80,8 @@ public final class EventGenerator {
                         : PaymentFormatter.formatPayment(payment));
     }
 
-    Payment generatePayment(long index) {
+    /** Returns the event from which an invalid record is derived, too. */
+    public Payment generatePayment(long index) {
         Plan plan = planner.planEvent(index);
         String eventId = Identifiers.formatEventId(index);
         String cardId = Identifiers.formatCardId(plan.card());

@@ -1,0 +1,101 @@
+package fraudchecker.distributed.load;
+
+import fraudchecker.distributed.log.Stage;
+import fraudchecker.kafka.Clients;
+import fraudchecker.kafka.Topics;
+import fraudchecker.util.Clocks;
+import fraudchecker.util.Json;
+import fraudchecker.util.Utf8;
+import fraudchecker.workload.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/** The stages of a run, in the manifest topic. Not thread-safe. */
+public final class StageTopic implements AutoCloseable {
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+    private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofMinutes(1);
+
+    private final Topics topics;
+    private final TopicPartition partition;
+    private final KafkaConsumer<byte[], byte[]> consumer;
+    private final List<Stage> stages = new ArrayList<>();
+
+    public StageTopic(Topics topics) {
+        this.topics = topics;
+        this.partition = new TopicPartition(topics.getManifests(), 0);
+        this.consumer = Clients.createConsumer(topics);
+        consumer.assign(List.of(partition));
+        consumer.seek(partition, 0);
+    }
+
+    static Stage parseStage(ConsumerRecord<byte[], byte[]> record) {
+        return Json.parseValue(record.value(), Stage.class);
+    }
+
+    /** Appends a stage that starts after {@code delay}. The first stage also includes the preload. */
+    public void announceStage(Workload workload, String name, long eventCount, long rate, Duration delay)
+            throws ExecutionException, InterruptedException {
+        if (rate < 1) {
+            throw new IllegalArgumentException("--rate " + rate + " is not positive");
+        }
+        if (eventCount < 0 || eventCount % workload.eventTimeRate() != 0) {
+            throw new IllegalArgumentException(
+                    "--stage-events %d must be 0 or a positive multiple of event_time_rate=%d"
+                            .formatted(eventCount, workload.eventTimeRate()));
+        }
+        long endOffset =
+                Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+        while (consumer.position(partition) < endOffset) {
+            pollStages();
+        }
+        if (findStage(name).isPresent()) {
+            throw new IllegalArgumentException("--stage " + name + " has already been sent: use a new name");
+        }
+        long startIndex = stages.isEmpty() ? 0 : stages.get(stages.size() - 1).endIndex();
+        long endIndex = Math.max(startIndex, workload.getPreloadEventCount()) + eventCount;
+        if (endIndex > workload.getPreloadEventCount() + workload.eventCount()) {
+            throw new IllegalArgumentException(
+                    "--stage-events %d exceeds what is left of events=%d, where the model ends"
+                            .formatted(eventCount, workload.eventCount()));
+        }
+        try (var producer = Clients.createProducer(topics, Map.of("linger.ms", 0))) {
+            Stage stage =
+                    new Stage(name, startIndex, endIndex, rate, Clocks.getEpochMicros() + delay.toMillis() * 1000);
+            producer.send(new ProducerRecord<>(partition.topic(), Utf8.encodeText(Json.formatValue(stage))))
+                    .get();
+        }
+    }
+
+    public Stage waitForStage(String name) {
+        long deadlineNanos = System.nanoTime() + ANNOUNCEMENT_TIMEOUT.toNanos();
+        while (findStage(name).isEmpty() && System.nanoTime() < deadlineNanos) {
+            pollStages();
+        }
+        return findStage(name)
+                .orElseThrow(() ->
+                        new IllegalArgumentException("the generator of share 0 did not announce --stage %s within %d s"
+                                .formatted(name, ANNOUNCEMENT_TIMEOUT.toSeconds())));
+    }
+
+    @Override
+    public void close() {
+        consumer.close();
+    }
+
+    private void pollStages() {
+        consumer.poll(POLL_TIMEOUT).forEach(record -> stages.add(parseStage(record)));
+    }
+
+    private Optional<Stage> findStage(String name) {
+        return stages.stream().filter(stage -> stage.name().equals(name)).findFirst();
+    }
+}

@@ -1,0 +1,117 @@
+package fraudchecker.distributed.report;
+
+import fraudchecker.distributed.log.HostEntry;
+import fraudchecker.distributed.log.LogFile;
+import fraudchecker.distributed.log.ModelEntry;
+import fraudchecker.distributed.log.Stage;
+import fraudchecker.distributed.log.WatchEntry;
+import fraudchecker.watch.WatchReport;
+import fraudchecker.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The logs of all hosts of a run. Their clocks must be synchronized. */
+public final class RunLogs {
+    private static final Pattern INTERVAL = Pattern.compile("(.+):(\\d{1,9})-(\\d{1,9})");
+
+    private final List<ModelEntry> modelEntries;
+    private final NavigableMap<Long, List<WatchEntry>> watchEntries;
+    private final NavigableMap<Long, List<HostEntry>> hostEntries;
+    private final Map<String, Stage> stages = new LinkedHashMap<>();
+
+    public RunLogs(List<Path> directories) throws IOException {
+        modelEntries = LogFile.readEntries(directories, ModelEntry.class);
+        watchEntries = indexBySecond(LogFile.readEntries(directories, WatchEntry.class), WatchEntry::epochSecond);
+        hostEntries = indexBySecond(LogFile.readEntries(directories, HostEntry.class), HostEntry::epochSecond);
+        flattenEntries(watchEntries)
+                .forEach(entry -> entry.stages().forEach(stage -> stages.putIfAbsent(stage.name(), stage)));
+        if (stages.isEmpty()) {
+            throw new IllegalArgumentException("no watch log below " + directories + " has a stage");
+        }
+    }
+
+    public DigestComparison.Result verifyOutput(Workload workload) {
+        long endIndex =
+                stages.values().stream().mapToLong(Stage::endIndex).max().orElseThrow();
+        return new DigestComparison(workload, endIndex).compareLogs(modelEntries, flattenEntries(watchEntries));
+    }
+
+    /** Returns the scheduled duration of each stage, as an interval. */
+    public List<String> listStageIntervals() {
+        return stages.values().stream()
+                .map(stage -> stage.name() + ":0-"
+                        + (stage.getScheduledEpochMicros(stage.endIndex()) / 1_000_000 + 1 - getStartSecond(stage)))
+                .toList();
+    }
+
+    /** {@code interval} has the form STAGE:START-END, in seconds since the stage's start. */
+    public IntervalSummary summarizeInterval(String interval) {
+        Matcher matcher = INTERVAL.matcher(interval);
+        Stage stage = matcher.matches() ? stages.get(matcher.group(1)) : null;
+        if (stage == null || Long.parseLong(matcher.group(2)) >= Long.parseLong(matcher.group(3))) {
+            throw new IllegalArgumentException(
+                    "--interval %s must be STAGE:START-END, with START below END and a stage of %s"
+                            .formatted(interval, stages.keySet()));
+        }
+        return summarizeSeconds(
+                getStartSecond(stage) + Long.parseLong(matcher.group(2)),
+                getStartSecond(stage) + Long.parseLong(matcher.group(3)));
+    }
+
+    /** Returns a CSV row for each second since the start of the first stage. */
+    public List<String> formatTimeline() {
+        NavigableMap<Long, Stage> stagesByStart = new TreeMap<>();
+        stages.values().forEach(stage -> stagesByStart.put(getStartSecond(stage), stage));
+        List<String> rows = new ArrayList<>(
+                List.of(
+                        "stage,second,epoch_second,event_count,longest_gap_ms,other_cards_p50_ms,other_cards_p99_ms,hot_card_p50_ms,hot_card_p99_ms"));
+        for (long second = stagesByStart.firstKey(); second <= watchEntries.lastKey(); second++) {
+            var stage = stagesByStart.floorEntry(second);
+            IntervalSummary summary = summarizeSeconds(second, second + 1);
+            rows.add("%s,%d,%d,%d,%d,%s,%s"
+                    .formatted(
+                            stage.getValue().name(),
+                            second - stage.getKey(),
+                            second,
+                            summary.eventsPerSecond(),
+                            summary.longestPartitionGapMs(),
+                            formatPercentiles(summary.latencyMs().otherCards()),
+                            formatPercentiles(summary.latencyMs().hotCard())));
+        }
+        return rows;
+    }
+
+    private IntervalSummary summarizeSeconds(long startSecond, long endSecond) {
+        return IntervalSummary.summarizeEntries(
+                endSecond - startSecond,
+                flattenEntries(watchEntries.subMap(startSecond, endSecond)),
+                flattenEntries(hostEntries.subMap(startSecond, endSecond)));
+    }
+
+    private static long getStartSecond(Stage stage) {
+        return stage.startEpochMicros() / 1_000_000;
+    }
+
+    private static String formatPercentiles(WatchReport.@Nullable Percentiles percentiles) {
+        return percentiles == null ? "," : percentiles.p50() + "," + percentiles.p99();
+    }
+
+    private static <T> NavigableMap<Long, List<T>> indexBySecond(List<T> entries, Function<T, Long> getSecond) {
+        return entries.stream().collect(Collectors.groupingBy(getSecond, TreeMap::new, Collectors.toList()));
+    }
+
+    private static <T> List<T> flattenEntries(Map<Long, List<T>> entries) {
+        return entries.values().stream().flatMap(List::stream).toList();
+    }
+}

@@ -1,0 +1,41 @@
+package fraudchecker.distributed.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fraudchecker.distributed.log.HostEntry;
+import fraudchecker.distributed.log.Share;
+import fraudchecker.distributed.log.WatchEntry;
+import fraudchecker.watch.LatencyHistograms;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class IntervalSummaryTest {
+    @Test
+    void sumsCpuTimeOverHostsAndMergesPercentiles() {
+        List<HostEntry> hosts = List.of(
+                new HostEntry("a", "compute", 0, Map.of("sent_bytes", 600L), Map.of("worker", 1500L, "sample", 900L)),
+                new HostEntry("a", "compute", 1, Map.of("sent_bytes", 200L), Map.of("worker", 500L)),
+                new HostEntry("b", "compute", 0, Map.of("sent_bytes", 100L), Map.of("worker", 1000L, "storage", 1000L)),
+                new HostEntry("c", "kafka", 0, Map.of(), Map.of("broker", 4000L)));
+
+        IntervalSummary summary = IntervalSummary.summarizeEntries(
+                2, List.of(createEntry(980, 10_000, 7), createEntry(20, 500_000, 90)), hosts);
+
+        assertThat(summary.eventsPerSecond()).isEqualTo(500);
+        assertThat(summary.latencyMs().otherCards().p50()).isBetween(10.0, 10.1);
+        assertThat(summary.latencyMs().otherCards().p99()).isBetween(500.0, 505.0);
+        assertThat(summary.longestPartitionGapMs()).isEqualTo(90);
+        assertThat(summary.processCores()).containsEntry("worker", 1.5).containsEntry("broker", 2.0);
+        assertThat(summary.eventsPerCpuSecond()).isEqualTo(250);
+        assertThat(summary.hosts().get("compute"))
+                .isEqualTo(new IntervalSummary.HostUsage(2, Map.of("sent_bytes", 450L), Map.of("sent_bytes", 400L)));
+    }
+
+    private static WatchEntry createEntry(int eventCount, long latencyMicros, long gapMs) {
+        LatencyHistograms latencies = new LatencyHistograms(2);
+        latencies.otherCards().recordValueWithCount(latencyMicros, eventCount);
+        return new WatchEntry(
+                new Share(0, 1), 0, List.of(), gapMs, WatchEntry.encodeLatencies(latencies), List.of(), List.of());
+    }
+}
