@@ -70,8 +70,9 @@ public final class DataStream<T> {
 
     /** Publishes each record exactly once, when its checkpoint has completed. */
     public void writeTo(Sink<? super T> sink) {
-        graph.requireDestination(sink.getDestination());
-        addOperation(new Operation.Write<>(sink));
+        Sink<? super T> effectiveSink = graph.getInterceptor().interceptSink(sink);
+        graph.requireDestination(effectiveSink.getDestination());
+        addOperation(new Operation.Write<>(effectiveSink));
     }
 
     JobGraph getGraph() {

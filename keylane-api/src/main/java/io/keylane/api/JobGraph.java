@@ -3,6 +3,7 @@ package io.keylane.api;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.Source;
 import io.keylane.api.function.SideOutput;
+import io.keylane.api.graph.GraphInterceptor;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ public final class JobGraph {
     private final List<GraphNode> nodes = new ArrayList<>();
     private final Set<String> names = new HashSet<>();
     private @Nullable Destination destination;
+    private GraphInterceptor interceptor = GraphInterceptor.NONE;
 
     /** Returns the graph that {@code job} defines for {@code arguments}. */
     public static JobGraph buildGraph(Job job, List<String> arguments) {
@@ -30,7 +32,8 @@ public final class JobGraph {
     /** Adds a source. {@code name} identifies its offsets in checkpoints. */
     public <T> DataStream<T> readFrom(String name, Source<T> source) {
         reserveName(name);
-        return new DataStream<>(this, addNode(null, null, new Operation.Read<>(name, source)), null);
+        return new DataStream<>(
+                this, addNode(null, null, new Operation.Read<>(name, interceptor.interceptSource(name, source))), null);
     }
 
     /** Returns all nodes, each after its input. */
@@ -57,6 +60,15 @@ public final class JobGraph {
     /** Returns the destination that all sinks share, or null if the job has no sink. */
     public @Nullable Destination getDestination() {
         return destination;
+    }
+
+    /** Makes {@code newInterceptor} see each source, sink and keyed function that is added from now on. */
+    public void setInterceptor(GraphInterceptor newInterceptor) {
+        interceptor = newInterceptor;
+    }
+
+    GraphInterceptor getInterceptor() {
+        return interceptor;
     }
 
     GraphNode addNode(@Nullable GraphNode input, @Nullable SideOutput<?> sideOutput, Operation operation) {

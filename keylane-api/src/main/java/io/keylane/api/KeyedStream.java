@@ -53,6 +53,12 @@ public final class KeyedStream<K, T> {
             }
         }
         return input.addOperation(new Operation.Process<>(
-                name, keySelector, keySerializer, recordSerializer, function, states, deadLetters));
+                name,
+                keySelector,
+                keySerializer,
+                recordSerializer,
+                input.getGraph().getInterceptor().interceptFunction(name, function),
+                states,
+                deadLetters));
     }
 }

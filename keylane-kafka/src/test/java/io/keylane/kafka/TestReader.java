@@ -53,6 +53,16 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     }
 
     @Override
+    public void advanceWatermark(int partition, long watermarkMillis) {
+        throw new AssertionError("A Kafka source has no watermark of its own");
+    }
+
+    @Override
+    public void endPartition(int partition) {
+        throw new AssertionError("A Kafka partition never ends");
+    }
+
+    @Override
     public void close() {
         reader.close();
     }

@@ -41,7 +41,10 @@ class PlantedBugTest {
                 createCase(
                         "drop the read floor",
                         "P1",
-                        new Mutation("engine.task.TaskBudgets", "client.setReadFloor(", "java.util.Objects.requireNonNull(")),
+                        new Mutation(
+                                "engine.task.TaskBudgets",
+                                "client.setReadFloor(",
+                                "java.util.Objects.requireNonNull(")),
                 createCase(
                         "fire a timer 1 ms early",
                         "P4",

@@ -10,6 +10,7 @@ import io.keylane.simulation.fault.FaultInjector;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,9 @@ public final class RandomRun {
         double faultProbability = faults.isEmpty() ? 0 : chooseOne(random, 0.1, 0.2, 0.5);
         int maxStepMillis = chooseOne(random, 60, 200);
         int maxRecordCount = chooseOne(random, 2, 8);
+        // In a third of the runs, the partitions end one after another while the faults go on.
+        SplittableRandom endRandom = new SplittableRandom(seed);
+        boolean isBounded = endRandom.nextInt(3) == 0;
         LOG.info("seed={} faults={} {}", seed, faults, cluster.getConfiguration());
 
         cluster.startHosts();
@@ -51,6 +55,10 @@ public final class RandomRun {
             if (cluster.getInput().countUnreadOffsets() < MAX_BACKLOG_COUNT) {
                 cluster.appendRecords(random.nextInt(maxRecordCount + 1));
             }
+            if (isBounded && step >= STEP_COUNT / 2 && endRandom.nextInt(3) == 0) {
+                cluster.getInput()
+                        .endPartition(endRandom.nextInt(cluster.getInput().getPartitionCount()));
+            }
             simulation.runFor(Duration.ofNanos(random.nextLong(maxStepMillis * 1_000_000L)));
             cluster.checkMemory();
             if (random.nextDouble() < faultProbability) {
@@ -59,6 +67,9 @@ public final class RandomRun {
         }
         injector.cancelScheduledFaults();
         cluster.waitUntil(() -> !injector.hasActiveFault(), "the faults have ended");
+        if (isBounded) {
+            cluster.finishInput();
+        }
         cluster.waitUntilRecovered();
         return simulation.getTraceHash();
     }

@@ -7,4 +7,16 @@ public interface SourceOutput<T> {
 
     /** Moves the partition's next offset over offsets without a record, such as transaction markers. */
     void advanceOffset(int partition, long nextOffset);
+
+    /**
+     * Raises the partition's watermark without a record, for a source that knows that no earlier event time follows.
+     * A lower value than the current one has no effect.
+     */
+    void advanceWatermark(int partition, long watermarkMillis);
+
+    /**
+     * Declares that the partition has no further record. It no longer holds back the watermark, and once a checkpoint
+     * covers this call, no reader is opened for it again. The job finishes after all its partitions have ended.
+     */
+    void endPartition(int partition);
 }

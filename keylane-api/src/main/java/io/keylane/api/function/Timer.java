@@ -1,4 +1,7 @@
 package io.keylane.api.function;
 
 /** An event-time timer of a key. {@code tag} is empty if the timer was set without one. */
-public record Timer(long timeMillis, String tag) {}
+public record Timer(long timeMillis, String tag) {
+    /** The watermark after all bounded input has ended. It is also the latest timer time: later ones are set to it. */
+    public static final long END_OF_INPUT_MILLIS = Long.MAX_VALUE - 1;
+}

@@ -60,6 +60,14 @@ final class StartupMonitor {
         return nodes.stream().allMatch(node -> client.isHealthy(node.toAdminAddress()));
     }
 
+    /** A job that finished before this start stays FINISHED while the new workers have yet to check its input. */
+    static boolean hasFinishedAgain(StatusResponse status) {
+        return status.jobState() == JobState.FINISHED
+                && status.lastCheckpoint() != null
+                && status.lastCheckpoint().attempt() == status.attempt()
+                && status.workers().stream().anyMatch(worker -> worker.isAlive() && worker.acknowledgedEpoch() > 0);
+    }
+
     private boolean isJobRunning() {
         StatusResponse status;
         try {
@@ -80,6 +88,6 @@ final class StartupMonitor {
         } else if (System.nanoTime() - lastNonFailedNanos > FAILURE_CONFIRMATION_DELAY.toNanos()) {
             throw new StartupException("The job failed: " + cause);
         }
-        return hasAllWorkers && status.jobState() == JobState.RUNNING;
+        return hasAllWorkers && (status.jobState() == JobState.RUNNING || hasFinishedAgain(status));
     }
 }

@@ -14,6 +14,8 @@ public enum JobState {
     STOPPING,
     /** The last checkpoint is published. A new worker process resumes the job. */
     STOPPED,
+    /** All input has ended, all timers have fired and all output is visible. Empty checkpoints continue. */
+    FINISHED,
     /** A restart cannot help. A new worker process retries the job. */
     FAILED
 }

@@ -100,7 +100,10 @@ final class StatusReporter {
                         JobState.RESTARTING,
                         "Restarting after a back-off of %d ms: %s"
                                 .formatted(controller.scheduler.getBackoff(job).toMillis(), failureLine));
-            case ACTIVE -> findActiveCondition(controller, job, shards);
+            case ACTIVE ->
+                job.recoveryPoint().isFinished()
+                        ? new Condition(JobState.FINISHED, "")
+                        : findActiveCondition(controller, job, shards);
         };
     }
 

@@ -1,5 +1,6 @@
 package io.keylane.coordinator.state;
 
+import io.keylane.api.function.Timer;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;
@@ -15,6 +16,7 @@ import java.util.Map;
  * @param placementVersion the lowest placement version under which its segments had a quorum; it never decreases
  * @param outboxShards the outbox shards of each worker of the checkpoint's attempt
  * @param publishedEpoch the epoch through which all output is known to be visible
+ * @param finalEpoch the first completed epoch at which all input had ended and all timers had fired, or 0
  */
 public record RecoveryPoint(
         CheckpointId checkpoint,
@@ -22,14 +24,20 @@ public record RecoveryPoint(
         long[] keyGroupWatermarks,
         int placementVersion,
         List<int[]> outboxShards,
-        long publishedEpoch) {
+        long publishedEpoch,
+        long finalEpoch) {
 
     private record PartitionKey(String source, int partition) {}
 
     static RecoveryPoint createInitial(int keyGroupCount) {
         long[] watermarks = new long[keyGroupCount];
         Arrays.fill(watermarks, Long.MIN_VALUE);
-        return new RecoveryPoint(CheckpointId.INITIAL, List.of(), watermarks, 0, List.of(), 0);
+        return new RecoveryPoint(CheckpointId.INITIAL, List.of(), watermarks, 0, List.of(), 0, 0);
+    }
+
+    /** Returns whether the input is bounded, and all its output is visible. */
+    public boolean isFinished() {
+        return finalEpoch > 0 && publishedEpoch >= finalEpoch;
     }
 
     /** Returns the recovery point at {@code completion}, a checkpoint of {@code attempt}. */
@@ -45,7 +53,8 @@ public record RecoveryPoint(
                 watermarks,
                 completion.placementVersion(),
                 checkpoint.attempt() == attempt.number() ? outboxShards : attempt.getOutboxShards(),
-                Math.max(publishedEpoch, completion.publishedEpoch()));
+                Math.max(publishedEpoch, completion.publishedEpoch()),
+                findFinalEpoch(completion));
     }
 
     RecoveryPoint withPositions(List<SourcePosition> newPositions) {
@@ -55,12 +64,27 @@ public record RecoveryPoint(
                 keyGroupWatermarks,
                 placementVersion,
                 outboxShards,
-                publishedEpoch);
+                publishedEpoch,
+                newPositions.stream().allMatch(SourcePosition::hasEnded) ? finalEpoch : 0);
     }
 
     RecoveryPoint withAllOutputPublished() {
         return new RecoveryPoint(
-                checkpoint, positions, keyGroupWatermarks, placementVersion, outboxShards, checkpoint.epoch());
+                checkpoint,
+                positions,
+                keyGroupWatermarks,
+                placementVersion,
+                outboxShards,
+                checkpoint.epoch(),
+                finalEpoch);
+    }
+
+    private long findFinalEpoch(CompleteCheckpoint completion) {
+        boolean isFinal = finalEpoch == 0
+                && completion.positions().stream().allMatch(SourcePosition::hasEnded)
+                && Arrays.stream(completion.taskWatermarks())
+                        .allMatch(watermark -> watermark == Timer.END_OF_INPUT_MILLIS);
+        return isFinal ? completion.checkpoint().epoch() : finalEpoch;
     }
 
     private List<SourcePosition> mergePositions(List<SourcePosition> newPositions) {

@@ -3,6 +3,7 @@ package io.keylane.engine.keyed;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.SideOutput;
+import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
@@ -98,7 +99,8 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     private void changeTimer(long timeMillis, String tag, boolean isSet) {
         OperatorKey key = getInvocation().key;
         keyWriter.truncate(0);
-        StorageKeys.writeTimerPrefix(keyWriter, timeMillis, key.operator.id, key.bytes);
+        StorageKeys.writeTimerPrefix(
+                keyWriter, Math.min(timeMillis, Timer.END_OF_INPUT_MILLIS), key.operator.id, key.bytes);
         int prefixLength = keyWriter.getSize();
         keyWriter.writeUtf8(tag);
         SizeLimits.checkKeySize("timer tag", keyWriter.getSize() - prefixLength);

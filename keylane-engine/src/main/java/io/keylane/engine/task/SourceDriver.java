@@ -4,6 +4,7 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.Output;
+import io.keylane.api.function.Timer;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.keyed.OperatorException;
@@ -27,6 +28,11 @@ final class SourceDriver {
             this.start = start;
             offset = start.offset();
             watermark = start.watermark();
+        }
+
+        /** Only the end of the partition gives it the watermark that stands for that end. */
+        void raiseWatermark(long newWatermark) {
+            watermark = Math.max(watermark, Math.min(newWatermark, Timer.END_OF_INPUT_MILLIS - 1));
         }
     }
 
@@ -65,6 +71,16 @@ final class SourceDriver {
             state.offset = Math.max(state.offset, nextOffset);
         }
 
+        @Override
+        public void advanceWatermark(int partition, long watermarkMillis) {
+            selectPartition(partition).raiseWatermark(watermarkMillis);
+        }
+
+        @Override
+        public void endPartition(int partition) {
+            selectPartition(partition).watermark = Timer.END_OF_INPUT_MILLIS;
+        }
+
         private Partition selectPartition(int partition) {
             Partition state = currentPartition;
             if (state == null || state.start.partition() != partition) {
@@ -82,6 +98,7 @@ final class SourceDriver {
     private @Nullable Partition currentPartition;
     private int nextInputIndex;
     private long recordCount;
+    private boolean hasAnyEventTime;
 
     SourceDriver(List<SourcePosition> startPositions, Epoch firstEpoch, OutboxTarget outboxTarget) {
         this.startPositions = startPositions;
@@ -90,6 +107,7 @@ final class SourceDriver {
     }
 
     void addSource(Operation.Read<Object> operation, boolean hasEventTime, Output<Object> output) {
+        hasAnyEventTime |= hasEventTime;
         Input input = new Input(operation, hasEventTime, output);
         for (SourcePosition position : startPositions) {
             if (position.source().equals(operation.name())) {
@@ -104,6 +122,7 @@ final class SourceDriver {
     void openReaders(Runnable wakeUp) {
         for (Input input : inputs) {
             List<PartitionOffset> offsets = input.partitions.values().stream()
+                    .filter(state -> !state.start.hasEnded())
                     .map(state -> new PartitionOffset(state.start.partition(), state.start.identity(), state.offset))
                     .toList();
             input.reader = input.operation.source().openReader(offsets, wakeUp);
@@ -129,14 +148,15 @@ final class SourceDriver {
     void observeEventTime(long eventTimeMillis, long maxOutOfOrdernessMillis) {
         Partition state = Objects.requireNonNull(currentPartition);
         if (eventTimeMillis > Long.MIN_VALUE + maxOutOfOrdernessMillis) {
-            state.watermark = Math.max(state.watermark, eventTimeMillis - maxOutOfOrdernessMillis - 1);
+            state.raiseWatermark(eventTimeMillis - maxOutOfOrdernessMillis - 1);
         }
     }
 
     long getWatermark() {
         long watermark = TaskListener.NO_WATERMARK_INPUT;
         for (Input input : inputs) {
-            if (input.hasEventTime) {
+            // In a job without event time, all partitions count, so that the end of its input fires its timers.
+            if (input.hasEventTime || !hasAnyEventTime) {
                 for (Partition state : input.partitions.values()) {
                     watermark = Math.min(watermark, state.watermark);
                 }

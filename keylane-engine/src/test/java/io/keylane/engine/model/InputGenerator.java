@@ -25,6 +25,9 @@ public final class InputGenerator {
     public void appendRecords(int recordCount) {
         for (int index = 0; index < recordCount; index++) {
             int partition = random.nextInt(log.getPartitionCount());
+            if (log.hasEnded(partition)) {
+                continue;
+            }
             timeMillis += random.nextInt(100) == 0 ? random.nextInt(1000) : random.nextInt(maxTimeStepMillis + 1);
             int keyIndex = random.nextDouble() < hotKeyProbability ? 0 : random.nextInt(keyCount);
             long eventTimeMillis = timeMillis - random.nextInt(maxLatenessMillis + 1);

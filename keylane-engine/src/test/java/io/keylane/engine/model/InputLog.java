@@ -6,6 +6,7 @@ import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ public final class InputLog<T> implements Source<T> {
     private final List<List<Optional<T>>> partitions = new ArrayList<>();
     private final List<Reader> waitingReaders = new ArrayList<>();
     private long[] readOffsets;
+    private final BitSet endedPartitions = new BitSet();
     private boolean startsAtEnd;
 
     public InputLog(int partitionCount) {
@@ -43,6 +45,16 @@ public final class InputLog<T> implements Source<T> {
 
     public void appendMarker(int partition) {
         append(partition, Optional.empty());
+    }
+
+    /** Makes the partition bounded. Nothing may be appended to it afterwards. */
+    public void endPartition(int partition) {
+        endedPartitions.set(partition);
+        wakeReaders();
+    }
+
+    public boolean hasEnded(int partition) {
+        return endedPartitions.get(partition);
     }
 
     public int getPartitionCount() {
@@ -86,6 +98,10 @@ public final class InputLog<T> implements Source<T> {
 
     private void append(int partition, Optional<T> entry) {
         partitions.get(partition).add(entry);
+        wakeReaders();
+    }
+
+    private void wakeReaders() {
         List<Reader> readers = List.copyOf(waitingReaders);
         waitingReaders.clear();
         readers.forEach(reader -> reader.wakeUp.run());
@@ -122,6 +138,9 @@ public final class InputLog<T> implements Source<T> {
                     } else {
                         output.advanceOffset(partition, offset + 1);
                     }
+                }
+                if (hasEnded(partition) && offsets[index] == getEndOffset(partition)) {
+                    output.endPartition(partition);
                 }
             }
             if (recordCount == 0 && !waitingReaders.contains(this)) {

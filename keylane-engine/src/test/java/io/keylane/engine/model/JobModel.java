@@ -4,6 +4,7 @@ import static io.keylane.engine.model.PromiseViolation.Promise.P2;
 import static io.keylane.engine.model.PromiseViolation.Promise.P4;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.keylane.api.function.Timer;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.format.KeyGroups;
 import java.util.ArrayList;
@@ -103,6 +104,11 @@ public final class JobModel {
                 && Arrays.stream(keyGroupWatermarks).allMatch(watermark -> watermark == inputWatermark);
     }
 
+    /** Returns whether the last checkpoint covers the end of all partitions, and so leaves no timer. */
+    public boolean isFinished() {
+        return isCaughtUp() && getInputWatermark() == Timer.END_OF_INPUT_MILLIS;
+    }
+
     public String describeProgress() {
         return "offsets=%s endOffsets=%s inputWatermark=%d keyGroupWatermarks=%s"
                 .formatted(
@@ -121,6 +127,9 @@ public final class JobModel {
         }
         for (; offsets[partition] < position.offset(); offsets[partition]++) {
             input.findRecord(partition, offsets[partition]).ifPresent(this::addRecord);
+        }
+        if (position.hasEnded() && input.hasEnded(partition) && offsets[partition] == input.getEndOffset(partition)) {
+            partitionWatermarks[partition] = Timer.END_OF_INPUT_MILLIS;
         }
         if (position.watermark() != partitionWatermarks[partition]) {
             throw new PromiseViolation(P4, "%s must have watermark=%d", position, partitionWatermarks[partition]);

@@ -72,6 +72,9 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         if (!revision.getCompleted().equals(getCompleted())) {
             checkCheckpoint(revision.recoveryPoint());
         }
+        if (revision.recoveryPoint().isFinished() && !(isCaughtUp() && model.isFinished())) {
+            throw new PromiseViolation(P3, "The job finished early: %s", describeProgress());
+        }
         if (revision.lifecycle().phase() == Lifecycle.Phase.STOPPED && outputs.getUnpublishedCount() > 0) {
             throw new PromiseViolation(P3, "The job stopped with unpublishedCount=%d", outputs.getUnpublishedCount());
         }

@@ -2,6 +2,7 @@ package io.keylane.simulation.cluster;
 
 import static io.keylane.engine.model.PromiseViolation.Promise.P5;
 
+import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.leader.Leader;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.testing.SimulatedLog;
@@ -158,6 +159,16 @@ public final class TestCluster {
                 () -> staging.isFullyReplicatedAfter(
                         highestStaged, getJobRecord().placement()),
                 "all replicas have recovered");
+    }
+
+    /** Ends all partitions, and runs until the leader reports that the job has finished. */
+    public void finishInput() {
+        IntStream.range(0, input.getPartitionCount()).forEach(input::endPartition);
+        waitUntil(
+                () -> findLeader()
+                        .filter(leader -> leader.getStatus().jobState() == JobState.FINISHED)
+                        .isPresent(),
+                "the job has finished");
     }
 
     public void checkMemory() {

@@ -1,4 +1,4 @@
-/** Test doubles of the store, for other modules. */
+/** Test doubles of the store, for the job test harness and the tests of other modules. */
 @NullMarked
 package io.keylane.store.testing;
 

@@ -13,6 +13,7 @@ import io.keylane.store.StoreException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -166,8 +167,9 @@ public final class MemoryStateStore implements StateStore {
     }
 
     private void persistShard(long shard) {
-        shards.get(shard).isShared = true;
-        durableShards.put(shard, shards.get(shard));
+        Shard current = Objects.requireNonNull(shards.get(shard));
+        current.isShared = true;
+        durableShards.put(shard, current);
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -100,18 +101,18 @@ public final class SimulatedDisk implements Disk, StoreProvider {
     /** Flips one bit of a random log file, and returns false if there is no byte to change. */
     public boolean corruptLog(RandomGenerator random) {
         List<String> names = listFiles().stream()
-                .filter(name -> files.get(name).syncedSize > 0)
+                .filter(name -> requireFile(name).syncedSize > 0)
                 .toList();
         if (names.isEmpty()) {
             return false;
         }
         String name = names.get(random.nextInt(names.size()));
-        corruptByte(name, random.nextInt(files.get(name).syncedSize));
+        corruptByte(name, random.nextInt(requireFile(name).syncedSize));
         return true;
     }
 
     public void corruptByte(String name, int offset) {
-        byte[] bytes = files.get(name).bytes.getArray();
+        byte[] bytes = requireFile(name).bytes.getArray();
         bytes[offset] = (byte) (bytes[offset] ^ 0x10);
     }
 
@@ -199,6 +200,10 @@ public final class SimulatedDisk implements Disk, StoreProvider {
     @Override
     public void syncDirectory() {
         syncedDirectory = new TreeMap<>(files);
+    }
+
+    private File requireFile(String name) {
+        return Objects.requireNonNull(files.get(name), name);
     }
 
     private File getFile(String name) throws NoSuchFileException {

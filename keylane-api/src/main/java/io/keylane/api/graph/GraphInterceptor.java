@@ -1,0 +1,22 @@
+package io.keylane.api.graph;
+
+import io.keylane.api.connector.Sink;
+import io.keylane.api.connector.Source;
+import io.keylane.api.function.KeyedFunction;
+
+/** Replaces or wraps the parts of a job while its graph is defined. A test harness uses it; a job does not. */
+public interface GraphInterceptor {
+    GraphInterceptor NONE = new GraphInterceptor() {};
+
+    default <T> Source<T> interceptSource(String name, Source<T> source) {
+        return source;
+    }
+
+    default <T> Sink<T> interceptSink(Sink<T> sink) {
+        return sink;
+    }
+
+    default <K, I, O> KeyedFunction<K, I, O> interceptFunction(String name, KeyedFunction<K, I, O> function) {
+        return function;
+    }
+}

@@ -1,5 +1,0 @@
-/** A deterministic implementation of the runtime interfaces, for the tests of all modules. */
-@NullMarked
-package io.keylane.protocol.testing;
-
-import org.jspecify.annotations.NullMarked;

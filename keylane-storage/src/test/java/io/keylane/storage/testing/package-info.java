@@ -1,5 +1,0 @@
-/** The simulated disk of a storage node, for this module's tests and the cluster simulation. */
-@NullMarked
-package io.keylane.storage.testing;
-
-import org.jspecify.annotations.NullMarked;
