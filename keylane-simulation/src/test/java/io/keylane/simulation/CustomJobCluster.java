@@ -47,7 +47,9 @@ final class CustomJobCluster implements Job {
     final List<String> refusals = new ArrayList<>();
     boolean hasSink = true;
 
-    private final KeyedFunction<String, Event, String> function;
+    /** What the workers that start from now on run. */
+    KeyedFunction<String, Event, String> function;
+
     private final FakeDestination destination = new FakeDestination();
     private final SimulatedLog log = new SimulatedLog(simulation, COORDINATOR_NAMES);
 

@@ -53,13 +53,14 @@ final class CodecCompiler {
         this.isStrict = isStrict;
     }
 
+    /** Returns the codec of the components of {@code recordClass}, without a header. */
     static Codec compileRoot(Class<?> recordClass, boolean isStrict) {
         String path = recordClass.getSimpleName();
         if (!recordClass.isRecord()) {
             throw new IllegalArgumentException("recordClass=" + recordClass.getName() + " must be a record");
         }
         try {
-            return addNullCheck(new CodecCompiler(isStrict).compileRecord(recordClass, path), false, path);
+            return new CodecCompiler(isStrict).compileComponents(recordClass, path);
         } catch (ReflectiveOperationException exception) {
             throw new IllegalArgumentException(
                     "Cannot access recordClass=%s: its module must open the package".formatted(recordClass.getName()),
@@ -86,7 +87,7 @@ final class CodecCompiler {
             } else if (valueClass.isEnum()) {
                 return compileEnum(valueClass);
             } else if (valueClass.isRecord()) {
-                return compileRecord(valueClass, path);
+                return addHeader(compileComponents(valueClass, path), valueClass.getRecordComponents().length, path);
             }
         } else if (type instanceof AnnotatedParameterizedType annotated
                 && type.getType() instanceof ParameterizedType parameterized) {
@@ -134,7 +135,7 @@ final class CodecCompiler {
         return new Codec(name + "<" + String.join(",", formats) + ">", false, encoder, decoder);
     }
 
-    private Codec compileRecord(Class<?> recordClass, String path) throws ReflectiveOperationException {
+    private Codec compileComponents(Class<?> recordClass, String path) throws ReflectiveOperationException {
         if (!enclosingRecords.add(recordClass)) {
             throw new IllegalArgumentException(
                     "Cannot serialize %s: record=%s must not contain itself".formatted(path, recordClass.getName()));
@@ -160,7 +161,7 @@ final class CodecCompiler {
         }
         enclosingRecords.remove(recordClass);
         String format = "record(" + String.join(",", formats) + ")";
-        return addHeader(new Codec(format, isImmutable, encoder, decoder), components.length, path);
+        return new Codec(format, isImmutable, encoder, decoder);
     }
 
     /** Prefixes {@code codec}, which has no header, with a constant one. */
@@ -189,8 +190,8 @@ final class CodecCompiler {
                 findMethod("isNullHeader"),
                 dropArguments(nullDecoder, 0, int.class, ByteReader.class),
                 codec.decoder());
-        return new Codec(
-                codec.format(), codec.isImmutable(), encoder, foldArguments(decoder, findMethod("readHeader")));
+        String format = isNullable ? codec.format() : codec.format() + "!";
+        return new Codec(format, codec.isImmutable(), encoder, foldArguments(decoder, findMethod("readHeader")));
     }
 
     private static MethodHandle findMethod(String name) throws IllegalAccessException {

@@ -1,23 +1,46 @@
 package io.keylane.api.serialization;
 
 import java.lang.invoke.MethodHandle;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
-/** Runs the method handles that {@link CodecCompiler} composed for a record class. */
+/**
+ * Runs the method handles that {@link CodecCompiler} composed for a record class.
+ *
+ * <p>A value starts with a header that identifies its format within its state's history: the component count of the
+ * first format, plus the format's index. Values of the declared format therefore cost the same, in bytes and time,
+ * whether or not the state has changed. Others pass through a {@link Conversion} first.
+ */
 final class RecordSerializer<T> implements Serializer<T> {
     private final Class<T> recordClass;
     private final Codec codec;
     private final MethodHandle encoder;
     private final MethodHandle decoder;
+    private final int header;
+    private final Map<Integer, Conversion> conversionsByHeader;
 
+    /** {@code codec} handles the components only. */
     RecordSerializer(Class<T> recordClass, Codec codec) {
+        this(recordClass, codec.castTo(Object.class), recordClass.getRecordComponents().length, Map.of());
+    }
+
+    private RecordSerializer(
+            Class<T> recordClass, Codec codec, int header, Map<Integer, Conversion> conversionsByHeader) {
         this.recordClass = recordClass;
-        this.codec = codec.castTo(Object.class);
-        this.encoder = this.codec.encoder();
-        this.decoder = this.codec.decoder();
+        this.codec = codec;
+        this.encoder = codec.encoder();
+        this.decoder = codec.decoder();
+        this.header = header;
+        this.conversionsByHeader = conversionsByHeader;
     }
 
     @Override
     public void write(T value, ByteWriter writer) {
+        if (value == null) {
+            ValueEncoding.rejectNullValue(recordClass.getSimpleName());
+        }
+        ValueEncoding.writeHeader(header, writer);
         try {
             encoder.invokeExact((Object) value, writer);
         } catch (RuntimeException | Error exception) {
@@ -29,6 +52,43 @@ final class RecordSerializer<T> implements Serializer<T> {
 
     @Override
     public T read(ByteReader reader) {
+        int storedHeader = ValueEncoding.readHeader(reader);
+        return readComponents(storedHeader == header ? reader : convertComponents(storedHeader, reader));
+    }
+
+    @Override
+    public String getFormat() {
+        return codec.format();
+    }
+
+    @Override
+    public Serializer<T> withFormatHistory(List<String> formats) {
+        if (formats.equals(List.of(getFormat()))) {
+            return this;
+        }
+        Layout firstLayout = Layout.parseRecordFormat(formats.get(0));
+        if (firstLayout == null || !formats.contains(getFormat())) {
+            return Serializer.super.withFormatHistory(formats);
+        }
+        int firstHeader = firstLayout.names().size();
+        Map<Integer, Conversion> conversions = new HashMap<>();
+        for (int index = 0; index < formats.size(); index++) {
+            conversions.put(firstHeader + index, FormatEvolution.compileConversion(formats.get(index), getFormat()));
+        }
+        return new RecordSerializer<>(recordClass, codec, firstHeader + formats.indexOf(getFormat()), conversions);
+    }
+
+    @Override
+    public Class<T> getValueClass() {
+        return recordClass;
+    }
+
+    @Override
+    public boolean isImmutable() {
+        return codec.isImmutable();
+    }
+
+    private T readComponents(ByteReader reader) {
         Object value;
         try {
             value = (Object) decoder.invokeExact(reader);
@@ -42,13 +102,15 @@ final class RecordSerializer<T> implements Serializer<T> {
         return recordClass.cast(value);
     }
 
-    @Override
-    public String getFormat() {
-        return codec.format();
-    }
-
-    @Override
-    public boolean isImmutable() {
-        return codec.isImmutable();
+    private ByteReader convertComponents(int storedHeader, ByteReader reader) {
+        Conversion conversion = conversionsByHeader.get(storedHeader);
+        if (conversion == null) {
+            throw new MalformedBytesException(
+                    "Found header=%d for %s, expected %d".formatted(storedHeader, recordClass.getSimpleName(), header));
+        }
+        ByteWriter converted = new ByteWriter();
+        conversion.convertValue(reader, converted);
+        ValueEncoding.checkEnd(reader, codec.format());
+        return new ByteReader(converted.getArray(), 0, converted.getSize());
     }
 }

@@ -1,5 +1,8 @@
 package io.keylane.api.serialization;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Converts non-null values to bytes and back. Equal keys must give equal bytes. Implementations are thread-safe. */
 public interface Serializer<T> {
     void write(T value, ByteWriter writer);
@@ -7,8 +10,27 @@ public interface Serializer<T> {
     /** Reads a new value. The remaining bytes of {@code reader} are exactly those that {@link #write} produced. */
     T read(ByteReader reader);
 
-    /** Names the byte format. A job whose state has another format than the stored state is refused at start. */
+    /** Names the byte format. A job that cannot read its stored state's formats is refused at start. */
     String getFormat();
+
+    /**
+     * Returns the serializer for a state whose values may have any of {@code formats}. The engine calls it; only record
+     * serializers support more than their own format.
+     *
+     * @param formats all that the state has had, in the order of their first use, including {@link #getFormat}
+     */
+    default Serializer<T> withFormatHistory(List<String> formats) {
+        if (!formats.equals(List.of(getFormat()))) {
+            throw new IllegalArgumentException(
+                    "A serializer of format='%s' cannot read formats=%s".formatted(getFormat(), formats));
+        }
+        return this;
+    }
+
+    /** Returns the class of the values if they are plain data that binds to JSON and back, otherwise null. */
+    default @Nullable Class<T> getValueClass() {
+        return null;
+    }
 
     /** Returns whether values cannot change, which lets the engine pass them on without a copy. */
     default boolean isImmutable() {

@@ -8,25 +8,27 @@ public final class Serializers {
     /** UTF-8 without a length. */
     public static final Serializer<String> STRING = new ScalarSerializer<>(
             "string",
+            String.class,
             true,
             (value, writer) -> writer.writeUtf8(value),
             reader -> reader.readUtf8(reader.getRemainingBytes()));
 
-    public static final Serializer<Long> LONG =
-            new ScalarSerializer<>("long", true, (value, writer) -> writer.writeLong(value), ByteReader::readLong);
+    public static final Serializer<Long> LONG = new ScalarSerializer<>(
+            "long", Long.class, true, (value, writer) -> writer.writeLong(value), ByteReader::readLong);
 
-    public static final Serializer<Integer> INTEGER =
-            new ScalarSerializer<>("int", true, (value, writer) -> writer.writeInt(value), ByteReader::readInt);
+    public static final Serializer<Integer> INTEGER = new ScalarSerializer<>(
+            "int", Integer.class, true, (value, writer) -> writer.writeInt(value), ByteReader::readInt);
 
     public static final Serializer<Double> DOUBLE =
-            new ScalarSerializer<>("double", true, ValueEncoding::writeDouble, ValueEncoding::readDouble);
+            new ScalarSerializer<>("double", Double.class, true, ValueEncoding::writeDouble, ValueEncoding::readDouble);
 
-    public static final Serializer<Boolean> BOOLEAN =
-            new ScalarSerializer<>("boolean", true, ValueEncoding::writeBoolean, ValueEncoding::readBoolean);
+    public static final Serializer<Boolean> BOOLEAN = new ScalarSerializer<>(
+            "boolean", Boolean.class, true, ValueEncoding::writeBoolean, ValueEncoding::readBoolean);
 
     /** The bytes without a length. */
     public static final Serializer<byte[]> BYTES = new ScalarSerializer<>(
             "bytes",
+            byte[].class,
             false,
             (value, writer) -> writer.writeBytes(value),
             reader -> reader.readBytes(reader.getRemainingBytes()));
@@ -55,7 +57,11 @@ public final class Serializers {
     }
 
     private record ScalarSerializer<T>(
-            String format, boolean isImmutable, BiConsumer<T, ByteWriter> encoder, Function<ByteReader, T> decoder)
+            String format,
+            Class<T> valueClass,
+            boolean isImmutable,
+            BiConsumer<T, ByteWriter> encoder,
+            Function<ByteReader, T> decoder)
             implements Serializer<T> {
         @Override
         public void write(T value, ByteWriter writer) {
@@ -72,6 +78,11 @@ public final class Serializers {
         @Override
         public String getFormat() {
             return format;
+        }
+
+        @Override
+        public Class<T> getValueClass() {
+            return valueClass;
         }
     }
 }

@@ -12,7 +12,7 @@ import java.util.Map;
  *
  * <p>Integers are zigzag varints. A reference starts with a varint that is 0 for null and otherwise its <i>header</i>
  * plus 1. The header is the length of a string, array or collection, the ordinal of an enum constant, the component
- * count of a record (so that a reader can tell layouts with appended components apart), or 0 for a box.
+ * count of a record (see {@link RecordSerializer} for the outermost one), or 0 for a box.
  *
  * <p>Every value takes at least one byte, so the remaining input bounds each length before anything is allocated.
  */

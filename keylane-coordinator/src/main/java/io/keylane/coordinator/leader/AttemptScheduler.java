@@ -114,7 +114,7 @@ final class AttemptScheduler {
         }
         return new StartAttempt(
                 AttemptPlanner.planAttempt(job, registrations),
-                AttemptPlanner.extendCatalog(job.catalog(), registrations.get(0).schemas()),
+                job.catalog().withSchemas(registrations.get(0).schemas()),
                 tracker.declineAll(job, "The attempt ended: " + cause));
     }
 

@@ -1,7 +1,6 @@
 package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.CoordinatorSettings;
-import io.keylane.coordinator.planning.AttemptPlanner;
 import io.keylane.coordinator.planning.TaskAssigner;
 import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.JobRecord;
@@ -163,8 +162,7 @@ final class WorkerRegistry {
                             .formatted(registration.taskCount(), keyGroupCount));
             return;
         }
-        String schemaConflict =
-                job == null ? null : AttemptPlanner.findSchemaConflict(job.catalog(), registration.schemas());
+        String schemaConflict = job == null ? null : job.catalog().findConflict(registration.schemas());
         if (schemaConflict != null) {
             refuseWorker(session, schemaConflict);
             return;

@@ -4,8 +4,6 @@ import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
-import io.keylane.protocol.StateCatalog;
-import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import java.util.ArrayList;
@@ -14,31 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the next attempt of a job from the registrations of its workers, which all run the same graph. */
 public final class AttemptPlanner {
     private AttemptPlanner() {}
-
-    /** Returns why {@code schemas} cannot read the state that {@code catalog} describes, or null if they can. */
-    public static @Nullable String findSchemaConflict(StateCatalog catalog, List<StateSchema> schemas) {
-        for (StateSchema schema : schemas) {
-            for (StateSchema stored : catalog.schemas()) {
-                if (stored.operator().equals(schema.operator())
-                        && stored.state().equals(schema.state())
-                        && !stored.equals(schema)) {
-                    return "%s of operator='%s' is stored with %s, but the job declares %s"
-                            .formatted(
-                                    schema.state().isEmpty() ? "The key" : "state='" + schema.state() + "'",
-                                    schema.operator(),
-                                    describeFormat(stored),
-                                    describeFormat(schema));
-                }
-            }
-        }
-        return null;
-    }
 
     /** Returns a fatal failure if a worker has found another input under the name of a stored one, otherwise null. */
     public static @Nullable Failure findReplacedInput(JobRecord job, List<WorkerRegistration> workers) {
@@ -85,13 +63,6 @@ public final class AttemptPlanner {
                 Math.max(job.attempt().streamCount(), workers.size()));
     }
 
-    /** Returns {@code catalog} with the states that it lacks appended. Requires that no schema conflicts. */
-    public static StateCatalog extendCatalog(StateCatalog catalog, List<StateSchema> schemas) {
-        return new StateCatalog(Stream.concat(catalog.schemas().stream(), schemas.stream())
-                .distinct()
-                .toList());
-    }
-
     /**
      * Returns the position of each partition of the workers' sources. A new source starts at the lowest offset that a
      * worker found. A new partition of a stored source starts at 0 whatever the source's start setting: all its records
@@ -127,10 +98,5 @@ public final class AttemptPlanner {
                             (first, second) -> second.offset() < first.offset() ? second : first);
         }
         return index;
-    }
-
-    private static String describeFormat(StateSchema schema) {
-        return "kind=%s, keyFormat='%s', mapKeyFormat='%s', valueFormat='%s'"
-                .formatted(schema.kind(), schema.keyFormat(), schema.mapKeyFormat(), schema.valueFormat());
     }
 }

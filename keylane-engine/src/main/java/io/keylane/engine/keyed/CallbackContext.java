@@ -5,6 +5,7 @@ import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
@@ -84,7 +85,8 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     private <V> void putValue(State<V> state, V value) {
         valueWriter.truncate(0);
-        state.getValueSerializer().write(Objects.requireNonNull(value, "value"), valueWriter);
+        Serializer<V> serializer = getInvocation().key.operator.getValueSerializer(state);
+        serializer.write(Objects.requireNonNull(value, "value"), valueWriter);
         SizeLimits.checkValueSize("state value", valueWriter.getSize());
         long expiry = state.computeExpiry(value);
         Entries.writeCell(beginEntry(), valueWriter.getArray(), 0, valueWriter.getSize(), expiry);

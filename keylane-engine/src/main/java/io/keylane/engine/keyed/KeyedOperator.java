@@ -2,8 +2,10 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.function.Output;
 import io.keylane.api.graph.Operation;
+import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.State;
 import io.keylane.protocol.StateCatalog;
+import java.util.Arrays;
 
 /** A keyed operation of the graph, bound to its state ids and its downstream operators. */
 public final class KeyedOperator {
@@ -15,6 +17,7 @@ public final class KeyedOperator {
 
     private final State<?>[] states;
     private final int[] stateIds;
+    private final Serializer<?>[] valueSerializers;
 
     public KeyedOperator(
             Operation.Process<Object, Object, Object> operation, StateCatalog catalog, Output<Object> output) {
@@ -25,6 +28,9 @@ public final class KeyedOperator {
         stateIds = operation.states().stream()
                 .mapToInt(state -> catalog.getStateId(operation.name(), state.getName()))
                 .toArray();
+        valueSerializers = new Serializer<?>[states.length];
+        Arrays.setAll(
+                valueSerializers, index -> catalog.bindSerializer(stateIds[index], states[index].getValueSerializer()));
     }
 
     public int getId() {
@@ -36,9 +42,19 @@ public final class KeyedOperator {
     }
 
     int getStateId(State<?> state) {
+        return stateIds[findIndex(state)];
+    }
+
+    /** Returns the serializer of the stored values. The declared one does not know the state's earlier formats. */
+    @SuppressWarnings("unchecked") // It was derived from the state's own serializer.
+    <V> Serializer<V> getValueSerializer(State<V> state) {
+        return (Serializer<V>) valueSerializers[findIndex(state)];
+    }
+
+    private int findIndex(State<?> state) {
         for (int index = 0; index < states.length; index++) {
             if (states[index] == state) {
-                return stateIds[index];
+                return index;
             }
         }
         throw new IllegalArgumentException("Operator '%s' uses a state '%s' that its getStates() did not return"

@@ -2,6 +2,7 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.function.StateReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
@@ -65,6 +66,7 @@ class RequestReader implements StateReader {
     }
 
     private <V> StateFuture<V> requestEntry(State<V> state) {
-        return loader.requestEntry(getInvocation(), writeSet, keyWriter.toByteArray(), state.getValueSerializer());
+        Serializer<V> serializer = getInvocation().key.operator.getValueSerializer(state);
+        return loader.requestEntry(getInvocation(), writeSet, keyWriter.toByteArray(), serializer);
     }
 }

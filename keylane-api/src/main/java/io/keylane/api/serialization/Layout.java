@@ -1,0 +1,86 @@
+package io.keylane.api.serialization;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parsed format of a record or of one of its components, as {@link CodecCompiler} writes it.
+ *
+ * <pre>
+ * type: base, followed by ! for a reference that is never null
+ * base: record(NAME:type,...) | enum(NAME,...) | List&lt;type&gt; | Map&lt;type,type&gt; | a scalar, with ? for a box
+ * </pre>
+ *
+ * @param kind {@code record}, {@code enum}, {@code List}, {@code Map} or the name of a scalar
+ * @param names the components of a record or the constants of an enum
+ * @param children the types of a record's components, or the type arguments
+ */
+record Layout(String kind, boolean isNullable, List<String> names, List<Layout> children) {
+    private static final Set<String> PRIMITIVES =
+            Set.of("boolean", "byte", "short", "char", "int", "long", "float", "double");
+
+    /** Returns null unless {@code format} is that of a record serializer. */
+    static @Nullable Layout parseRecordFormat(String format) {
+        if (!format.startsWith("record(")) {
+            return null;
+        }
+        Parser parser = new Parser(format);
+        Layout layout = parser.parseType();
+        return parser.isValid && parser.position == format.length() ? layout : null;
+    }
+
+    boolean isPrimitive() {
+        return PRIMITIVES.contains(kind);
+    }
+
+    private static final class Parser {
+        private static final String DELIMITERS = "(),:<>!";
+
+        private final String text;
+        private int position;
+        private boolean isValid = true;
+
+        Parser(String text) {
+            this.text = text;
+        }
+
+        Layout parseType() {
+            String kind = parseName();
+            List<String> names = new ArrayList<>();
+            List<Layout> children = new ArrayList<>();
+            if (skipIfNext('(')) {
+                while (isValid && !skipIfNext(')')) {
+                    names.add(parseName());
+                    if (skipIfNext(':')) {
+                        children.add(parseType());
+                    }
+                    skipIfNext(',');
+                }
+                isValid &= children.size() == (kind.equals("record") ? names.size() : 0);
+            } else if (skipIfNext('<')) {
+                while (isValid && !skipIfNext('>')) {
+                    children.add(parseType());
+                    skipIfNext(',');
+                }
+            }
+            return new Layout(kind, !skipIfNext('!') && !PRIMITIVES.contains(kind), names, children);
+        }
+
+        private String parseName() {
+            int start = position;
+            while (position < text.length() && DELIMITERS.indexOf(text.charAt(position)) < 0) {
+                position++;
+            }
+            isValid &= position > start;
+            return text.substring(start, position);
+        }
+
+        private boolean skipIfNext(char character) {
+            boolean isNext = position < text.length() && text.charAt(position) == character;
+            position += isNext ? 1 : 0;
+            return isNext;
+        }
+    }
+}
