@@ -65,7 +65,7 @@ final class ShardTimers {
         long timeMillis = StorageKeys.getTimerTime(timerKey);
         boolean isEarliest = timeMillis < logTimeMillis || log.getSize() == 0;
         logTimeMillis = Math.min(logTimeMillis, timeMillis);
-        TimerChanges.writeEntry(log, timerKey, isSet);
+        TimerChanges.writeEntry(log, timerKey, 0, timerKey.length, isSet);
         if (log.getSize() > budgetBytes / 4) {
             applyLog();
             return true;
@@ -112,7 +112,7 @@ final class ShardTimers {
         // Appending a zero byte gives the next possible key.
         bound = isLast ? TimerCursor.END_BOUND : Arrays.copyOf(lastKey, lastKey.length + 1);
         for (TimerChanges changes : laterChanges) {
-            changes.getChanges(shard, fromKey, bound).forEach(this::applyChange);
+            changes.forEachChange(shard, fromKey, bound, this::applyChange);
         }
         trimTimers();
     }

@@ -3,81 +3,107 @@ package io.keylane.engine.timer;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.state.State;
 import io.keylane.protocol.format.Entries;
-import java.util.ArrayList;
+import io.keylane.protocol.format.KeyGroups;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.BitSet;
 import java.util.function.IntFunction;
 
 /**
- * The timers that one epoch set or deleted. Changes are appended one at a time and sorted in bulk, because a sorted
- * structure that is touched rarely is never in the processor's cache.
+ * The timers that one epoch set or deleted, in the order of the changes. They are not sorted, because a sorted structure
+ * that is touched rarely is never in the processor's cache. A change replaces a recent one of the same timer, so a key
+ * that sets its timer with each record causes one write.
  */
 public final class TimerChanges {
-    /** Bounds the memory of changes that repeat each other. */
-    private static final int MAX_UNSORTED_COUNT = 8192;
+    private static final int RECENT_SLOT_COUNT = 1024;
+    private static final int INITIAL_CAPACITY = 16;
+    private static final int CHANGE_OVERHEAD_BYTES = 2 * Integer.BYTES + 1;
 
-    private record Change(int shard, byte[] timerKey, boolean isSet) {}
+    /** Receives one change. */
+    interface ChangeConsumer {
+        void acceptChange(byte[] timerKey, boolean isSet);
+    }
 
     final long epoch;
-    private final List<Change> unsortedChanges = new ArrayList<>();
-    private final Map<Integer, TreeMap<byte[], Boolean>> changesByShard = new HashMap<>();
-    private long byteCount;
+
+    /** The key of change i is the range from {@code keyOffsets[i]} to {@code keyOffsets[i + 1]}. */
+    private final ByteWriter keys = new ByteWriter();
+
+    private final BitSet setFlags = new BitSet();
+    private int[] keyOffsets = new int[INITIAL_CAPACITY + 1];
+    private int[] shards = new int[INITIAL_CAPACITY];
+
+    /** For each hash slot, the index of the latest change with that slot, plus 1. */
+    private int[] recentChanges = {};
+
+    private int changeCount;
 
     TimerChanges(long epoch) {
         this.epoch = epoch;
     }
 
     public void recordChange(int shard, byte[] timerKey, boolean isSet) {
-        unsortedChanges.add(new Change(shard, timerKey, isSet));
-        byteCount += ShardTimers.getByteCount(timerKey);
-        if (unsortedChanges.size() == MAX_UNSORTED_COUNT) {
-            sortChanges();
+        if (changeCount == 0) {
+            recentChanges = new int[RECENT_SLOT_COUNT];
         }
+        int slot = KeyGroups.hashKey(timerKey, 0, timerKey.length) % RECENT_SLOT_COUNT;
+        int index = recentChanges[slot] - 1;
+        if (index < 0 || shards[index] != shard || compareKey(index, timerKey) != 0) {
+            index = appendChange(shard, timerKey);
+            recentChanges[slot] = index + 1;
+        }
+        setFlags.set(index, isSet);
     }
 
     public long getByteCount() {
-        return byteCount;
+        return keys.getSize() + (long) changeCount * CHANGE_OVERHEAD_BYTES;
     }
 
-    /** Appends the last change of each timer as an entry to the writer of its shard. Returns their number. */
+    /** Appends each change as an entry to the writer of its shard. Returns their number. */
     public int writeEntries(IntFunction<ByteWriter> shardWriters) {
-        sortChanges();
-        int entryCount = 0;
-        for (Map.Entry<Integer, TreeMap<byte[], Boolean>> shard : changesByShard.entrySet()) {
-            ByteWriter writer = shardWriters.apply(shard.getKey());
-            shard.getValue().forEach((timerKey, isSet) -> writeEntry(writer, timerKey, isSet));
-            entryCount += shard.getValue().size();
+        for (int index = 0; index < changeCount; index++) {
+            int offset = keyOffsets[index];
+            writeEntry(
+                    shardWriters.apply(shards[index]),
+                    keys.getArray(),
+                    offset,
+                    keyOffsets[index + 1] - offset,
+                    setFlags.get(index));
         }
-        return entryCount;
+        return changeCount;
     }
 
-    /** Returns whether each changed timer of {@code shard} in {@code [fromKey, toKey)} is set. */
-    Map<byte[], Boolean> getChanges(int shard, byte[] fromKey, byte[] toKey) {
-        sortChanges();
-        TreeMap<byte[], Boolean> changes = changesByShard.get(shard);
-        return changes == null ? Map.of() : changes.subMap(fromKey, toKey);
+    /** Passes on the changes of {@code shard} in {@code [fromKey, toKey)}, in order. */
+    void forEachChange(int shard, byte[] fromKey, byte[] toKey, ChangeConsumer consumer) {
+        for (int index = 0; index < changeCount; index++) {
+            if (shards[index] == shard && compareKey(index, fromKey) >= 0 && compareKey(index, toKey) < 0) {
+                consumer.acceptChange(
+                        Arrays.copyOfRange(keys.getArray(), keyOffsets[index], keyOffsets[index + 1]),
+                        setFlags.get(index));
+            }
+        }
     }
 
-    static void writeEntry(ByteWriter writer, byte[] timerKey, boolean isSet) {
-        Entries.writeKey(writer, timerKey, 0, timerKey.length);
+    static void writeEntry(ByteWriter writer, byte[] bytes, int keyOffset, int keyLength, boolean isSet) {
+        Entries.writeKey(writer, bytes, keyOffset, keyLength);
         if (isSet) {
-            Entries.writeCell(writer, timerKey, 0, 0, State.NO_EXPIRY);
+            Entries.writeCell(writer, bytes, 0, 0, State.NO_EXPIRY);
         } else {
             Entries.writeAbsentCell(writer);
         }
     }
 
-    private void sortChanges() {
-        for (Change change : unsortedChanges) {
-            TreeMap<byte[], Boolean> changes =
-                    changesByShard.computeIfAbsent(change.shard(), unused -> new TreeMap<>(Arrays::compareUnsigned));
-            if (changes.put(change.timerKey(), change.isSet()) != null) {
-                byteCount -= ShardTimers.getByteCount(change.timerKey());
-            }
+    private int appendChange(int shard, byte[] timerKey) {
+        if (changeCount == shards.length) {
+            shards = Arrays.copyOf(shards, 2 * changeCount);
+            keyOffsets = Arrays.copyOf(keyOffsets, 2 * changeCount + 1);
         }
-        unsortedChanges.clear();
+        keys.writeBytes(timerKey);
+        shards[changeCount] = shard;
+        keyOffsets[changeCount + 1] = keys.getSize();
+        return changeCount++;
+    }
+
+    private int compareKey(int index, byte[] key) {
+        return Arrays.compareUnsigned(keys.getArray(), keyOffsets[index], keyOffsets[index + 1], key, 0, key.length);
     }
 }
