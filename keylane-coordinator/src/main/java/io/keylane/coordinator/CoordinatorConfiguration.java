@@ -44,7 +44,7 @@ public final class CoordinatorConfiguration {
             SettingParsers.createIntParser(Placement.REPLICA_COUNT, 10_000));
     public static final Setting<Duration> FAILURE_TIMEOUT = new Setting<>(
             "coordinator.failure-timeout",
-            "2500ms",
+            "1500ms",
             "The time without a report after which a worker or storage node is dead.",
             SettingParsers.createDurationParser("500ms", "10m"));
     public static final Setting<Duration> SHARD_MOVE_DELAY = new Setting<>(
@@ -52,6 +52,16 @@ public final class CoordinatorConfiguration {
             "30s",
             "The time for which a storage node is dead or has a failed disk before its shards move to other nodes.",
             SettingParsers.createDurationParser("1s", "1440m"));
+    public static final Setting<Integer> SHARD_MOVES_PER_NODE = new Setting<>(
+            "coordinator.shard-moves-per-node",
+            "32",
+            "The shards of one job that a storage node copies at a time when nodes are added or decommissioned.",
+            SettingParsers.createIntParser(1, 32_768));
+    public static final Setting<Optional<Duration>> REBALANCE_DELAY = new Setting<>(
+            "coordinator.rebalance-delay",
+            "30s",
+            "The time for which a task is saturated before its work moves to other tasks. With off, assignments ignore the load.",
+            SettingParsers.createOptionalParser("off", SettingParsers.createDurationParser("3s", "1440m")));
     public static final Setting<Duration> ELECTION_TIMEOUT = new Setting<>(
             "coordinator.election-timeout",
             "400ms",
@@ -67,6 +77,8 @@ public final class CoordinatorConfiguration {
             EXPECTED_STORAGE_NODES,
             FAILURE_TIMEOUT,
             SHARD_MOVE_DELAY,
+            SHARD_MOVES_PER_NODE,
+            REBALANCE_DELAY,
             ELECTION_TIMEOUT);
 
     private CoordinatorConfiguration() {}
@@ -81,7 +93,10 @@ public final class CoordinatorConfiguration {
                         configuration.get(CHECKPOINT_TIMEOUT),
                         configuration.get(MAX_CHECKPOINTS_IN_PROGRESS)),
                 CoordinatorSettings.Timeouts.DEFAULTS.withFailureDetection(
-                        configuration.get(FAILURE_TIMEOUT), configuration.get(SHARD_MOVE_DELAY)));
+                        configuration.get(FAILURE_TIMEOUT), configuration.get(SHARD_MOVE_DELAY)),
+                CoordinatorSettings.Balancing.DEFAULTS.withLimits(
+                        configuration.get(REBALANCE_DELAY).orElse(Duration.ZERO),
+                        configuration.get(SHARD_MOVES_PER_NODE)));
     }
 
     static RaftSettings createRaftSettings(Configuration configuration) {

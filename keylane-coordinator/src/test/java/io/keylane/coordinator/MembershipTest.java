@@ -36,7 +36,7 @@ final class MembershipTest {
     void replacesPausedWorkerAndLetsItRejoin() {
         SimulatedNode paused = cluster.simulation.findRunningNode("worker-1");
         paused.setPaused(true);
-        cluster.runForMillis(2300);
+        cluster.runForMillis(1300);
         assertThat(cluster.getJob().attempt().number()).isEqualTo(1);
         cluster.runUntil(() -> cluster.getJob().attempt().number() == 2, 400);
 

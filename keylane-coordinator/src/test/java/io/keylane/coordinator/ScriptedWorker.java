@@ -6,11 +6,14 @@ import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.Assignment;
+import io.keylane.protocol.message.ControlMessage.Dismissal;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.RegistrationRefusal;
 import io.keylane.protocol.message.ControlMessage.RegistrationRequest;
+import io.keylane.protocol.message.ControlMessage.WarmUpAssignment;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
+import io.keylane.protocol.message.ControlMessage.WorkerPhase;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.message.Message;
@@ -42,10 +45,13 @@ final class ScriptedWorker implements MessageHandler {
     boolean acceptsPlacements = true;
     boolean needsCheckpoint;
     Failure failure;
+    WorkerPhase phase = WorkerPhase.READY;
 
     Assignment assignment;
     WorkerDirective directive;
     String refusal;
+    Assignment warmUpAssignment;
+    boolean isDismissed;
     long triggeredEpoch;
     long completedEpoch;
 
@@ -95,6 +101,10 @@ final class ScriptedWorker implements MessageHandler {
             environment.getTransport().sendMessage(senderName, createRegistration());
         } else if (message instanceof RegistrationRefusal received && received.incarnation() == incarnation) {
             refusal = received.reason();
+        } else if (message instanceof WarmUpAssignment warmUp) {
+            warmUpAssignment = warmUp.assignment();
+        } else if (message instanceof Dismissal) {
+            isDismissed = true;
         } else if (message instanceof PlacementUpdate update && acceptsPlacements) {
             placementVersion = Math.max(placementVersion, update.placement().version());
         } else if (message instanceof Assignment received
@@ -125,7 +135,7 @@ final class ScriptedWorker implements MessageHandler {
         return assignment == null ? 0 : assignment.attempt();
     }
 
-    private int[] findTasks(Assignment received) {
+    int[] findTasks(Assignment received) {
         return received.workers().stream()
                 .filter(worker -> worker.incarnation() == incarnation)
                 .map(AssignedWorker::tasks)
@@ -155,6 +165,7 @@ final class ScriptedWorker implements MessageHandler {
         return new WorkerReport(
                 jobName,
                 incarnation,
+                phase,
                 getAttempt(),
                 placementVersion,
                 triggeredEpoch,

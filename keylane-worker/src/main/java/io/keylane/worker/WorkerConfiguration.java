@@ -8,6 +8,7 @@ import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.exchange.ExchangeSettings;
 import io.keylane.engine.output.PublisherSettings;
 import io.keylane.engine.task.TaskLimits;
+import io.keylane.engine.worker.MembershipSettings;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.node.StartupException;
 import io.keylane.node.config.Configuration;
@@ -18,6 +19,7 @@ import java.util.List;
 
 /** The {@code worker.*} settings. */
 public final class WorkerConfiguration {
+    private static final int MAX_AUTOMATIC_TASK_COUNT = 24;
     private static final long MIN_TASK_CACHE_BYTES = 64 << 10;
     private static final TaskLimits DEFAULT_LIMITS = TaskLimits.createDefault(MIN_TASK_CACHE_BYTES);
 
@@ -28,8 +30,18 @@ public final class WorkerConfiguration {
             "[]",
             "The job's arguments, as a JSON array of strings.",
             WorkerConfiguration::parseArguments);
-    public static final Setting<Integer> TASKS =
-            new Setting<>("worker.tasks", "2", "The number of task threads.", SettingParsers.createIntParser(1, 1024));
+    public static final Setting<Integer> TASKS = new Setting<>(
+            "worker.tasks",
+            "auto",
+            "The number of task threads. With auto, three quarters of the available cores, and at most 24.",
+            text -> SettingParsers.createOptionalParser("auto", SettingParsers.createIntParser(1, 1024))
+                    .apply(text)
+                    .orElseGet(WorkerConfiguration::selectTaskCount));
+    public static final Setting<Duration> WARM_UP = new Setting<>(
+            "worker.warm-up",
+            "5s",
+            "The time for which a new process executes input and discards the results before it joins a loaded job.",
+            SettingParsers.createDurationParser("0", "30s"));
     public static final Setting<Long> STATE_CACHE = new Setting<>(
             "worker.state-cache",
             "128MiB",
@@ -78,6 +90,7 @@ public final class WorkerConfiguration {
             JOB,
             JOB_ARGUMENTS,
             TASKS,
+            WARM_UP,
             STATE_CACHE,
             PENDING_RECORD_BUFFER,
             EPOCH_BUFFER,
@@ -106,11 +119,19 @@ public final class WorkerConfiguration {
                 configuration.get(BATCH_DELAY).toNanos(),
                 configuration.get(PREFETCH_WINDOW).toNanos());
         return new WorkerSettings(
-                taskLimits,
-                ClientSettings.DEFAULT.withReads(configuration.get(MAX_READS_IN_FLIGHT), configuration.get(HEDGING)),
-                ExchangeSettings.DEFAULT,
-                new PublisherSettings(
-                        PublisherSettings.DEFAULT.maxTransactionBytes(), configuration.get(OUTPUT_BUFFER)));
+                        taskLimits,
+                        ClientSettings.DEFAULT.withReads(
+                                configuration.get(MAX_READS_IN_FLIGHT), configuration.get(HEDGING)),
+                        ExchangeSettings.DEFAULT,
+                        new PublisherSettings(
+                                PublisherSettings.DEFAULT.maxTransactionBytes(), configuration.get(OUTPUT_BUFFER)))
+                .withMembership(MembershipSettings.DEFAULT.withWarmUp(configuration.get(WARM_UP)));
+    }
+
+    /** The other cores serve the main loop, which all tasks share, the connectors' threads and the garbage collector. */
+    private static int selectTaskCount() {
+        return Math.max(
+                1, Math.min(MAX_AUTOMATIC_TASK_COUNT, Runtime.getRuntime().availableProcessors() * 3 / 4));
     }
 
     private static Setting<Long> createBufferSetting(String name, long defaultBytes, String description) {

@@ -13,6 +13,7 @@ import io.keylane.node.config.Setting;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Runs a {@link Worker} with a job from the class path. */
 public final class WorkerRole implements NodeRole {
@@ -33,7 +34,10 @@ public final class WorkerRole implements NodeRole {
         EventLoop mainLoop = context.getEnvironment().getMainLoop();
         Worker worker = CompletableFuture.supplyAsync(() -> startWorker(context, job, settings), mainLoop)
                 .join();
-        return () -> CompletableFuture.runAsync(worker::close, mainLoop).join();
+        return () -> CompletableFuture.supplyAsync(worker::leaveJob, mainLoop)
+                .thenCompose(Function.identity())
+                .thenRunAsync(worker::close, mainLoop)
+                .join();
     }
 
     static PreparedJob prepareJob(Configuration configuration) {

@@ -15,21 +15,28 @@ import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Decides when a job is created, and when its attempt ends and the next one starts. */
+/**
+ * Decides when a job is created, and when its attempt ends and the next one starts.
+ *
+ * <p>A healthy attempt ends with a handover: its sources pause, and the next attempt starts when a last checkpoint is
+ * published, so nothing is replayed. A handover is not replicated; a new leader derives it again.
+ */
 final class AttemptScheduler {
-    /** New workers wait for a completed checkpoint for at most this many join delays. */
-    private static final int MAX_JOIN_DELAY_FACTOR = 5;
+    private static final Logger LOG = LoggerFactory.getLogger(AttemptScheduler.class);
+
     /** An attempt that has run for this many maximum back-offs resets the back-off. */
     private static final int BACKOFF_RESET_FACTOR = 3;
 
+    final RescalePolicy rescaling;
     private final LeaderContext context;
     private final WorkerRegistry workers;
     private final StorageRegistry storage;
@@ -37,11 +44,17 @@ final class AttemptScheduler {
     private long phaseStartNanos;
     /** When the job last had no admitted worker. */
     private long lastEmptyNanos;
+    /** The attempt that is handing over, or 0. */
+    private int handoverAttempt;
+
+    private long handoverStartNanos;
+    private String handoverCause = "";
 
     AttemptScheduler(LeaderContext context, WorkerRegistry workers, StorageRegistry storage) {
         this.context = context;
         this.workers = workers;
         this.storage = storage;
+        this.rescaling = new RescalePolicy(context, workers);
         this.phaseStartNanos = context.clock.getNanos();
         this.lastEmptyNanos = phaseStartNanos;
     }
@@ -58,7 +71,7 @@ final class AttemptScheduler {
 
     @Nullable
     CreateJob planCreation() {
-        List<WorkerRegistration> registrations = getRegistrations();
+        List<WorkerRegistration> registrations = getRegistrations(workers.getStaying());
         List<StorageNodeView> nodes = storage.getViews(null).stream()
                 .filter(StorageNodeView::isAvailable)
                 .toList();
@@ -87,9 +100,13 @@ final class AttemptScheduler {
     }
 
     HaltJob createHalt(JobRecord job, CheckpointTracker tracker, Lifecycle.Phase phase, @Nullable Failure failure) {
+        // The waiting successors of leaving workers, such as those with a new graph, resume the job.
+        boolean isAbandoned = rescaling.isJobAbandoned(job);
         long[] knownIncarnations = LongStream.concat(
                         job.attempt().workers().stream().mapToLong(AssignedWorker::incarnation),
-                        workers.getSessions().stream().mapToLong(session -> session.incarnation))
+                        workers.getSessions().stream()
+                                .filter(session -> !isAbandoned || session.isLeaving())
+                                .mapToLong(session -> session.incarnation))
                 .distinct()
                 .toArray();
         int failureCount = failure == null ? 0 : getRecentFailureCount(job) + 1;
@@ -102,20 +119,33 @@ final class AttemptScheduler {
 
     /** Returns the start of the next attempt, a halt if its input was replaced, or null if none is due. */
     @Nullable
-    Change planAttempt(JobRecord job, CheckpointTracker tracker, boolean isAfterCheckpoint) {
-        String cause = findRestartCause(job, isAfterCheckpoint);
+    Change planAttempt(JobRecord job, CheckpointTracker tracker, boolean isStopRequested) {
+        String restartCause = findRestartCause(job);
+        String cause = restartCause == null && job.lifecycle().isActive() && !isStopRequested
+                ? rescaling.findCause(job)
+                : restartCause;
         if (cause == null || !areWorkersReady(job) || !storage.hasQuorumReported(job.placement())) {
+            handoverAttempt = 0;
             return null;
         }
-        List<WorkerRegistration> registrations = getRegistrations();
+        if (restartCause == null && job.hasAttemptCompletedCheckpoint() && !advanceHandover(job, tracker, cause)) {
+            return null;
+        }
+        List<WorkerRegistration> registrations = getRegistrations(rescaling.selectWorkers(job));
         Failure replacedInput = AttemptPlanner.findReplacedInput(job, registrations);
         if (replacedInput != null) {
             return createHalt(job, tracker, Lifecycle.Phase.FAILED, replacedInput);
         }
         return new StartAttempt(
-                AttemptPlanner.planAttempt(job, registrations),
+                AttemptPlanner.planAttempt(job, registrations, rescaling.load.getHistory()),
                 job.catalog().withSchemas(registrations.get(0).schemas()),
                 tracker.declineAll(job, "The attempt ended: " + cause));
+    }
+
+    /** Returns why the sources are paused for a handover, or null if they are not. */
+    @Nullable
+    String findHandoverCause(JobRecord job) {
+        return handoverAttempt > 0 && handoverAttempt == job.attempt().number() ? handoverCause : null;
     }
 
     /** Returns the consecutive failures, or 0 if the attempt has run long enough to reset the back-off. */
@@ -133,9 +163,27 @@ final class AttemptScheduler {
         return backoff.compareTo(context.timeouts.maxBackoff()) < 0 ? backoff : context.timeouts.maxBackoff();
     }
 
-    private @Nullable String findRestartCause(JobRecord job, boolean isAfterCheckpoint) {
+    /** Returns whether the handover has finished or timed out. In the second case, the new attempt replays input. */
+    private boolean advanceHandover(JobRecord job, CheckpointTracker tracker, String cause) {
+        if (findHandoverCause(job) == null) {
+            LOG.info(
+                    "Ending attempt={} of job='{}' at the next checkpoint: {}",
+                    job.attempt().number(),
+                    job.name(),
+                    cause);
+            handoverAttempt = job.attempt().number();
+            handoverStartNanos = context.clock.getNanos();
+            handoverCause = cause;
+        }
+        return tracker.isStopPublished(job)
+                || context.clock.hasElapsed(
+                        handoverStartNanos, context.settings.checkpoints().timeout());
+    }
+
+    /** Returns why a new attempt must start without a handover, or null. */
+    private @Nullable String findRestartCause(JobRecord job) {
         if (job.lifecycle().needsNewWorker()) {
-            return workers.getAdmitted().stream()
+            return workers.getStaying().stream()
                             .allMatch(session -> job.lifecycle().isKnown(session.incarnation))
                     ? null
                     : "a new worker process resumes the job";
@@ -145,35 +193,20 @@ final class AttemptScheduler {
             return "the job is new";
         }
         AssignedWorker lostWorker = workers.findLostWorker(job.attempt());
-        if (lostWorker != null) {
-            return "worker '%s' was lost".formatted(lostWorker.endpoint().name());
-        }
-        // A worker registers only partitions that it adds to those of its attempt, so the counts suffice.
-        int partitionCount = job.attempt().partitions().size();
-        if (workers.getAdmitted().stream()
-                .anyMatch(session -> session.registration != null
-                        && session.registration.startPositions().size() > partitionCount)) {
-            return "the input has new partitions";
-        }
-        // Directly after a checkpoint, the rollback is shortest.
-        Duration joinDelay = context.timeouts.joinDelay().multipliedBy(isAfterCheckpoint ? 1 : MAX_JOIN_DELAY_FACTOR);
-        return workers.getAdmitted().stream()
-                .filter(session -> !isMember(job, session))
-                .max(Comparator.comparingLong(session -> session.arrivalNanos))
-                .filter(newest -> context.clock.hasElapsed(newest.arrivalNanos, joinDelay))
-                .map(newest -> "worker '%s' joined".formatted(newest.getName()))
-                .orElse(null);
+        return lostWorker == null
+                ? null
+                : "worker '%s' was lost".formatted(lostWorker.endpoint().name());
     }
 
     private boolean areWorkersReady(JobRecord job) {
-        List<WorkerSession> admitted = workers.getAdmitted();
+        List<WorkerSession> admitted = rescaling.selectWorkers(job);
         // An attempt on a suspected worker would probably need another one at once.
         if (admitted.isEmpty()
                 || admitted.stream()
                         .anyMatch(session -> session.registration == null || session.detector.isSuspected())) {
             return false;
         }
-        if (admitted.stream().anyMatch(session -> isMember(job, session))) {
+        if (workers.getAdmitted().stream().anyMatch(session -> session.isMemberOf(job))) {
             // When the leader was cut off from all workers, they return one by one and the attempt can continue.
             return context.clock.hasElapsed(lastEmptyNanos, context.timeouts.disconnect());
         }
@@ -184,13 +217,8 @@ final class AttemptScheduler {
         return context.clock.hasElapsed(lastEmptyNanos, context.timeouts.startupGrace());
     }
 
-    private static boolean isMember(JobRecord job, WorkerSession session) {
-        return job.attempt().findWorker(session.getName(), session.incarnation) >= 0;
-    }
-
-    /** Returns the registrations of the admitted workers. */
-    private List<WorkerRegistration> getRegistrations() {
-        return workers.getAdmitted().stream()
+    private static List<WorkerRegistration> getRegistrations(List<WorkerSession> sessions) {
+        return sessions.stream()
                 .map(session -> session.registration)
                 .filter(Objects::nonNull)
                 .toList();

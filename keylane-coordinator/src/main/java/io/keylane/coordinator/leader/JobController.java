@@ -13,6 +13,7 @@ import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.runtime.EventLoop;
@@ -78,7 +79,8 @@ final class JobController {
     }
 
     boolean isStopRequested() {
-        return stopRequests.hasRequest();
+        JobRecord job = findJob();
+        return stopRequests.hasRequest() || (job != null && scheduler.rescaling.isJobAbandoned(job));
     }
 
     /** The stop continues until {@code request} is completed or cancelled, or the leadership ends. */
@@ -115,6 +117,19 @@ final class JobController {
         update();
         if (session.isAdmitted && context.clock.hasElapsed(session.lastDirectiveNanos, context.timeouts.tick())) {
             sendDirective(session, job);
+        }
+        if (session.isLeaving()
+                && (job == null || workerIndex < 0 || !job.lifecycle().isActive())) {
+            messenger.sendDismissal(session);
+        } else if (job != null && scheduler.rescaling.beginWarmUp(session, job)) {
+            messenger.sendWarmUp(session, job);
+        }
+    }
+
+    void handleLoadReport(String workerName, LoadReport report) {
+        JobRecord job = findJob();
+        if (job != null) {
+            scheduler.rescaling.load.handleReport(workerName, report, job);
         }
     }
 
@@ -155,11 +170,7 @@ final class JobController {
         // Storage goes first, so that replicas know of a pin before a read floor makes them apply a later checkpoint.
         storage.broadcastDirectives(change instanceof CreateJob || change instanceof ChangePlacement);
         broadcastDirectives(job);
-        update(change instanceof CompleteCheckpoint);
-    }
-
-    void update() {
-        update(false);
+        update();
     }
 
     void close(RuntimeException cause) {
@@ -169,13 +180,13 @@ final class JobController {
         failRequests(cause);
     }
 
-    private void update(boolean isAfterCheckpoint) {
+    void update() {
         JobRecord job = findJob();
         scheduler.recordWorkerCount();
         workers.updateAdmissions(job);
         long revision = job == null ? 0 : job.revision();
         if (revision != proposedRevision || context.clock.hasElapsed(proposalNanos, context.timeouts.proposal())) {
-            Change change = job == null ? scheduler.planCreation() : planChange(job, isAfterCheckpoint);
+            Change change = job == null ? scheduler.planCreation() : planChange(job);
             if (change != null) {
                 proposedRevision = revision;
                 proposalNanos = context.clock.getNanos();
@@ -193,7 +204,7 @@ final class JobController {
     }
 
     /** Rare changes come first, so that a steady supply of checkpoints cannot starve them. */
-    private @Nullable Change planChange(JobRecord job, boolean isAfterCheckpoint) {
+    private @Nullable Change planChange(JobRecord job) {
         if (job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
             return null;
         }
@@ -201,7 +212,7 @@ final class JobController {
         return Stream.<Supplier<@Nullable Change>>of(
                         () -> planLogLoss(job, checkpoints),
                         () -> scheduler.planFailure(job, checkpoints),
-                        () -> scheduler.planAttempt(job, checkpoints, isAfterCheckpoint),
+                        () -> scheduler.planAttempt(job, checkpoints, isStopRequested()),
                         () -> placements.planPlacement(job),
                         () -> pins.planRelease(job),
                         () -> job.lifecycle().isActive() ? planCheckpoint(job, checkpoints) : null)
@@ -233,7 +244,7 @@ final class JobController {
     }
 
     private void triggerCheckpoint(JobRecord job) {
-        if (getTracker(job).triggerIfDue(job, isStopRequested(), pins.hasRequest())) {
+        if (getTracker(job).triggerIfDue(job, isEnding(job), pins.hasRequest())) {
             broadcastDirectives(job);
             if (intervalAction != null) {
                 intervalAction.cancel();
@@ -249,7 +260,7 @@ final class JobController {
         if (job.lifecycle().phase() == Lifecycle.Phase.STOPPED) {
             stopRequests.completeRequests(job);
         }
-        if (isStopRequested() || pins.hasRequest()) {
+        if (stopRequests.hasRequest() || pins.hasRequest()) {
             Failure failure = job.lifecycle().failure();
             failRequests(new IllegalArgumentException("job='%s' takes no checkpoints, because it has %s"
                     .formatted(
@@ -273,6 +284,11 @@ final class JobController {
     private WorkerMessenger.Progress getProgress(JobRecord job) {
         return new WorkerMessenger.Progress(
                 getTracker(job).getTriggeredEpoch(),
-                isStopRequested() || !job.lifecycle().isActive());
+                isEnding(job) || !job.lifecycle().isActive());
+    }
+
+    /** Returns whether the next checkpoint is the last of the attempt. */
+    private boolean isEnding(JobRecord job) {
+        return isStopRequested() || scheduler.findHandoverCause(job) != null;
     }
 }

@@ -10,6 +10,7 @@ import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
@@ -53,6 +54,8 @@ public final class Leader implements MessageHandler {
             claimWorker(senderName, report.jobName()).handleReport(senderName, report);
         } else if (message instanceof WorkerRegistration registration) {
             claimWorker(senderName, registration.jobName()).handleRegistration(registration);
+        } else if (message instanceof LoadReport report && controllers.containsKey(report.jobName())) {
+            getController(report.jobName()).handleLoadReport(senderName, report);
         }
     }
 

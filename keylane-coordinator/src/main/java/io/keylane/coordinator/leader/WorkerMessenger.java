@@ -1,8 +1,11 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.coordinator.planning.AttemptPlanner;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.ControlMessage.Dismissal;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.ControlMessage.WarmUpAssignment;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,18 @@ final class WorkerMessenger {
         if (job.lifecycle().isActive() && !job.hasAttemptCompletedCheckpoint()) {
             context.sendMessage(workerName, job.toAssignment());
         }
+    }
+
+    void sendWarmUp(WorkerSession session, JobRecord job) {
+        if (session.registration != null) {
+            context.sendMessage(
+                    session.getName(),
+                    new WarmUpAssignment(job.toWarmUpAssignment(AttemptPlanner.planWarmUp(job, session.registration))));
+        }
+    }
+
+    void sendDismissal(WorkerSession session) {
+        context.sendMessage(session.getName(), new Dismissal(session.incarnation));
     }
 
     void sendPlacement(String workerName, JobRecord job) {

@@ -79,6 +79,10 @@ final class WorkerRegistry {
         }
         if (session != null) {
             recordMessage(session);
+            if (report.phase().compareTo(session.phase) > 0) {
+                session.phase = report.phase();
+                session.leaveNanos = context.clock.getNanos();
+            }
         }
         return session;
     }
@@ -103,6 +107,13 @@ final class WorkerRegistry {
         return sessions.values().stream().filter(session -> session.isAdmitted).toList();
     }
 
+    /** Returns the admitted processes that do not leave. */
+    List<WorkerSession> getStaying() {
+        return sessions.values().stream()
+                .filter(session -> session.isAdmitted && !session.isLeaving())
+                .toList();
+    }
+
     /** Returns the first worker of {@code attempt} that is dead, replaced or refused, or null. */
     @Nullable
     AssignedWorker findLostWorker(Attempt attempt) {
@@ -117,6 +128,10 @@ final class WorkerRegistry {
 
     /** Withdraws the admission of dead processes, and admits or refuses the waiting ones. */
     void updateAdmissions(@Nullable JobRecord job) {
+        sessions.values()
+                .removeIf(session -> session.isLeaving()
+                        && !session.detector.isAlive()
+                        && (job == null || !job.lifecycle().isActive() || !session.isMemberOf(job)));
         for (WorkerSession session : sessions.values()) {
             if (session.isAdmitted && !session.detector.isAlive()) {
                 LOG.warn("Worker '{}' is dead: it has stopped reporting", session.getName());
@@ -181,8 +196,9 @@ final class WorkerRegistry {
                 conflict = "With taskCount=%d more, the job would have more tasks than its keyGroupCount=%d"
                         .formatted(registration.taskCount(), keyGroupCount);
             }
-            // The other process may have ended just now. Only a later report proves the conflict.
+            // The other process may be about to end. Only a later report proves the conflict.
             if (conflict != null
+                    && !other.isLeaving()
                     && other.detector.getLastHeardNanos() - session.arrivalNanos
                             > context.timeouts.disconnect().toNanos()) {
                 refuseWorker(session, conflict);

@@ -1,6 +1,8 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.message.ControlMessage.WorkerPhase;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,11 @@ final class WorkerSession {
     long arrivalNanos;
 
     long lastDirectiveNanos;
+    WorkerPhase phase = WorkerPhase.COLD;
+    /** When the process first reported that it leaves. */
+    long leaveNanos;
+    /** When it was last sent a warm-up assignment, or -1. */
+    long warmUpNanos = -1;
 
     WorkerSession(
             LeaderContext context, NodeEndpoint endpoint, long incarnation, String graphFingerprint, int taskCount) {
@@ -36,6 +43,14 @@ final class WorkerSession {
 
     String getName() {
         return endpoint.name();
+    }
+
+    boolean isLeaving() {
+        return phase == WorkerPhase.LEAVING;
+    }
+
+    boolean isMemberOf(JobRecord job) {
+        return job.attempt().findWorker(getName(), incarnation) >= 0;
     }
 
     boolean hasSameGraph(WorkerSession other) {

@@ -4,6 +4,7 @@ import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ public final class AttemptPlanner {
     }
 
     /** Requires at least one worker, and at most as many tasks as key groups. */
-    public static Attempt planAttempt(JobRecord job, List<WorkerRegistration> workers) {
+    public static Attempt planAttempt(JobRecord job, List<WorkerRegistration> workers, LoadHistory load) {
         List<AssignedWorker> assignedWorkers = new ArrayList<>();
         int taskCount = 0;
         for (WorkerRegistration worker : workers) {
@@ -53,14 +54,33 @@ public final class AttemptPlanner {
             taskCount += tasks.length;
         }
         List<SourcePosition> positions = resolvePositions(job.recoveryPoint().positions(), workers);
+        TaskLayout layout = load.planLayout(job.placement().getShardCount(), positions, taskCount);
         return new Attempt(
                 job.attempt().number() + 1,
                 workers.get(0).graphFingerprint(),
                 workers.get(0).hasSink(),
                 assignedWorkers,
-                TaskAssigner.assignKeyGroups(job.placement().getShardCount(), positions, taskCount),
-                TaskAssigner.assignPartitions(positions, taskCount),
+                layout.keyGroupOwners(),
+                layout.assignPartitions(positions),
                 Math.max(job.attempt().streamCount(), workers.size()));
+    }
+
+    /** Returns a private copy of the running attempt in which {@code worker} has all key groups and its share of the input. */
+    public static Attempt planWarmUp(JobRecord job, WorkerRegistration worker) {
+        Attempt alone = planAttempt(job, List.of(worker), LoadHistory.EMPTY);
+        int stride = 1 + job.attempt().getTaskCount() / worker.taskCount();
+        List<AssignedPartition> share = IntStream.iterate(
+                        0, index -> index < alone.partitions().size(), index -> index + stride)
+                .mapToObj(alone.partitions()::get)
+                .toList();
+        return new Attempt(
+                job.attempt().number(),
+                alone.graphFingerprint(),
+                alone.hasSink(),
+                alone.workers(),
+                alone.keyGroupOwners(),
+                share,
+                1);
     }
 
     /**

@@ -55,7 +55,7 @@ public final class TaskAssigner {
         return partitions;
     }
 
-    private static int countFirstSourcePartitions(List<SourcePosition> positions) {
+    static int countFirstSourcePartitions(List<SourcePosition> positions) {
         long partitionCount = positions.stream()
                 .filter(position -> position.source().equals(positions.get(0).source()))
                 .count();

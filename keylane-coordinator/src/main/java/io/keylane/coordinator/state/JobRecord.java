@@ -62,18 +62,31 @@ public record JobRecord(
 
     /** Returns the message that starts the attempt. Valid until the attempt has completed a checkpoint. */
     public Assignment toAssignment() {
+        return createAssignment(
+                attempt,
+                new Takeover(attempt.streamCount(), recoveryPoint.outboxShards(), recoveryPoint.publishedEpoch()));
+    }
+
+    /** Returns an assignment that continues from the last completed checkpoint, and takes over no output. */
+    public Assignment toWarmUpAssignment(Attempt warmUp) {
+        return createAssignment(
+                warmUp,
+                new Takeover(warmUp.streamCount(), List.of(), getCompleted().epoch()));
+    }
+
+    private Assignment createAssignment(Attempt assigned, Takeover takeover) {
         return new Assignment(
                 jobId,
                 instanceId,
-                attempt.number(),
+                assigned.number(),
                 getCompleted(),
-                attempt.workers(),
-                attempt.keyGroupOwners(),
+                assigned.workers(),
+                assigned.keyGroupOwners(),
                 recoveryPoint.keyGroupWatermarks(),
-                attempt.partitions(),
+                assigned.partitions(),
                 catalog,
                 placement,
-                new Takeover(attempt.streamCount(), recoveryPoint.outboxShards(), recoveryPoint.publishedEpoch()));
+                takeover);
     }
 
     /** Returns whether {@code change} keeps attempts, checkpoints and placements moving forward. */

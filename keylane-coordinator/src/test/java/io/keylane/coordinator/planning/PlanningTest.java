@@ -75,7 +75,7 @@ final class PlanningTest {
         assertThat(counts[valueCount - 1] - counts[0]).isLessThanOrEqualTo(maxDifference);
     }
 
-    private static List<SourcePosition> createPositions(int partitionCount) {
+    static List<SourcePosition> createPositions(int partitionCount) {
         return IntStream.range(0, partitionCount)
                 .mapToObj(partition -> new SourcePosition("input", partition, "", 0, 0))
                 .toList();

@@ -47,6 +47,7 @@ final class RecordRouter {
     private final PrefetchWindow window;
     private final List<Route> routes = new ArrayList<>();
     private final ByteWriter[] chunkWriters;
+    private final long[] recordCountsByKeyGroup;
     private final ByteWriter scratchWriter = new ByteWriter();
     private final ByteReader valueReader = new ByteReader(new byte[0]);
     private long bufferedBytes;
@@ -56,6 +57,7 @@ final class RecordRouter {
         this.taskIndex = taskIndex;
         this.keyGroupOwners = keyGroupOwners;
         this.executor = executor;
+        recordCountsByKeyGroup = new long[keyGroupOwners.length];
         chunkWriters = new ByteWriter[Arrays.stream(keyGroupOwners).max().orElseThrow() + 1];
         Arrays.setAll(chunkWriters, task -> new ByteWriter(0));
     }
@@ -95,6 +97,7 @@ final class RecordRouter {
             }
         }
         OperatorKey operatorKey = new OperatorKey(route.operator, keyBytes, keyHash, keyGroupOwners.length);
+        recordCountsByKeyGroup[keyHash % keyGroupOwners.length]++;
         window.addRecord(
                 new Invocation(
                         operatorKey,
@@ -129,9 +132,14 @@ final class RecordRouter {
         }
         int keyHash = KeyGroups.hashKey(keyBytes, 0, keyBytes.length);
         OperatorKey operatorKey = new OperatorKey(operator, keyBytes, keyHash, keyGroupOwners.length);
+        recordCountsByKeyGroup[keyHash % keyGroupOwners.length]++;
         window.addRecord(
                 new Invocation(operatorKey, epoch, input, partition, offset, senderIndex, chunk.getPosition() - start),
                 key);
+    }
+
+    long getRecordCount(int keyGroup) {
+        return recordCountsByKeyGroup[keyGroup];
     }
 
     long getBufferedBytes() {

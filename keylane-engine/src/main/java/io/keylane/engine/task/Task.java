@@ -176,6 +176,11 @@ public final class Task implements TaskInput {
     }
 
     @Override
+    public long getRecordCount(int keyGroup) {
+        return router.getRecordCount(keyGroup);
+    }
+
+    @Override
     public void close() {
         if (!isClosed) {
             isClosed = true;

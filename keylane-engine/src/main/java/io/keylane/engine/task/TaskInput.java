@@ -29,6 +29,9 @@ public interface TaskInput {
     /** Pauses or resumes sources, timers and the return of input credit. Barriers and received records continue. */
     void setPaused(boolean isPaused);
 
+    /** Returns the keyed records that one key group has received. Any thread may call it; the value may be slightly old. */
+    long getRecordCount(int keyGroup);
+
     /** Ends the task and removes its meters. The listener is not called again. */
     void close();
 }

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,7 +73,7 @@ final class Attempt {
                 environment,
                 assignment,
                 workerIndex,
-                context.job().graphs().get(0).getDestination(),
+                context.destination(),
                 outboxReader,
                 settings.publisher(),
                 new PublisherEvents());
@@ -141,10 +143,11 @@ final class Attempt {
         tasks.forEach(task -> task.handleDisconnect(nodeName));
     }
 
-    ControlMessage.WorkerReport createReport(String jobName, long incarnation) {
+    ControlMessage.WorkerReport createReport(String jobName, long incarnation, ControlMessage.WorkerPhase phase) {
         return new ControlMessage.WorkerReport(
                 jobName,
                 incarnation,
+                phase,
                 assignment.attempt(),
                 placementVersion,
                 triggeredEpoch,
@@ -154,6 +157,16 @@ final class Attempt {
                 requestedEpoch > triggeredEpoch,
                 describeWait(),
                 failure);
+    }
+
+    /** Returns the keyed records of each of the worker's key groups, in key group order. */
+    long[] getRecordCounts() {
+        int[] owners = assignment.keyGroupOwners();
+        return IntStream.range(0, owners.length)
+                .filter(keyGroup -> tasksByIndex.containsKey(owners[keyGroup]))
+                .mapToLong(keyGroup -> Objects.requireNonNull(tasksByIndex.get(owners[keyGroup]))
+                        .getRecordCount(keyGroup))
+                .toArray();
     }
 
     long getUnpublishedBytes() {

@@ -95,6 +95,11 @@ final class TaskHandle implements ExchangeReceiver {
         callTask(target -> target.client().updatePlacement(placement), false);
     }
 
+    long getRecordCount(int keyGroup) {
+        RunningTask target = running;
+        return target == null ? 0 : target.task().getRecordCount(keyGroup);
+    }
+
     /** Returns what the task needs to acknowledge {@code epoch}, whose barrier it has received. */
     String describeWait(long epoch) {
         RunningTask target = running;

@@ -10,9 +10,11 @@ import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.protocol.runtime.Transport;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -40,11 +42,13 @@ public final class Worker implements MessageHandler {
     private final Transport transport;
     private final List<NodeEndpoint> coordinators;
     private final Consumer<String> onRefusal;
+    private final Membership membership;
     private final ArrayDeque<ExchangeMessage> earlyFrames = new ArrayDeque<>();
     private final AtomicLong unpublishedBytesGauge = new AtomicLong();
     private final AtomicLong backpressureGauge = new AtomicLong();
     private ControlMessage.WorkerRegistration registration;
     private @Nullable Attempt attempt;
+    private @Nullable WarmUp warmUp;
     /** Only the first worker of an attempt looks for new partitions. */
     private @Nullable PartitionDiscovery discovery;
 
@@ -65,14 +69,16 @@ public final class Worker implements MessageHandler {
             WorkerSettings settings,
             MeterRegistry registry,
             Consumer<String> onRefusal) {
-        List<EventLoop> taskLoops = IntStream.range(0, job.graphs().size())
-                .mapToObj(slotIndex -> environment.createLoop("task-" + slotIndex))
+        List<TimedLoop> taskLoops = IntStream.range(0, job.graphs().size())
+                .mapToObj(slotIndex -> new TimedLoop(environment.createLoop("task-" + slotIndex)))
                 .toList();
-        this.context = new WorkerContext(environment, job, taskLoops, settings, registry);
+        this.context = new WorkerContext(
+                environment, job, job.graphs().get(0).getDestination(), taskLoops, settings, registry);
         this.loop = environment.getMainLoop();
         this.transport = environment.getTransport();
         this.coordinators = List.copyOf(coordinators);
         this.onRefusal = onRefusal;
+        this.membership = new Membership(loop, settings.membership());
         registration = new ControlMessage.WorkerRegistration(
                 environment.getEndpoint(),
                 environment.createRandom().nextLong(),
@@ -84,6 +90,12 @@ public final class Worker implements MessageHandler {
                 job.startPositions());
         registry.gauge("keylane.worker.unpublished.bytes", unpublishedBytesGauge);
         registry.gauge("keylane.worker.exchange.backpressured", backpressureGauge);
+        for (int slotIndex = 0; slotIndex < taskLoops.size(); slotIndex++) {
+            FunctionCounter.builder(
+                            "keylane.worker.busy.seconds", taskLoops.get(slotIndex), slot -> slot.getBusyNanos() / 1e9)
+                    .tag("slot", Integer.toString(slotIndex))
+                    .register(registry);
+        }
     }
 
     /** Becomes the transport's handler and starts to register. */
@@ -91,6 +103,24 @@ public final class Worker implements MessageHandler {
         coordinators.forEach(transport::registerEndpoint);
         transport.setHandler(this);
         sendHeartbeat();
+        sendLoadReport();
+    }
+
+    /**
+     * Asks the coordinators to hand the tasks over. The result completes on the main loop when they have, or cannot; the
+     * caller then closes the worker.
+     */
+    public CompletableFuture<Void> leaveJob() {
+        CompletableFuture<Void> departure = membership.beginLeaving();
+        if (attempt == null || leaderName == null) {
+            membership.finishLeaving();
+        }
+        scheduleReport();
+        return departure;
+    }
+
+    public ControlMessage.WorkerPhase getPhase() {
+        return membership.getPhase();
     }
 
     /** Ends the tasks and their loops without a checkpoint. */
@@ -112,12 +142,19 @@ public final class Worker implements MessageHandler {
         }
         if (message instanceof StorageMessage response && attempt != null) {
             attempt.handleStorageResponse(senderName, response);
+        } else if (message instanceof StorageMessage response && warmUp != null) {
+            warmUp.handleStorageResponse(senderName, response);
         } else if (message instanceof ExchangeMessage exchangeMessage) {
             handleExchangeMessage(exchangeMessage);
         } else if (message instanceof ControlMessage.WorkerDirective directive) {
             handleDirective(senderName, directive);
         } else if (message instanceof ControlMessage.Assignment assignment) {
             handleAssignment(assignment);
+        } else if (message instanceof ControlMessage.WarmUpAssignment warmUpAssignment) {
+            startWarmUp(warmUpAssignment.assignment());
+        } else if (message instanceof ControlMessage.Dismissal dismissal
+                && dismissal.incarnation() == registration.incarnation()) {
+            membership.finishLeaving();
         } else if (message instanceof ControlMessage.PlacementUpdate update && attempt != null) {
             attempt.updatePlacement(update.jobId(), update.placement());
         } else if (message instanceof ControlMessage.RegistrationRequest) {
@@ -133,6 +170,8 @@ public final class Worker implements MessageHandler {
     public void handleDisconnect(String nodeName) {
         if (nodeName.equals(leaderName)) {
             leaderName = null;
+            // The whole cluster may be shutting down.
+            membership.finishLeaving();
         } else if (attempt != null) {
             attempt.handleDisconnect(nodeName);
         }
@@ -208,6 +247,7 @@ public final class Worker implements MessageHandler {
                 assignment.workers().get(workerIndex).tasks());
         Attempt newAttempt = new Attempt(context, assignment, workerIndex, this::scheduleReport);
         attempt = newAttempt;
+        membership.markWarm();
         newAttempt.start();
         if (newestDirective != null && newestDirective.attempt() == assignment.attempt()) {
             newAttempt.applyDirective(newestDirective, newestDirective.isStopping());
@@ -222,7 +262,26 @@ public final class Worker implements MessageHandler {
         }
     }
 
+    private void startWarmUp(ControlMessage.Assignment assignment) {
+        if (membership.getPhase() == ControlMessage.WorkerPhase.COLD
+                && warmUp == null
+                && closingTaskCount == 0
+                && assignment.attempt() == highestKnownAttempt
+                && findWorkerIndex(assignment) == 0) {
+            warmUp = new WarmUp(context, assignment, () -> {
+                membership.markWarm();
+                endAttempt();
+                scheduleReport();
+            });
+            warmUp.start();
+        }
+    }
+
     private void endAttempt() {
+        if (warmUp != null) {
+            closingTaskCount += warmUp.close(this::handleTaskClosed);
+            warmUp = null;
+        }
         if (discovery != null) {
             discovery.close();
             discovery = null;
@@ -256,6 +315,27 @@ public final class Worker implements MessageHandler {
         loop.schedule(context.settings().reportIntervalNanos(), this::sendHeartbeat);
     }
 
+    private void sendLoadReport() {
+        if (isClosed) {
+            return;
+        }
+        if (attempt != null && leaderName != null) {
+            long[] busyNanos = context.taskLoops().stream()
+                    .mapToLong(TimedLoop::getBusyNanos)
+                    .toArray();
+            transport.sendMessage(
+                    leaderName,
+                    new ControlMessage.LoadReport(
+                            registration.jobName(),
+                            registration.incarnation(),
+                            lastAssignedAttempt,
+                            loop.getNanos(),
+                            busyNanos,
+                            attempt.getRecordCounts()));
+        }
+        loop.schedule(context.settings().membership().loadReportIntervalNanos(), this::sendLoadReport);
+    }
+
     /** Sends one report for all changes in the actions that are already queued on the loop. */
     private void scheduleReport() {
         if (!isReportScheduled) {
@@ -283,8 +363,19 @@ public final class Worker implements MessageHandler {
     private ControlMessage.WorkerReport createReport() {
         String jobName = registration.jobName();
         return attempt != null
-                ? attempt.createReport(jobName, registration.incarnation())
+                ? attempt.createReport(jobName, registration.incarnation(), membership.getPhase())
                 : new ControlMessage.WorkerReport(
-                        jobName, registration.incarnation(), 0, 0, 0, List.of(), false, 0, false, "", null);
+                        jobName,
+                        registration.incarnation(),
+                        membership.getPhase(),
+                        0,
+                        0,
+                        0,
+                        List.of(),
+                        false,
+                        0,
+                        false,
+                        "",
+                        null);
     }
 }

@@ -1,18 +1,28 @@
 package io.keylane.engine.worker;
 
+import io.keylane.api.connector.Destination;
 import io.keylane.protocol.runtime.Environment;
-import io.keylane.protocol.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all attempts of one worker share.
  *
+ * @param destination null for a job without sinks
  * @param taskLoops one per task slot; slot i runs the worker's task i with graph i of {@code job}
  */
 record WorkerContext(
         Environment environment,
         PreparedJob job,
-        List<EventLoop> taskLoops,
+        @Nullable Destination destination,
+        List<TimedLoop> taskLoops,
         WorkerSettings settings,
-        MeterRegistry registry) {}
+        MeterRegistry registry) {
+    /** Returns a context on the same task slots, whose messages, output and meters are separate. */
+    WorkerContext isolate(Environment newEnvironment, Destination newDestination) {
+        return new WorkerContext(
+                newEnvironment, job, newDestination, taskLoops, settings, new CompositeMeterRegistry());
+    }
+}

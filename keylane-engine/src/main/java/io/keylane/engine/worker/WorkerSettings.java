@@ -19,6 +19,7 @@ public record WorkerSettings(
         ClientSettings client,
         ExchangeSettings exchange,
         PublisherSettings publisher,
+        MembershipSettings membership,
         long reportIntervalNanos,
         long deliveryIntervalNanos,
         long discoveryIntervalNanos) {
@@ -35,6 +36,7 @@ public record WorkerSettings(
                 client,
                 exchange,
                 publisher,
+                MembershipSettings.DEFAULT,
                 DEFAULT_REPORT_INTERVAL_NANOS,
                 taskLimits.batchDelayNanos() / 2,
                 DEFAULT_DISCOVERY_INTERVAL_NANOS);
@@ -43,5 +45,17 @@ public record WorkerSettings(
     public static WorkerSettings createDefault(TaskLimits taskLimits) {
         return new WorkerSettings(
                 taskLimits, ClientSettings.DEFAULT, ExchangeSettings.DEFAULT, PublisherSettings.DEFAULT);
+    }
+
+    public WorkerSettings withMembership(MembershipSettings newMembership) {
+        return new WorkerSettings(
+                taskLimits,
+                client,
+                exchange,
+                publisher,
+                newMembership,
+                reportIntervalNanos,
+                deliveryIntervalNanos,
+                discoveryIntervalNanos);
     }
 }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -21,6 +22,7 @@ public final class InputLog<T> implements Source<T> {
     private long[] readOffsets;
     private final BitSet endedPartitions = new BitSet();
     private boolean startsAtEnd;
+    private long replayCount;
 
     public InputLog(int partitionCount) {
         readOffsets = new long[partitionCount];
@@ -76,6 +78,11 @@ public final class InputLog<T> implements Source<T> {
                 .count();
     }
 
+    /** Returns how often a reader has returned to a record that had already been emitted. */
+    public long getReplayCount() {
+        return replayCount;
+    }
+
     /** Returns the number of offsets after the records that readers have emitted last. */
     public long countUnreadOffsets() {
         return IntStream.range(0, partitions.size())
@@ -93,7 +100,22 @@ public final class InputLog<T> implements Source<T> {
 
     @Override
     public SourceReader<T> openReader(List<PartitionOffset> startOffsets, Runnable wakeUp) {
-        return new Reader(startOffsets, wakeUp);
+        return new Reader(startOffsets, wakeUp, true);
+    }
+
+    /** Returns this source, except that a reader that is opened while {@code isWarmingUp} affects no count. */
+    public Source<T> createView(BooleanSupplier isWarmingUp) {
+        return new Source<>() {
+            @Override
+            public List<PartitionOffset> discoverPartitions() {
+                return InputLog.this.discoverPartitions();
+            }
+
+            @Override
+            public SourceReader<T> openReader(List<PartitionOffset> startOffsets, Runnable wakeUp) {
+                return new Reader(startOffsets, wakeUp, !isWarmingUp.getAsBoolean());
+            }
+        };
     }
 
     private void append(int partition, Optional<T> entry) {
@@ -111,9 +133,11 @@ public final class InputLog<T> implements Source<T> {
         private final int[] partitionIndexes;
         private final long[] offsets;
         private final Runnable wakeUp;
+        private final boolean isCounted;
         private int firstIndex;
 
-        Reader(List<PartitionOffset> startOffsets, Runnable wakeUp) {
+        Reader(List<PartitionOffset> startOffsets, Runnable wakeUp, boolean isCounted) {
+            this.isCounted = isCounted;
             this.partitionIndexes =
                     startOffsets.stream().mapToInt(PartitionOffset::partition).toArray();
             this.offsets =
@@ -133,7 +157,10 @@ public final class InputLog<T> implements Source<T> {
                     Optional<T> record = findRecord(partition, offset);
                     if (record.isPresent()) {
                         output.emitRecord(partition, offset, record.get());
-                        readOffsets[partition] = offset + 1;
+                        if (isCounted) {
+                            replayCount += offset < readOffsets[partition] ? 1 : 0;
+                            readOffsets[partition] = offset + 1;
+                        }
                         recordCount++;
                     } else {
                         output.advanceOffset(partition, offset + 1);

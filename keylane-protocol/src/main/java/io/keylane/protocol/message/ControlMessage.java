@@ -48,6 +48,35 @@ public sealed interface ControlMessage extends Message {
     /** The worker cannot join, for example because its state formats differ from the stored ones. It exits. */
     record RegistrationRefusal(long incarnation, String reason) implements ControlMessage {}
 
+    /** Whether a worker process should get tasks. It only moves forward, in this order. */
+    enum WorkerPhase {
+        /** It has run neither an attempt nor a warm-up. */
+        COLD,
+        READY,
+        /** It exits once its tasks have moved to other workers. */
+        LEAVING
+    }
+
+    /** No attempt needs this leaving worker any more. Sent in answer to each of its reports. */
+    record Dismissal(long incarnation) implements ControlMessage {}
+
+    /**
+     * Lets a cold worker execute a share of the input before it joins, without any effect on state or output.
+     *
+     * @param assignment has the number of the running attempt, and lists only this worker
+     */
+    record WarmUpAssignment(Assignment assignment) implements ControlMessage {}
+
+    /**
+     * The work of one worker's tasks. Only differences between two reports of one attempt have a meaning.
+     *
+     * @param nanos the worker's monotonic clock
+     * @param busyNanos the time in which each task was running, in task order
+     * @param recordCounts the keyed records of each of the worker's key groups, in key group order
+     */
+    record LoadReport(String jobName, long incarnation, int attempt, long nanos, long[] busyNanos, long[] recordCounts)
+            implements ControlMessage {}
+
     /**
      * States that all segments of a worker's tasks, up to {@code epoch}, have a quorum.
      *
@@ -72,6 +101,7 @@ public sealed interface ControlMessage extends Message {
     record WorkerReport(
             String jobName,
             long incarnation,
+            WorkerPhase phase,
             int attempt,
             int placementVersion,
             long triggeredEpoch,

@@ -9,6 +9,7 @@ import io.keylane.engine.model.Program;
 import io.keylane.engine.output.PublisherSettings;
 import io.keylane.engine.task.RandomLimits;
 import io.keylane.engine.task.TaskLimits;
+import io.keylane.engine.worker.MembershipSettings;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.storage.log.LogRecord;
 import io.keylane.storage.runtime.StorageSettings;
@@ -96,24 +97,29 @@ public record ClusterConfiguration(
 
     private static WorkerSettings createWorkerSettings(RandomGenerator random) {
         return new WorkerSettings(
-                RandomLimits.createLimits(random),
-                new ClientSettings(
-                        chooseOne(random, 4, 1000),
-                        random.nextBoolean(),
-                        chooseOne(random, 1, 8) * MILLISECOND,
-                        chooseOne(random, 20, 150) * MILLISECOND,
-                        300 * MILLISECOND,
-                        100 * MILLISECOND,
-                        chooseOne(random, 1, 1000, LARGE_BYTES)),
-                new ExchangeSettings(
-                        chooseOne(random, 1, 300, LARGE_BYTES),
-                        chooseOne(random, 1, 100, LARGE_BYTES),
-                        chooseOne(random, 0, 2) * MILLISECOND,
-                        chooseOne(random, 0, 20) * MILLISECOND,
-                        chooseOne(random, 10, 100) * MILLISECOND,
-                        300 * MILLISECOND),
-                new PublisherSettings(
-                        chooseOne(random, 1, 500, LARGE_BYTES), chooseOne(random, 1, 5000, LARGE_BYTES, LARGE_BYTES)));
+                        RandomLimits.createLimits(random),
+                        new ClientSettings(
+                                chooseOne(random, 4, 1000),
+                                random.nextBoolean(),
+                                chooseOne(random, 1, 8) * MILLISECOND,
+                                chooseOne(random, 20, 150) * MILLISECOND,
+                                300 * MILLISECOND,
+                                100 * MILLISECOND,
+                                chooseOne(random, 1, 1000, LARGE_BYTES)),
+                        new ExchangeSettings(
+                                chooseOne(random, 1, 300, LARGE_BYTES),
+                                chooseOne(random, 1, 100, LARGE_BYTES),
+                                chooseOne(random, 0, 2) * MILLISECOND,
+                                chooseOne(random, 0, 20) * MILLISECOND,
+                                chooseOne(random, 10, 100) * MILLISECOND,
+                                300 * MILLISECOND),
+                        new PublisherSettings(
+                                chooseOne(random, 1, 500, LARGE_BYTES),
+                                chooseOne(random, 1, 5000, LARGE_BYTES, LARGE_BYTES)))
+                .withMembership(new MembershipSettings(
+                        chooseOne(random, 0, 300, 1000) * MILLISECOND,
+                        chooseOne(random, 300, 3000) * MILLISECOND,
+                        50 * MILLISECOND));
     }
 
     private static StorageSettings createStorageSettings(RandomGenerator random, int keyGroupCount) {
@@ -165,6 +171,37 @@ public record ClusterConfiguration(
                         Duration.ofMillis(20),
                         Duration.ofMillis(300),
                         Duration.ofMillis(chooseOne(random, 200, 1500)),
-                        Duration.ofMillis(1500)));
+                        Duration.ofMillis(1500)),
+                // Simulated actions take no time, so a task is saturated only at a threshold of 0.
+                new CoordinatorSettings.Balancing(
+                        Duration.ofMillis(200),
+                        chooseOne(random, 0, 1, 3),
+                        0,
+                        chooseOne(random, 0.01, 0.15),
+                        chooseOne(random, 0, 20),
+                        chooseOne(random, 1, 32)));
+    }
+
+    public ClusterConfiguration withBalancing(CoordinatorSettings.Balancing balancing) {
+        var newCoordinator = new CoordinatorSettings(
+                coordinator.keyGroupCount(),
+                coordinator.expectedWorkerCount(),
+                coordinator.expectedStorageNodeCount(),
+                coordinator.checkpoints(),
+                coordinator.timeouts(),
+                balancing);
+        return new ClusterConfiguration(
+                program,
+                partitionCount,
+                storageNodeCount,
+                workerCount,
+                tasksPerWorker,
+                latency,
+                maxSyncDelay,
+                maxPublishDelay,
+                encodesMessages,
+                worker,
+                storage,
+                newCoordinator);
     }
 }

@@ -50,7 +50,7 @@ public final class TestCluster {
     private final InputGenerator generator;
     private final SimulatedDestination destination;
     private final PromiseChecker checker;
-    private final ProgramJob job;
+
     private final SimulatedLog log;
     private final List<CoordinatorHost> coordinators;
     private final List<StorageHost> storageNodes = new ArrayList<>();
@@ -72,7 +72,7 @@ public final class TestCluster {
         this.generator = new InputGenerator(input, simulation.createRandom());
         this.destination = destination;
         this.checker = new PromiseChecker(configuration.program(), input);
-        this.job = new ProgramJob(configuration.program(), input, destination, this::failIfRequested);
+
         List<String> coordinatorNames =
                 COORDINATOR_ENDPOINTS.stream().map(NodeEndpoint::name).toList();
         this.log = new SimulatedLog(simulation, coordinatorNames);
@@ -254,8 +254,9 @@ public final class TestCluster {
         return log;
     }
 
-    ProgramJob getJob() {
-        return job;
+    ProgramJob createJob(BooleanSupplier isWarmingUp) {
+        return new ProgramJob(
+                configuration.program(), input.createView(isWarmingUp), destination, this::failIfRequested);
     }
 
     private Message logMessage(String senderName, String receiverName, Message message) {

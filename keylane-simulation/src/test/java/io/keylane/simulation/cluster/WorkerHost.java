@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.engine.worker.PreparedJob;
 import io.keylane.engine.worker.Worker;
+import io.keylane.protocol.message.ControlMessage.WorkerPhase;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Worker}. */
 public final class WorkerHost extends Host {
     private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
     private final TestCluster cluster;
+    private @Nullable Worker worker;
 
     WorkerHost(TestCluster cluster, String name) {
         super(cluster.getSimulation(), name);
@@ -24,14 +27,30 @@ public final class WorkerHost extends Host {
     @Override
     void startProcess(SimulatedNode node) {
         ClusterConfiguration configuration = cluster.getConfiguration();
-        Worker worker = new Worker(
+        worker = new Worker(
                 node,
                 TestCluster.COORDINATOR_ENDPOINTS,
-                PreparedJob.prepareJob(cluster.getJob(), List.of(), configuration.tasksPerWorker()),
+                PreparedJob.prepareJob(
+                        cluster.createJob(() -> worker.getPhase() == WorkerPhase.COLD),
+                        List.of(),
+                        configuration.tasksPerWorker()),
                 configuration.worker(),
                 new CompositeMeterRegistry(),
                 this::handleRefusal);
         node.getMainLoop().execute(worker::start);
+    }
+
+    /** Ends the process as SIGTERM does, and then runs {@code onExit}. That never happens if it crashes before. */
+    public void terminate(Runnable onExit) {
+        SimulatedNode node = findNode();
+        if (node != null) {
+            node.getMainLoop().execute(() -> worker.leaveJob()
+                    .thenRun(() -> {
+                        kill();
+                        onExit.run();
+                    })
+                    .isDone());
+        }
     }
 
     /** A worker for which no key group is left exits, and a supervisor restarts it. */

@@ -12,6 +12,7 @@ import io.keylane.simulation.cluster.SimulatedDestination.Outcome;
 import io.keylane.simulation.cluster.StateExport;
 import io.keylane.simulation.cluster.StorageHost;
 import io.keylane.simulation.cluster.TestCluster;
+import io.keylane.simulation.cluster.WorkerHost;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -129,6 +130,7 @@ public final class FaultInjector {
             case CORRUPT_DISK -> runOnce(() -> dataLoss.corruptDisk(chooseStorageNode(), random));
             case STORAGE_NODE_LOSS -> dataLoss.replaceNode(chooseStorageNode());
             case WORKER_COUNT_CHANGE -> runOnce(this::changeWorkerCount);
+            case WORKER_TERMINATION -> runOnce(() -> terminateWorker(chooseHost(cluster.getWorkers())));
             case DESTINATION_OUTAGE -> switchOn(isOn -> cluster.getDestination().setAvailable(!isOn));
             case AMBIGUOUS_COMMIT ->
                 runOnce(() -> cluster.getDestination()
@@ -228,6 +230,12 @@ public final class FaultInjector {
         } else {
             chooseHost(cluster.getWorkers()).retire();
         }
+    }
+
+    /** A supervisor starts the worker again. */
+    private void terminateWorker(WorkerHost worker) {
+        long delayNanos = random.nextLong(MAX_STOP_DURATION.toNanos());
+        worker.terminate(() -> cluster.getSimulation().schedule(delayNanos, worker::start));
     }
 
     private Runnable exportState() {

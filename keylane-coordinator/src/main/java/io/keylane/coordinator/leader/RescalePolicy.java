@@ -1,0 +1,95 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.message.ControlMessage.WorkerPhase;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which workers the next attempt of one job gets, and when a healthy attempt should end. */
+final class RescalePolicy {
+    /** A leaving worker waits for others that join or leave for at most this many join delays. */
+    private static final int MAX_LEAVE_DELAY_FACTOR = 3;
+    /** A joining worker waits for its own warm-up and for other workers for at most this many join delays. */
+    private static final int MAX_JOIN_DELAY_FACTOR = 60;
+
+    final LoadMonitor load;
+    private final LeaderContext context;
+    private final WorkerRegistry workers;
+
+    RescalePolicy(LeaderContext context, WorkerRegistry workers) {
+        this.context = context;
+        this.workers = workers;
+        this.load = new LoadMonitor(context);
+    }
+
+    /** Returns the workers of the next attempt. Those in their warm-up are included only if no member remains. */
+    List<WorkerSession> selectWorkers(JobRecord job) {
+        List<WorkerSession> staying = workers.getStaying();
+        return staying.stream().anyMatch(session -> session.isMemberOf(job))
+                ? staying.stream().filter(session -> !isWarmingUp(session, job)).toList()
+                : staying;
+    }
+
+    /** Returns whether the attempt's workers all leave and none replaces them, which stops the job. */
+    boolean isJobAbandoned(JobRecord job) {
+        return job.lifecycle().isActive()
+                && job.attempt().number() > 0
+                && workers.getStaying().isEmpty()
+                && !workers.getAdmitted().isEmpty();
+    }
+
+    /** Returns whether {@code session} should get a warm-up assignment now, and records that it has. */
+    boolean beginWarmUp(WorkerSession session, JobRecord job) {
+        boolean isDue = session.phase == WorkerPhase.COLD
+                && session.isAdmitted
+                && !session.isMemberOf(job)
+                && job.lifecycle().isActive()
+                && job.attempt().number() > 0
+                && load.needsWarmUp(job)
+                && (session.warmUpNanos < 0
+                        || context.clock.hasElapsed(session.warmUpNanos, context.timeouts.joinDelay()));
+        if (isDue) {
+            session.warmUpNanos = context.clock.getNanos();
+        }
+        return isDue;
+    }
+
+    /** Returns why the attempt should hand over to a new one, or null. */
+    @Nullable
+    String findCause(JobRecord job) {
+        // A worker registers only partitions that it adds to those of its attempt, so the counts suffice.
+        int partitionCount = job.attempt().partitions().size();
+        if (selectWorkers(job).stream()
+                .anyMatch(session -> session.registration != null
+                        && session.registration.startPositions().size() > partitionCount)) {
+            return "the input has new partitions";
+        }
+        List<WorkerSession> changing = workers.getAdmitted().stream()
+                .filter(session -> session.isMemberOf(job) == session.isLeaving())
+                .toList();
+        if (changing.isEmpty()) {
+            return load.findRebalanceCause(job);
+        }
+        boolean isSettled = changing.stream().allMatch(session -> hasWaited(session, 1) && !isWarmingUp(session, job));
+        return changing.stream()
+                .filter(session -> isSettled
+                        || hasWaited(session, session.isLeaving() ? MAX_LEAVE_DELAY_FACTOR : MAX_JOIN_DELAY_FACTOR))
+                .findFirst()
+                .map(session -> "worker '%s' %s".formatted(session.getName(), session.isLeaving() ? "left" : "joined"))
+                .orElse(null);
+    }
+
+    boolean isWarmingUp(WorkerSession session, JobRecord job) {
+        return session.phase == WorkerPhase.COLD
+                && session.warmUpNanos >= 0
+                && !session.isMemberOf(job)
+                && !job.lifecycle().needsNewWorker()
+                && !hasWaited(session, MAX_JOIN_DELAY_FACTOR);
+    }
+
+    private boolean hasWaited(WorkerSession session, int joinDelayCount) {
+        return context.clock.hasElapsed(
+                session.isLeaving() ? session.leaveNanos : session.arrivalNanos,
+                context.timeouts.joinDelay().multipliedBy(joinDelayCount));
+    }
+}

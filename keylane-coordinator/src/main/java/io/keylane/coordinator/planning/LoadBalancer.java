@@ -1,0 +1,182 @@
+package io.keylane.coordinator.planning;
+
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves work from the busiest tasks of a layout to the least busy ones.
+ *
+ * <p>The unit of work is a bundle: a partition with the key groups whose keyed input it holds, as far as one task has
+ * them. Moving a bundle adds no shuffle. A bundle is split only on the busiest task or around a hot key group, which
+ * then keeps the partition only if that is hot too.
+ *
+ * <p>Invariants: each move lowers the higher load of its two tasks, and each task keeps a key group.
+ */
+final class LoadBalancer {
+    /** A task within this factor of the mean load gives nothing away. */
+    private static final double TOLERATED_LOAD_RATIO = 1.1;
+    /** A partition with this multiple of the mean is hot. */
+    private static final double HOT_PARTITION_RATIO = 2;
+
+    /** {@code partitions} are indexes into the attempt's partitions. */
+    private record Bundle(List<Integer> keyGroups, List<Integer> partitions) {
+        static Bundle createEmpty() {
+            return new Bundle(new ArrayList<>(), new ArrayList<>());
+        }
+    }
+
+    /** Takes {@code part} out of {@code bundle}. */
+    private record Move(Bundle bundle, Bundle part) {}
+
+    private final LoadProfile profile;
+    private final TaskLayout layout;
+    private final double[] taskLoads;
+    private final double meanTaskLoad;
+    private final double meanPartitionLoad;
+    private final List<List<Bundle>> bundlesByTask = new ArrayList<>();
+
+    private LoadBalancer(TaskLayout start, List<SourcePosition> positions, LoadProfile profile) {
+        this.profile = profile;
+        layout = new TaskLayout(
+                start.taskCount(),
+                start.keyGroupOwners().clone(),
+                start.partitionReaders().clone());
+        taskLoads = profile.computeTaskLoads(layout);
+        meanTaskLoad = Arrays.stream(taskLoads).average().orElseThrow();
+        int bundleCount = TaskAssigner.countFirstSourcePartitions(positions);
+        meanPartitionLoad = Arrays.stream(profile.partitionLoads()).sum() / bundleCount;
+
+        List<Map<Integer, Bundle>> bundles = Stream.<Map<Integer, Bundle>>generate(TreeMap::new)
+                .limit(layout.taskCount())
+                .toList();
+        for (int keyGroup = 0; keyGroup < layout.keyGroupOwners().length; keyGroup++) {
+            bundles.get(layout.keyGroupOwners()[keyGroup])
+                    .computeIfAbsent(keyGroup % bundleCount, unused -> Bundle.createEmpty())
+                    .keyGroups()
+                    .add(keyGroup);
+        }
+        // With one task per bundle, the even assignment names the bundle of each partition of each source.
+        List<AssignedPartition> partitions = TaskAssigner.assignPartitions(positions, bundleCount);
+        for (int index = 0; index < partitions.size(); index++) {
+            bundles.get(layout.partitionReaders()[index])
+                    .computeIfAbsent(partitions.get(index).task(), unused -> Bundle.createEmpty())
+                    .partitions()
+                    .add(index);
+        }
+        bundles.forEach(taskBundles -> bundlesByTask.add(new ArrayList<>(taskBundles.values())));
+    }
+
+    static TaskLayout balanceLayout(TaskLayout start, List<SourcePosition> positions, LoadProfile profile) {
+        return new LoadBalancer(start, positions, profile).moveWork();
+    }
+
+    private TaskLayout moveWork() {
+        Comparator<Integer> byLoad = Comparator.comparingDouble(task -> taskLoads[task]);
+        List<Integer> openTasks =
+                IntStream.range(0, taskLoads.length).boxed().collect(Collectors.toCollection(ArrayList::new));
+        int maxStepCount = taskLoads.length + layout.keyGroupOwners().length + layout.partitionReaders().length;
+        for (int step = 0; step < maxStepCount && !openTasks.isEmpty(); step++) {
+            Integer source = Collections.max(openTasks, byLoad);
+            if (taskLoads[source] <= TOLERATED_LOAD_RATIO * meanTaskLoad) {
+                break;
+            }
+            int target = Collections.min(openTasks, byLoad);
+            Move move = findMove(source, target, openTasks.size() == taskLoads.length);
+            if (move == null) {
+                openTasks.remove(source);
+            } else {
+                applyMove(move, source, target);
+            }
+        }
+        return layout;
+    }
+
+    /** Returns the best move of the first kind that helps, in the order of the shuffle that they add; or null. */
+    private @Nullable Move findMove(int source, int target, boolean isBusiest) {
+        List<Bundle> bundles = bundlesByTask.get(source);
+        List<Bundle> splittable = bundles.stream()
+                .filter(bundle -> !bundle.keyGroups().isEmpty())
+                .filter(bundle -> isBusiest || profile.keyGroupLoads()[findHeaviestKeyGroup(bundle)] > meanTaskLoad)
+                .toList();
+        Move move = selectMove(bundles.stream().map(bundle -> new Move(bundle, bundle)), source, target);
+        if (move == null) {
+            move = selectMove(splittable.stream().map(this::splitOffColdPart), source, target);
+        }
+        return move != null
+                ? move
+                : selectMove(splittable.stream().flatMap(LoadBalancer::splitOffKeyGroups), source, target);
+    }
+
+    private @Nullable Move selectMove(Stream<Move> moves, int source, int target) {
+        int keyGroupCount = bundlesByTask.get(source).stream()
+                .mapToInt(bundle -> bundle.keyGroups().size())
+                .sum();
+        ToDoubleFunction<Move> higherLoad = move -> {
+            double load = computeLoad(move.part());
+            return Math.max(taskLoads[source] - load, taskLoads[target] + load);
+        };
+        return moves.filter(move -> move.part().keyGroups().size() < keyGroupCount)
+                .filter(move -> higherLoad.applyAsDouble(move) < taskLoads[source])
+                .min(Comparator.comparingDouble(higherLoad))
+                .orElse(null);
+    }
+
+    private Move splitOffColdPart(Bundle bundle) {
+        int heaviest = findHeaviestKeyGroup(bundle);
+        boolean isPartitionHot =
+                computeLoad(new Bundle(List.of(), bundle.partitions())) > HOT_PARTITION_RATIO * meanPartitionLoad;
+        return new Move(
+                bundle,
+                new Bundle(
+                        bundle.keyGroups().stream()
+                                .filter(keyGroup -> keyGroup != heaviest)
+                                .toList(),
+                        isPartitionHot ? List.of() : bundle.partitions()));
+    }
+
+    private static Stream<Move> splitOffKeyGroups(Bundle bundle) {
+        return bundle.keyGroups().size() < 2
+                ? Stream.empty()
+                : bundle.keyGroups().stream()
+                        .map(keyGroup -> new Move(bundle, new Bundle(List.of(keyGroup), List.of())));
+    }
+
+    private void applyMove(Move move, int source, int target) {
+        Bundle part = new Bundle(
+                new ArrayList<>(move.part().keyGroups()),
+                new ArrayList<>(move.part().partitions()));
+        move.bundle().keyGroups().removeAll(part.keyGroups());
+        move.bundle().partitions().removeAll(part.partitions());
+        bundlesByTask.get(target).add(part);
+        part.keyGroups().forEach(keyGroup -> layout.keyGroupOwners()[keyGroup] = target);
+        part.partitions().forEach(index -> layout.partitionReaders()[index] = target);
+        taskLoads[source] -= computeLoad(part);
+        taskLoads[target] += computeLoad(part);
+    }
+
+    private int findHeaviestKeyGroup(Bundle bundle) {
+        return Collections.max(
+                bundle.keyGroups(), Comparator.comparingDouble(keyGroup -> profile.keyGroupLoads()[keyGroup]));
+    }
+
+    private double computeLoad(Bundle bundle) {
+        return bundle.keyGroups().stream()
+                        .mapToDouble(keyGroup -> profile.keyGroupLoads()[keyGroup])
+                        .sum()
+                + bundle.partitions().stream()
+                        .mapToDouble(index -> profile.partitionLoads()[index])
+                        .sum();
+    }
+}

@@ -1,0 +1,95 @@
+package io.keylane.engine.worker;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.StorageMessage.ReadRequest;
+import io.keylane.protocol.message.StorageMessage.ScanRequest;
+import io.keylane.protocol.message.StorageMessage.ScanResponse;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.protocol.message.StorageMessage.StageRequest;
+import io.keylane.protocol.message.StorageMessage.StageResponse;
+import io.keylane.protocol.message.StorageMessage.Status;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.protocol.runtime.MessageHandler;
+import io.keylane.protocol.runtime.Transport;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The environment of a warm-up. Only reads of single entries leave the process. Segments are acknowledged and dropped,
+ * and scans find nothing.
+ */
+final class WarmUpEnvironment implements Environment, Transport {
+    private final Environment environment;
+    private final CheckpointId floor;
+    private final BiConsumer<String, StorageMessage> responseHandler;
+
+    /** {@code responseHandler} receives the local responses on the main loop. */
+    WarmUpEnvironment(Environment environment, CheckpointId floor, BiConsumer<String, StorageMessage> responseHandler) {
+        this.environment = environment;
+        this.floor = floor;
+        this.responseHandler = responseHandler;
+    }
+
+    @Override
+    public void sendMessage(String nodeName, Message message) {
+        if (message instanceof ReadRequest read) {
+            // The request's own floor may be a checkpoint of the warm-up, which storage would take for a committed one.
+            environment.getTransport().sendMessage(nodeName, new ReadRequest(read.client(), floor, read.reads()));
+        } else if (message instanceof StageRequest stage) {
+            int[] shards = stage.segments().stream().mapToInt(Segment::shard).toArray();
+            sendResponse(
+                    nodeName,
+                    new StageResponse(stage.client(), stage.requestId(), stage.checkpoint(), Status.OK, shards));
+        } else if (message instanceof ScanRequest scan) {
+            sendResponse(nodeName, new ScanResponse(scan.client(), scan.requestId(), Status.OK, new byte[0], true));
+        }
+    }
+
+    @Override
+    public void setHandler(MessageHandler handler) {
+        throw new IllegalStateException("The worker receives the messages of its warm-up");
+    }
+
+    @Override
+    public void registerEndpoint(NodeEndpoint endpoint) {
+        environment.getTransport().registerEndpoint(endpoint);
+    }
+
+    @Override
+    public Transport getTransport() {
+        return this;
+    }
+
+    @Override
+    public NodeEndpoint getEndpoint() {
+        return environment.getEndpoint();
+    }
+
+    @Override
+    public EventLoop getMainLoop() {
+        return environment.getMainLoop();
+    }
+
+    @Override
+    public EventLoop createLoop(String name) {
+        return environment.createLoop(name);
+    }
+
+    @Override
+    public RandomGenerator createRandom() {
+        return environment.createRandom();
+    }
+
+    @Override
+    public long getEpochMillis() {
+        return environment.getEpochMillis();
+    }
+
+    private void sendResponse(String nodeName, StorageMessage response) {
+        getMainLoop().execute(() -> responseHandler.accept(nodeName, response));
+    }
+}

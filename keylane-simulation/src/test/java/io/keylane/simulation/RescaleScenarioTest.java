@@ -1,0 +1,90 @@
+package io.keylane.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.state.Lifecycle;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.simulation.cluster.ClusterConfiguration;
+import io.keylane.simulation.cluster.Host;
+import io.keylane.simulation.cluster.TestCluster;
+import io.keylane.simulation.cluster.WorkerHost;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RescaleScenarioTest extends Scenario {
+    @Test
+    void joinsAndLeavesWithoutReplayingInput() {
+        startJob();
+        cluster.addWorker().start();
+        cluster.addWorker().start();
+        runUntilNextAttempt();
+        assertThat(cluster.getJobRecord().attempt().workers()).hasSize(4);
+        runWithInput(Duration.ofSeconds(1));
+
+        WorkerHost leaving = cluster.getWorkers().get(0);
+        leaving.terminate(leaving::retire);
+        runWithInputUntil(leaving::isRetired);
+        runWithInput(Duration.ofSeconds(3));
+        cluster.waitUntilCaughtUp();
+
+        assertThat(getAttempt()).isEqualTo(3);
+        assertThat(cluster.getInput().getReplayCount()).isZero();
+    }
+
+    @Test
+    void publishesAllOutputWhenAllWorkersAreTerminated() {
+        startJob();
+        runWithInput(Duration.ofSeconds(1));
+        cluster.getWorkers().forEach(worker -> worker.terminate(() -> {}));
+        runWithInputUntil(() -> cluster.getWorkers().stream().noneMatch(Host::isRunning));
+        assertThat(cluster.getJobRecord().lifecycle().phase()).isEqualTo(Lifecycle.Phase.STOPPED);
+
+        cluster.startHosts();
+        cluster.waitUntilCaughtUp();
+        assertThat(cluster.getInput().getReplayCount()).isZero();
+    }
+
+    @Test
+    void warmsUpOnLiveInputAndSendsOnlyReadsToStorage() {
+        useBalancing(new CoordinatorSettings.Balancing(Duration.ofSeconds(1), 0, 1, 0.15, 1, 1));
+        startJob();
+        runWithInput(Duration.ofSeconds(2));
+        Set<Class<?>> requestTypes = new HashSet<>();
+        cluster.getNetwork().addInterceptor((senderName, receiverName, message) -> {
+            if (senderName.equals("worker-2") && !receiverName.startsWith("coordinator")) {
+                requestTypes.add(message.getClass());
+            }
+            return message;
+        });
+        cluster.addWorker().start();
+
+        runWithInput(Duration.ofMillis(4500));
+        assertThat(getAttempt()).isOne();
+        assertThat(requestTypes).containsExactly(StorageMessage.ReadRequest.class);
+
+        runUntilNextAttempt();
+        cluster.waitUntilCaughtUp();
+        assertThat(cluster.getInput().getReplayCount()).isZero();
+    }
+
+    @Test
+    void changesLayoutForMeasuredLoadWithoutReplayingInput() {
+        useBalancing(new CoordinatorSettings.Balancing(Duration.ofSeconds(2), 1, 0, 0.01, 1000, 1));
+        startJob();
+        int[] evenOwners = cluster.getJobRecord().attempt().keyGroupOwners();
+        runWithInputUntil(() -> !Arrays.equals(cluster.getJobRecord().attempt().keyGroupOwners(), evenOwners));
+        runWithInput(Duration.ofSeconds(1));
+        cluster.waitUntilCaughtUp();
+        assertThat(cluster.getInput().getReplayCount()).isZero();
+    }
+
+    private void useBalancing(CoordinatorSettings.Balancing balancing) {
+        cluster = new TestCluster(
+                new SimulatedCluster(1), ClusterConfiguration.createDefault().withBalancing(balancing));
+    }
+}
