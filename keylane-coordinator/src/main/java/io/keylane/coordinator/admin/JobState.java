@@ -8,7 +8,7 @@ public enum JobState {
     RUNNING,
     /** The attempt has completed a checkpoint, but the oldest open one has timed out. */
     STALLED,
-    /** The attempt has failed or lost a worker, and a new one follows. */
+    /** The attempt has failed, has lost a worker or is handing over, and a new one follows. */
     RESTARTING,
     /** Sources are paused for the last checkpoint. */
     STOPPING,

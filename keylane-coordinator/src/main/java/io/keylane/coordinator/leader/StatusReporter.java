@@ -111,6 +111,7 @@ final class StatusReporter {
         CheckpointTracker tracker = controller.getTracker(job);
         int workerCount = controller.workers.getAdmitted().size();
         AssignedWorker lostWorker = controller.workers.findLostWorker(job.attempt());
+        String handoverCause = controller.scheduler.findHandoverCause(job);
         String delay = shards.withoutQuorumCount() > 0
                 ? "%d shards have fewer than %d available replicas"
                         .formatted(shards.withoutQuorumCount(), Placement.WRITE_QUORUM)
@@ -127,6 +128,8 @@ final class StatusReporter {
                             .formatted(lostWorker.endpoint().name(), workerCount));
         } else if (controller.isStopRequested()) {
             return new Condition(JobState.STOPPING, "Waiting for the last checkpoint and its output");
+        } else if (handoverCause != null) {
+            return new Condition(JobState.RESTARTING, "Handing over at the next checkpoint: " + handoverCause);
         } else if (!job.hasAttemptCompletedCheckpoint() || !tracker.haveAllReported()) {
             return new Condition(JobState.STARTING, "Waiting for a checkpoint: " + delay);
         } else if (tracker.isStalled(job) || shards.withoutQuorumCount() > 0) {
@@ -166,7 +169,10 @@ final class StatusReporter {
             boolean isAlive = session.detector.isAlive();
             if (job == null || index < 0) {
                 String refusal = session.refusal == null ? "" : "Refused: " + session.refusal;
-                statuses.add(new WorkerStatus(session.getName(), isAlive, 0, 0, 0, refusal));
+                boolean isWarmingUp =
+                        job != null && isAlive && controller.scheduler.rescaling.isWarmingUp(session, job);
+                statuses.add(
+                        new WorkerStatus(session.getName(), isAlive, 0, 0, 0, isWarmingUp ? "its warm-up" : refusal));
             } else {
                 WorkerProgress progress =
                         controller.getTracker(job).getWorkers().get(index);
