@@ -4,6 +4,9 @@ Each assumption was taken from Keylane's code and then read against the publishe
 and broker) and Ratis 3.3.0. The file system rows compare the order of calls
 with the rules of POSIX and Linux; the kernel's source was not read.
 
+The two Kafka sections describe `KafkaProducer` and `KafkaConsumer`, which now only the progress reader uses. The batch
+clients that replaced them have their assumptions in [kafka-batches.md](kafka-batches.md).
+
 ## Kafka producer and transactions
 
 | Assumption | Source | Verdict |

@@ -1,5 +1,7 @@
 # Kafka connector
 
+This page is about the first version, on `KafkaConsumer` and `KafkaProducer`. [Batch clients](kafka-batches.md) replaced both.
+
 All numbers: Kafka 4.4.0, one local broker, 16 partitions, JDK 17, on a machine that other builds kept busy. Variants
 alternated, and each list has one figure per run. CPU is that of the client's Java threads.
 

@@ -28,17 +28,11 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
     private static final Map<String, String> CONSUMER_DEFAULTS = Map.of(
             "fetch.min.bytes", "1048576",
             "fetch.max.wait.ms", "20",
-            "fetch.max.bytes", "8388608",
-            "max.poll.records", "4096");
+            "fetch.max.bytes", "8388608");
 
-    /**
-     * A commit flushes at once, so lingering adds no latency. With the default backoff of 100 ms, a transaction that
-     * directly follows another stalls. The numbers are in journal/kafka-connector.md.
-     */
+    /** With the default backoff of 100 ms, a transaction that directly follows another stalls. */
     private static final Map<String, String> PRODUCER_DEFAULTS = Map.of(
-            "linger.ms", "100",
-            "batch.size", "262144",
-            "buffer.memory", "134217728",
+            "batch.size", "1048576",
             "max.request.size", Integer.toString(Limits.MAX_VALUE_BYTES),
             "retry.backoff.ms", "2",
             // As long as delivery.timeout.ms, so that a broker restart needs no takeover (journal/chaos.md).
@@ -63,6 +57,8 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
             "value.serializer", ByteArraySerializer.class.getName());
 
     private static final Set<String> RESERVED_NAMES = Set.of("transactional.id", "group.id", "group.instance.id");
+
+    private static final String INTERCEPTORS_NAME = "interceptor.classes";
 
     ClientProperties(String bootstrapServers, Map<String, String> userProperties) {
         if (bootstrapServers.isBlank()) {
@@ -94,8 +90,7 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
     /** Returns the size of the largest batch that the producer accepts. */
     long computeMaxProducerBytes() {
         Map<String, Object> config = ProducerConfig.configDef().parse(createProducerConfig());
-        return Math.min((Integer) config.getOrDefault(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, 0), (Long)
-                config.getOrDefault(ProducerConfig.BUFFER_MEMORY_CONFIG, 0L));
+        return (Integer) config.getOrDefault(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, 0);
     }
 
     private Map<String, Object> mergeConfig(
@@ -114,6 +109,11 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
                 throw new IllegalArgumentException(
                         "Kafka property %s must not be set: Keylane manages offsets and transactions".formatted(name));
             }
+        }
+        if (!config.getOrDefault(INTERCEPTORS_NAME, "").toString().isBlank()) {
+            throw new IllegalArgumentException(
+                    "Kafka property %s must not be set: Keylane transfers whole batches and calls no interceptor"
+                            .formatted(INTERCEPTORS_NAME));
         }
         requireValue(config, "bootstrap.servers", bootstrapServers);
         requirements.forEach((name, value) -> requireValue(config, name, value));

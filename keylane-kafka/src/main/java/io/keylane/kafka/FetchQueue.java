@@ -1,11 +1,10 @@
 package io.keylane.kafka;
 
+import io.keylane.kafka.client.FetchedRecords;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,17 +13,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class FetchQueue {
     private static final int CAPACITY_BYTES = 8 << 20;
-    private static final int RECORD_OVERHEAD_BYTES = 192;
-    private static final int HEADER_OVERHEAD_BYTES = 64;
+    private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
-    /** Consecutive records of one partition. {@code nextOffset} also covers trailing markers and aborted records; 0 if unknown. */
-    record Batch(int partition, List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {}
-
-    private record Entry(Batch batch, int permitCount) {}
-
-    private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
+    private final Queue<FetchedRecords> entries = new ConcurrentLinkedQueue<>();
     private final Semaphore freeBytes = new Semaphore(CAPACITY_BYTES);
     private final Runnable wakeUp;
+    private volatile int partitionCount;
     private volatile @Nullable RuntimeException failure;
 
     FetchQueue(Runnable wakeUp) {
@@ -32,18 +26,23 @@ final class FetchQueue {
     }
 
     /** Blocks while the queue is full. */
-    void addBatches(List<Batch> batches) throws InterruptedException {
-        for (Batch batch : batches) {
-            int permitCount = (int) Math.min(CAPACITY_BYTES, estimateHeapBytes(batch));
-            if (!freeBytes.tryAcquire(permitCount)) {
+    void addRecords(List<FetchedRecords> results, int newPartitionCount) throws InterruptedException {
+        partitionCount = newPartitionCount;
+        for (FetchedRecords records : results) {
+            if (!freeBytes.tryAcquire(countPermits(records))) {
                 wakeUp.run();
-                freeBytes.acquire(permitCount);
+                freeBytes.acquire(countPermits(records));
             }
-            entries.add(new Entry(batch, permitCount));
+            entries.add(records);
         }
-        if (!batches.isEmpty()) {
+        if (!results.isEmpty()) {
             wakeUp.run();
         }
+    }
+
+    /** Returns the topic's partition count, which is at least as new as the records that were polled; 0 if unknown. */
+    int getPartitionCount() {
+        return partitionCount;
     }
 
     void reportFailure(RuntimeException exception) {
@@ -51,30 +50,20 @@ final class FetchQueue {
         wakeUp.run();
     }
 
-    /** Returns the next batch or null, or throws the fetcher's failure once the queue is empty. */
+    /** Returns the next records or null, or throws the fetcher's failure once the queue is empty. */
     @Nullable
-    Batch pollBatch() {
+    FetchedRecords pollRecords() {
         RuntimeException knownFailure = failure;
-        Entry entry = entries.poll();
-        if (entry != null) {
-            freeBytes.release(entry.permitCount());
-            return entry.batch();
-        }
-        if (knownFailure != null) {
+        FetchedRecords records = entries.poll();
+        if (records != null) {
+            freeBytes.release(countPermits(records));
+        } else if (knownFailure != null) {
             throw knownFailure;
         }
-        return null;
+        return records;
     }
 
-    private static long estimateHeapBytes(Batch batch) {
-        long byteCount = RECORD_OVERHEAD_BYTES;
-        for (ConsumerRecord<byte[], byte[]> record : batch.records()) {
-            byteCount += RECORD_OVERHEAD_BYTES + record.serializedKeySize() + record.serializedValueSize();
-            for (Header header : record.headers().toArray()) {
-                byte[] value = header.value();
-                byteCount += HEADER_OVERHEAD_BYTES + (value == null ? 0 : value.length);
-            }
-        }
-        return byteCount;
+    private static int countPermits(FetchedRecords records) {
+        return Math.min(CAPACITY_BYTES - ENTRY_OVERHEAD_BYTES, records.getByteCount()) + ENTRY_OVERHEAD_BYTES;
     }
 }

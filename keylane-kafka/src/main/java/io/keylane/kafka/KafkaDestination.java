@@ -2,6 +2,7 @@ package io.keylane.kafka;
 
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamWriter;
+import io.keylane.kafka.client.BatchProducer;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.jspecify.annotations.Nullable;
 
 /** The output side of a {@link KafkaCluster}. The first sink that opens checks the topics of all, with one client. */
@@ -53,9 +54,9 @@ final class KafkaDestination implements Destination {
 
     /** Loads the classes of the producer and the consumer now, while the worker's start delays no running job. */
     private void warmUpClients() {
-        try (var producer = new KafkaProducer<byte[], byte[]>(properties.createProducerConfig())) {
-            producer.partitionsFor(progressTopic);
-        }
+        Map<String, Object> config = properties.createProducerConfig();
+        config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "unused");
+        new BatchProducer(new ProducerConfig(config)).close();
         new ProgressLog(properties, progressTopic, "").fetchOnce();
     }
 

@@ -2,16 +2,17 @@ package io.keylane.kafka;
 
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
-import java.util.List;
+import io.keylane.kafka.client.FetchedRecords;
+import io.keylane.kafka.client.RecordCursor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The task thread's side of a source. It never calls the Kafka client, so it never blocks. */
+/** The task thread's side of a source. It decodes records but does no I/O, so it never blocks. */
 final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> {
     private final FetchQueue queue;
     private final Thread fetcherThread;
-    private FetchQueue.@Nullable Batch currentBatch;
-    private int nextIndex;
+    private final RecordCursor cursor = new RecordCursor();
+    private @Nullable FetchedRecords currentRecords;
 
     KafkaReader(FetchQueue queue, Thread fetcherThread) {
         this.queue = queue;
@@ -22,22 +23,17 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     public int pollRecords(SourceOutput<ConsumerRecord<byte[], byte[]>> output, int maxRecordCount) {
         int recordCount = 0;
         while (recordCount < maxRecordCount) {
-            FetchQueue.Batch batch = currentBatch == null ? queue.pollBatch() : currentBatch;
-            if (batch == null) {
+            FetchedRecords records = currentRecords == null ? openNextRecords(output) : currentRecords;
+            if (records == null) {
                 break;
             }
-            currentBatch = batch;
-            List<ConsumerRecord<byte[], byte[]>> records = batch.records();
-            for (; nextIndex < records.size() && recordCount < maxRecordCount; recordCount++) {
-                ConsumerRecord<byte[], byte[]> record = records.get(nextIndex++);
-                output.emitRecord(batch.partition(), record.offset(), record);
-            }
-            if (nextIndex == records.size()) {
-                if (records.isEmpty() || records.get(nextIndex - 1).offset() + 1 < batch.nextOffset()) {
-                    output.advanceOffset(batch.partition(), batch.nextOffset());
-                }
-                currentBatch = null;
-                nextIndex = 0;
+            ConsumerRecord<byte[], byte[]> record = cursor.readRecord();
+            if (record == null) {
+                output.advanceOffset(records.getPartition().partition(), records.getNextOffset());
+                currentRecords = null;
+            } else {
+                output.emitRecord(record.partition(), record.offset(), record);
+                recordCount++;
             }
         }
         return recordCount;
@@ -46,5 +42,15 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     @Override
     public void close() {
         fetcherThread.interrupt();
+        cursor.close();
+    }
+
+    private @Nullable FetchedRecords openNextRecords(SourceOutput<?> output) {
+        currentRecords = queue.pollRecords();
+        if (currentRecords != null) {
+            output.reportPartitionCount(queue.getPartitionCount());
+            cursor.openRecords(currentRecords);
+        }
+        return currentRecords;
     }
 }

@@ -3,13 +3,10 @@ package io.keylane.kafka;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamWriter;
-import java.time.Duration;
+import io.keylane.kafka.client.BatchProducer;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -22,11 +19,11 @@ import org.jspecify.annotations.Nullable;
  * writer's fencing decides the open transaction, and the progress record tells it the outcome.
  */
 final class KafkaStreamWriter implements StreamWriter {
-    private final Producer<byte[], byte[]> producer;
+    private final BatchProducer producer;
     private final ProgressLog progressLog;
     private final RecordDecoder decoder = new RecordDecoder();
 
-    private KafkaStreamWriter(Producer<byte[], byte[]> producer, ProgressLog progressLog) {
+    private KafkaStreamWriter(BatchProducer producer, ProgressLog progressLog) {
         this.producer = producer;
         this.progressLog = progressLog;
     }
@@ -36,9 +33,9 @@ final class KafkaStreamWriter implements StreamWriter {
             ClientProperties properties, String transactionalId, ProgressLog progressLog, List<String> topics) {
         Map<String, Object> config = properties.createProducerConfig();
         config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
-        KafkaStreamWriter writer = new KafkaStreamWriter(new KafkaProducer<>(config), progressLog);
+        KafkaStreamWriter writer = new KafkaStreamWriter(new BatchProducer(new ProducerConfig(config)), progressLog);
         try (AdminSession session = new AdminSession(properties)) {
-            writer.producer.initTransactions();
+            writer.producer.fenceProducers(topics);
             HangingTransactions.checkLastTransaction(session, transactionalId, topics);
             return writer;
         } catch (RuntimeException exception) {
@@ -57,29 +54,28 @@ final class KafkaStreamWriter implements StreamWriter {
     }
 
     @Override
-    public void publishRecords(EncodedRecords records, byte[] progress) {
+    public synchronized void publishRecords(EncodedRecords records, byte[] progress) {
         try {
-            producer.beginTransaction();
-            records.forEachRecord(reader -> sendRecord(decoder.decodeRecord(reader)));
-            sendRecord(progressLog.createRecord(progress));
+            records.forEachRecord(reader -> decoder.appendRecord(reader, producer));
+            progressLog.appendProgress(progress, producer);
             producer.commitTransaction();
         } catch (KafkaException exception) {
             throw classifyFailure(exception);
         }
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // commitTransaction throws if any send of its transaction failed.
-    private void sendRecord(ProducerRecord<byte[], byte[]> record) {
-        producer.send(record);
-    }
-
     @Override
     public void close() {
         progressLog.cancelReads();
-        // Even with a zero timeout, the producer waits for its sender thread, which may be in a DNS lookup.
-        Thread closingThread = new Thread(() -> producer.close(Duration.ZERO), "kafka-producer-close");
+        producer.cancelCalls();
+        // A cancelled call may still be in a DNS lookup.
+        Thread closingThread = new Thread(this::closeProducer, "kafka-producer-close");
         closingThread.setDaemon(true);
         closingThread.start();
+    }
+
+    private synchronized void closeProducer() {
+        producer.close();
     }
 
     /** Returns a {@link ConnectorException} if a restart would fail in the same way. */

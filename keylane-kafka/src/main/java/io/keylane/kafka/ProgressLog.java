@@ -1,5 +1,8 @@
 package io.keylane.kafka;
 
+import io.keylane.kafka.client.BatchProducer;
+import io.keylane.kafka.client.OutputRecord;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -12,7 +15,6 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +39,15 @@ final class ProgressLog {
         this.key = transactionalId.getBytes(StandardCharsets.UTF_8);
     }
 
-    ProducerRecord<byte[], byte[]> createRecord(byte[] progress) {
-        return new ProducerRecord<>(partition.topic(), partition.partition(), key, progress);
+    void appendProgress(byte[] progress, BatchProducer producer) {
+        OutputRecord record = new OutputRecord();
+        record.resetRecord(ByteBuffer.allocate(key.length + progress.length)
+                .put(key)
+                .put(progress)
+                .array());
+        record.setKey(0, key.length);
+        record.setValue(key.length, progress.length);
+        producer.appendRecord(partition.topic(), partition.partition(), record);
     }
 
     /**

@@ -2,43 +2,40 @@ package io.keylane.kafka;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.kafka.client.BatchProducer;
+import io.keylane.kafka.client.OutputRecord;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 
 /** Reads what {@link KafkaRecordWriter} stored. Not thread-safe. */
 final class RecordDecoder {
-    // The producer hashes the topic name several times per record, so consecutive records share one String.
+    private final OutputRecord record = new OutputRecord();
+
+    // Consecutive records of a topic share one String.
     private byte[] topicBytes = new byte[0];
     private String topic = "";
 
-    ProducerRecord<byte[], byte[]> decodeRecord(ByteReader reader) {
+    void appendRecord(ByteReader reader, BatchProducer producer) {
         byte version = reader.readByte();
         if (version != KafkaRecordWriter.FORMAT_VERSION) {
             throw new MalformedBytesException("Stored Kafka record has formatVersion=%d, expected %d"
                     .formatted(version, KafkaRecordWriter.FORMAT_VERSION));
         }
         readTopic(reader);
-        byte[] key = null;
-        byte[] value = null;
-        List<Header> headers = null;
+        record.resetRecord(reader.getArray());
         while (reader.getRemainingBytes() > 0) {
             byte tag = reader.readByte();
+            int length = reader.readVarInt();
             switch (tag) {
-                case KafkaRecordWriter.KEY_TAG -> key = reader.readSizedBytes();
-                case KafkaRecordWriter.VALUE_TAG -> value = reader.readSizedBytes();
-                case KafkaRecordWriter.HEADER_TAG -> {
-                    headers = headers == null ? new ArrayList<>() : headers;
-                    headers.add(new RecordHeader(reader.readString(), reader.readSizedBytes()));
-                }
+                case KafkaRecordWriter.KEY_TAG -> record.setKey(reader.skipBytes(length), length);
+                case KafkaRecordWriter.VALUE_TAG -> record.setValue(reader.skipBytes(length), length);
+                case KafkaRecordWriter.HEADER_TAG ->
+                    record.addHeader(new RecordHeader(reader.readUtf8(length), reader.readSizedBytes()));
                 default -> throw new MalformedBytesException("Stored Kafka record has an unknown tag=" + tag);
             }
         }
-        return new ProducerRecord<>(topic, null, key, value, headers);
+        producer.appendRecord(topic, record);
     }
 
     private void readTopic(ByteReader reader) {

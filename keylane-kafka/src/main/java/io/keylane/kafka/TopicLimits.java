@@ -16,7 +16,7 @@ record TopicLimits(String topic, long maxBatchBytes, boolean isCompacted) {
         long maxRecordBytes = maxBatchBytes - maxBatchBytes / EXPANSION_DIVISOR - BATCH_OVERHEAD_BYTES;
         if (record.getRecordBytes() > maxRecordBytes) {
             throw new IllegalArgumentException(("A record for Kafka topic '%s' has recordBytes=%d, but"
-                            + " max.message.bytes, max.request.size and buffer.memory allow at most %d")
+                            + " max.message.bytes and max.request.size allow at most %d")
                     .formatted(topic, record.getRecordBytes(), maxRecordBytes));
         }
         if (isCompacted && !record.hasKey()) {

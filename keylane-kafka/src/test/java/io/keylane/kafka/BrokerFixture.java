@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 abstract class BrokerFixture {
     static TestBroker broker;
+    private static int topicCount;
 
     String topic;
     KafkaCluster cluster;
@@ -31,7 +32,7 @@ abstract class BrokerFixture {
 
     @BeforeEach
     void createTopic(TestInfo test) {
-        topic = test.getTestMethod().orElseThrow().getName();
+        topic = test.getTestMethod().orElseThrow().getName() + ++topicCount;
         broker.createTopic(topic, Map.of());
         cluster = createClusterBuilder(broker.getAddress()).build();
         source = KafkaSource.builder(cluster, topic).build();

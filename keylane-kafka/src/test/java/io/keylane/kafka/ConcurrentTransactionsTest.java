@@ -3,8 +3,6 @@ package io.keylane.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.connector.StreamWriter;
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.api.serialization.ByteWriter;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,33 +36,23 @@ class ConcurrentTransactionsTest {
 
             try (StreamWriter writer = sink.getDestination().openStream("job", 0)) {
                 while (expectedValues.size() < MIN_TRANSACTION_COUNT * RECORDS_PER_TRANSACTION
-                        || !hasBrokerReturned("CONCURRENT_TRANSACTIONS")
-                        || !hasBrokerReturned("OUT_OF_ORDER_SEQUENCE_NUMBER")) {
+                        || !hasBrokerReturned("CONCURRENT_TRANSACTIONS")) {
                     List<String> values = IntStream.range(0, RECORDS_PER_TRANSACTION)
                             .mapToObj(index -> Integer.toString(expectedValues.size() + index))
                             .toList();
-                    publishValues(sink, writer, values);
+                    TestOutput.publishRecords(sink, writer, values);
                     expectedValues.addAll(values);
                 }
-                publishValues(sink, writer, List.of("last"));
+                TestOutput.publishRecords(sink, writer, List.of("last"));
                 expectedValues.add("last");
             }
 
+            assertThat(hasBrokerReturned("OUT_OF_ORDER_SEQUENCE_NUMBER")).isFalse();
             KafkaSource source = KafkaSource.builder(cluster, "output").build();
             try (TestReader reader = new TestReader(source, source.discoverPartitions())) {
                 assertThat(reader.readThrough("last")).isEqualTo(expectedValues);
             }
         }
-    }
-
-    private static void publishValues(KafkaSink<String> sink, StreamWriter writer, List<String> values) {
-        writer.publishRecords(
-                consumer -> values.forEach(value -> {
-                    ByteWriter bytes = new ByteWriter();
-                    sink.encodeRecord(value, bytes);
-                    consumer.accept(new ByteReader(bytes.toByteArray()));
-                }),
-                new byte[1]);
     }
 
     /** The broker registers an error's meter when it first returns that error. */

@@ -22,6 +22,7 @@ class KafkaClusterTest {
         "producer.acks, 1",
         "transactional.id, mine",
         "group.id, mine",
+        "consumer.interceptor.classes, com.example.Tracer",
         "linger.ms, soon"
     })
     void refusesUnsafeOrInvalidProperty(String name, String value) {

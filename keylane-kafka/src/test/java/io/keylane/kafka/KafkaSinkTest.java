@@ -22,6 +22,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,7 +110,7 @@ class KafkaSinkTest extends BrokerFixture {
     void commitsOnceWhenResponseIsLost() throws Exception {
         sink = openSink(createClusterBuilder(broker.getProxy().getAddress()).build(), topic);
         try (StreamWriter writer = openStream(0)) {
-            var interception = broker.getProxy().holdNextCommit();
+            var interception = broker.getProxy().holdNextRequest(ApiKeys.END_TXN);
             var publication = CompletableFuture.runAsync(() -> publishValues(writer, 1, "a"));
             interception.get().deliverRequest();
             interception.get().client().close();
@@ -119,12 +120,38 @@ class KafkaSinkTest extends BrokerFixture {
     }
 
     @Test
+    void writesBatchOnceWhenResponseIsLost() throws Exception {
+        sink = openSink(createClusterBuilder(broker.getProxy().getAddress()).build(), topic);
+        try (StreamWriter writer = openStream(0)) {
+            var interception = broker.getProxy().holdNextRequest(ApiKeys.PRODUCE);
+            var publication = CompletableFuture.runAsync(() -> publishValues(writer, 1, "a", "b"));
+            interception.get().deliverRequest();
+            interception.get().client().close();
+            publication.get();
+            assertVisibleOutput(writer, "a", "b");
+        }
+    }
+
+    @Test
+    void ignoresBatchThatArrivesAfterItsTransaction() throws Exception {
+        sink = openSink(createClusterBuilder(broker.getProxy().getAddress()).build(), topic);
+        try (StreamWriter writer = openStream(0)) {
+            var interception = broker.getProxy().holdNextRequest(ApiKeys.PRODUCE);
+            var publication = CompletableFuture.runAsync(() -> publishValues(writer, 1, "a"));
+            interception.get().client().close();
+            publication.get();
+            interception.get().deliverRequest();
+            assertVisibleOutput(writer, "a");
+        }
+    }
+
+    @Test
     void ignoresCommitThatArrivesAfterTakeover() throws Exception {
         sink = openSink(createClusterBuilder(broker.getProxy().getAddress()).build(), topic);
         StreamWriter former = openStream(0);
-        var interception = broker.getProxy().holdNextCommit();
+        var interception = broker.getProxy().holdNextRequest(ApiKeys.END_TXN);
         var publication = CompletableFuture.runAsync(() -> publishValues(former, 1, "stale"));
-        CommitProxy.HeldCommit commit = interception.get();
+        RequestProxy.HeldRequest commit = interception.get();
         former.close();
         assertThatThrownBy(publication::get).hasCauseInstanceOf(KafkaException.class);
         try (StreamWriter current = openStream(0)) {
@@ -227,15 +254,7 @@ class KafkaSinkTest extends BrokerFixture {
     }
 
     private void publishValues(StreamWriter writer, int progress, String... values) {
-        writer.publishRecords(
-                consumer -> {
-                    for (String value : values) {
-                        ByteWriter bytes = new ByteWriter();
-                        sink.encodeRecord(value, bytes);
-                        consumer.accept(new ByteReader(bytes.toByteArray()));
-                    }
-                },
-                new byte[] {(byte) progress});
+        TestOutput.publishRecords(sink, writer, List.of(values), progress);
     }
 
     /** Publishes a last value, and checks that exactly {@code expectedValues} are visible before it. */

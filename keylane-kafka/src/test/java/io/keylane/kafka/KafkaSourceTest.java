@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -122,14 +123,20 @@ class KafkaSourceTest extends BrokerFixture {
     }
 
     @Test
-    void readsRecordsWhenInterceptorOmitsNextOffsets() throws Exception {
-        produceTransaction(true, "a", "b");
-        KafkaCluster intercepted = createClusterBuilder(broker.getAddress())
-                .setProperty("consumer.interceptor.classes", CopyingInterceptor.class.getName())
-                .build();
-        source = KafkaSource.builder(intercepted, topic).build();
-        try (TestReader reader = openReader()) {
-            assertThat(reader.readThrough("b")).containsExactly("a", "b");
+    void reportsAddedPartitionBeforeLaterRecords() throws Exception {
+        produceTransaction(true, "a");
+        try (TestReader reader = openReader();
+                var producer = broker.openProducer("other");
+                AdminSession session = broker.openAdmin()) {
+            reader.readThrough("a");
+            session.sendRequest(admin -> admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2)))
+                    .all());
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(topic, 1, null, "unread")).get();
+            producer.send(new ProducerRecord<>(topic, 0, null, "b")).get();
+            producer.commitTransaction();
+            reader.readThrough("b");
+            assertThat(reader.partitionCountsAtRecords).containsExactly(1, 2);
         }
     }
 

@@ -20,7 +20,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
 
-/** A real Kafka broker in the test's JVM. It has a second listener that clients reach through a {@link CommitProxy}. */
+/** A real Kafka broker in the test's JVM. It has a second listener that clients reach through a {@link RequestProxy}. */
 final class TestBroker implements AutoCloseable {
     private static final TestPorts PORTS = new TestPorts(14_000);
 
@@ -29,7 +29,7 @@ final class TestBroker implements AutoCloseable {
     private final Properties properties = new Properties();
     private final String address = findFreeAddress();
     private final String controllerAddress;
-    private final CommitProxy proxy;
+    private final RequestProxy proxy;
     private KafkaRaftServer server;
 
     /** Starts a new cluster if {@code controller} is null, and otherwise joins its cluster. */
@@ -38,11 +38,10 @@ final class TestBroker implements AutoCloseable {
     }
 
     TestBroker(Path directory, TestBroker controller, Map<String, String> extraProperties) throws IOException {
-        properties.putAll(extraProperties);
         boolean isController = controller == null;
         controllerAddress = isController ? findFreeAddress() : controller.controllerAddress;
         String proxiedAddress = findFreeAddress();
-        proxy = new CommitProxy(Integer.parseInt(proxiedAddress.substring(proxiedAddress.indexOf(':') + 1)));
+        proxy = new RequestProxy(Integer.parseInt(proxiedAddress.substring(proxiedAddress.indexOf(':') + 1)));
         properties.put("process.roles", isController ? "broker,controller" : "broker");
         properties.put("node.id", isController ? "1" : "2");
         properties.put("controller.quorum.voters", "1@" + controllerAddress);
@@ -61,6 +60,7 @@ final class TestBroker implements AutoCloseable {
         properties.put("transaction.state.log.replication.factor", "1");
         properties.put("transaction.state.log.min.isr", "1");
         properties.put("transaction.state.log.num.partitions", "1");
+        properties.putAll(extraProperties);
         Path configFile = directory.resolve("server.properties");
         try (Writer writer = Files.newBufferedWriter(configFile)) {
             properties.store(writer, null);
@@ -89,7 +89,7 @@ final class TestBroker implements AutoCloseable {
         return address;
     }
 
-    CommitProxy getProxy() {
+    RequestProxy getProxy() {
         return proxy;
     }
 

@@ -17,7 +17,9 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     private final Semaphore wakeUps = new Semaphore(0);
     private final SourceReader<ConsumerRecord<byte[], byte[]>> reader;
     final List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    final List<Integer> partitionCountsAtRecords = new ArrayList<>();
     long nextOffset;
+    private int partitionCount;
 
     TestReader(KafkaSource source, List<PartitionOffset> partitions) {
         reader = source.openReader(partitions, wakeUps::release);
@@ -44,6 +46,7 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     @Override
     public void emitRecord(int partition, long offset, ConsumerRecord<byte[], byte[]> record) {
         records.add(record);
+        partitionCountsAtRecords.add(partitionCount);
         nextOffset = offset + 1;
     }
 
@@ -60,6 +63,11 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     @Override
     public void endPartition(int partition) {
         throw new AssertionError("A Kafka partition never ends");
+    }
+
+    @Override
+    public void reportPartitionCount(int count) {
+        partitionCount = count;
     }
 
     @Override

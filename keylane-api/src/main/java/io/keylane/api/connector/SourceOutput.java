@@ -19,4 +19,10 @@ public interface SourceOutput<T> {
      * covers this call, no reader is opened for it again. The job finishes after all its partitions have ended.
      */
     void endPartition(int partition);
+
+    /**
+     * Reports that the whole source has {@code count} partitions. If the job does not read all of them yet, later records
+     * do not advance the watermark until it does, so that the first records of the new partitions are not late.
+     */
+    default void reportPartitionCount(int count) {}
 }

@@ -10,14 +10,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.protocol.ApiKeys;
 
-/** Forwards Kafka connections to a loopback port, and can hold back one commit request. */
-final class CommitProxy implements AutoCloseable {
+/** Forwards Kafka connections to a loopback port, and can hold back one request. */
+final class RequestProxy implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-    private final AtomicReference<CompletableFuture<HeldCommit>> interception = new AtomicReference<>();
+    private final AtomicReference<CompletableFuture<HeldRequest>> interception = new AtomicReference<>();
     private final int brokerPort;
+    private volatile ApiKeys heldApiKey = ApiKeys.END_TXN;
 
-    /** A commit request that has not reached the broker. Its client still waits for the response. */
-    record HeldCommit(byte[] frame, Socket client, int brokerPort) {
+    /** A request that has not reached the broker. Its client still waits for the response. */
+    record HeldRequest(byte[] frame, Socket client, int brokerPort) {
         /** Sends the request to the broker and discards the response. */
         void deliverRequest() throws IOException {
             try (Socket broker = new Socket(InetAddress.getLoopbackAddress(), brokerPort)) {
@@ -31,7 +32,7 @@ final class CommitProxy implements AutoCloseable {
         void run() throws IOException;
     }
 
-    CommitProxy(int brokerPort) throws IOException {
+    RequestProxy(int brokerPort) throws IOException {
         this.brokerPort = brokerPort;
         startThread(() -> {
             while (true) {
@@ -45,8 +46,9 @@ final class CommitProxy implements AutoCloseable {
         return "127.0.0.1:" + listener.getLocalPort();
     }
 
-    CompletableFuture<HeldCommit> holdNextCommit() {
-        CompletableFuture<HeldCommit> future = new CompletableFuture<>();
+    CompletableFuture<HeldRequest> holdNextRequest(ApiKeys apiKey) {
+        heldApiKey = apiKey;
+        CompletableFuture<HeldRequest> future = new CompletableFuture<>();
         interception.set(future);
         return future;
     }
@@ -61,12 +63,12 @@ final class CommitProxy implements AutoCloseable {
             });
             while (true) {
                 byte[] frame = readFrame(client);
-                boolean isCommit = ByteBuffer.wrap(frame).getShort(Integer.BYTES) == ApiKeys.END_TXN.id;
-                CompletableFuture<HeldCommit> future = isCommit ? interception.getAndSet(null) : null;
+                boolean isHeld = ByteBuffer.wrap(frame).getShort(Integer.BYTES) == heldApiKey.id;
+                CompletableFuture<HeldRequest> future = isHeld ? interception.getAndSet(null) : null;
                 if (future == null) {
                     broker.getOutputStream().write(frame);
                 } else {
-                    future.complete(new HeldCommit(frame, client, brokerPort));
+                    future.complete(new HeldRequest(frame, client, brokerPort));
                 }
             }
         }

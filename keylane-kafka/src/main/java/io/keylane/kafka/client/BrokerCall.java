@@ -1,0 +1,45 @@
+package io.keylane.kafka.client;
+
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.jspecify.annotations.Nullable;
+
+/** One request to one broker. It ends with a response, or without one after a disconnect or {@code request.timeout.ms}. */
+final class BrokerCall {
+    private final Node node;
+    private final AbstractRequest.Builder<?> request;
+    private @Nullable ClientResponse response;
+    private boolean isDone;
+
+    BrokerCall(Node node, AbstractRequest.Builder<?> request) {
+        this.node = node;
+        this.request = request;
+    }
+
+    Node getNode() {
+        return node;
+    }
+
+    AbstractRequest.Builder<?> getRequest() {
+        return request;
+    }
+
+    boolean isDone() {
+        return isDone;
+    }
+
+    void completeCall(@Nullable ClientResponse clientResponse) {
+        response = clientResponse;
+        isDone = true;
+    }
+
+    /** Returns null if the call ended without a response; the broker may have executed it nevertheless. */
+    <T extends AbstractResponse> @Nullable T getResponse(Class<T> type) {
+        if (response != null && response.versionMismatch() != null) {
+            throw response.versionMismatch();
+        }
+        return response == null ? null : type.cast(response.responseBody());
+    }
+}

@@ -1,0 +1,106 @@
+package io.keylane.kafka.client;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/** The committed batches that one response has for one partition, with verified checksums and still compressed. */
+public final class FetchedRecords {
+    private final TopicPartition partition;
+    private final long startOffset;
+    private final int byteCount;
+    private final List<DefaultRecordBatch> batches = new ArrayList<>();
+    private long nextOffset;
+    private int lastLeaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+
+    /** A producer's batches are aborted from a listed first offset up to its next abort marker. */
+    FetchedRecords(TopicPartition partition, long startOffset, FetchResponseData.PartitionData data) {
+        this.partition = partition;
+        this.startOffset = startOffset;
+        byteCount = FetchResponse.recordsSize(data);
+        nextOffset = startOffset;
+        var aborts = new PriorityQueue<>(Comparator.comparingLong(FetchResponseData.AbortedTransaction::firstOffset));
+        if (data.abortedTransactions() != null) {
+            aborts.addAll(data.abortedTransactions());
+        }
+        Set<Long> abortedProducerIds = new HashSet<>();
+        for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
+            batch.ensureValid();
+            while (!aborts.isEmpty() && aborts.element().firstOffset() <= batch.lastOffset()) {
+                abortedProducerIds.add(aborts.remove().producerId());
+            }
+            if (batch.isControlBatch()) {
+                if (isAbortMarker(batch)) {
+                    abortedProducerIds.remove(batch.producerId());
+                }
+            } else if (!batch.isTransactional() || !abortedProducerIds.contains(batch.producerId())) {
+                batches.add(batch instanceof DefaultRecordBatch current ? current : convertLegacyBatch(batch));
+            }
+            nextOffset = Math.max(nextOffset, batch.nextOffset());
+            lastLeaderEpoch = batch.partitionLeaderEpoch();
+        }
+    }
+
+    public TopicPartition getPartition() {
+        return partition;
+    }
+
+    /** Returns the offset after all batches, which include markers and aborted or compacted records. */
+    public long getNextOffset() {
+        return nextOffset;
+    }
+
+    public int getByteCount() {
+        return byteCount;
+    }
+
+    /** Returns the requested offset. The first batch may begin before it. */
+    long getStartOffset() {
+        return startOffset;
+    }
+
+    List<DefaultRecordBatch> getBatches() {
+        return batches;
+    }
+
+    int getLastLeaderEpoch() {
+        return lastLeaderEpoch;
+    }
+
+    /** Compaction may have emptied a control batch. */
+    private static boolean isAbortMarker(RecordBatch batch) {
+        Iterator<Record> records = batch.iterator();
+        return records.hasNext() && ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT;
+    }
+
+    /** Converts a batch that was written before Kafka 0.11. */
+    private static DefaultRecordBatch convertLegacyBatch(RecordBatch batch) {
+        MemoryRecordsBuilder builder = MemoryRecords.builder(
+                ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + batch.sizeInBytes()),
+                RecordBatch.MAGIC_VALUE_V2,
+                Compression.NONE,
+                batch.timestampType() == TimestampType.LOG_APPEND_TIME
+                        ? TimestampType.LOG_APPEND_TIME
+                        : TimestampType.CREATE_TIME,
+                batch.baseOffset(),
+                batch.maxTimestamp());
+        batch.forEach(builder::append);
+        return (DefaultRecordBatch) builder.build().batches().iterator().next();
+    }
+}

@@ -1,0 +1,53 @@
+package io.keylane.kafka.client;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+
+/** A reusable view of one record to produce. Its key and value are ranges of one array. */
+public final class OutputRecord {
+    static final int NULL_LENGTH = -1;
+
+    byte[] array = {};
+    int keyOffset;
+    int keyLength;
+    int valueOffset;
+    int valueLength;
+    final List<Header> headers = new ArrayList<>();
+
+    /** Starts a record without key, value and headers. */
+    public void resetRecord(byte[] newArray) {
+        array = newArray;
+        keyLength = NULL_LENGTH;
+        valueLength = NULL_LENGTH;
+        headers.clear();
+    }
+
+    public void setKey(int offset, int length) {
+        keyOffset = offset;
+        keyLength = length;
+    }
+
+    public void setValue(int offset, int length) {
+        valueOffset = offset;
+        valueLength = length;
+    }
+
+    public void addHeader(Header header) {
+        headers.add(header);
+    }
+
+    byte @Nullable [] copyKey() {
+        return copyRange(keyOffset, keyLength);
+    }
+
+    byte @Nullable [] copyValue() {
+        return copyRange(valueOffset, valueLength);
+    }
+
+    private byte @Nullable [] copyRange(int offset, int length) {
+        return length == NULL_LENGTH ? null : Arrays.copyOfRange(array, offset, offset + length);
+    }
+}

@@ -1,0 +1,183 @@
+package io.keylane.kafka.client;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of the open transaction for one partition, from which it cuts batches in Kafka's format version 2.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>At most one batch is unacknowledged, so batches cannot overtake each other.
+ *   <li>That batch is repeated unchanged, so the broker recognizes a duplicate by its sequence numbers.
+ *   <li>Sequence numbers start at 0 in each transaction, as each has a new producer epoch.
+ * </ul>
+ */
+final class PartitionBuffer {
+    private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+    private static final byte[] EMPTY_HEADER = new byte[HEADER_BYTES];
+
+    /** A record's length, attributes, timestamp delta and offset delta. */
+    private static final int MAX_RECORD_PREFIX_BYTES = 12;
+
+    /** A buffer is released if it is larger than this multiple of the transaction's bytes. */
+    private static final int MAX_CAPACITY_FACTOR = 8;
+
+    private final TopicPartition partition;
+    private final Compression compression;
+    private int maxBatchBytes;
+
+    /** Each record is a 4-byte length, then its key, value and headers in Kafka's format. */
+    private ByteWriter records = new ByteWriter();
+
+    private ByteWriter batchBytes = new ByteWriter();
+    private int acknowledgedBytes;
+    private int nextSequence;
+    private @Nullable MemoryRecords batch;
+    private int batchRecordCount;
+    private int batchEnd;
+
+    PartitionBuffer(TopicPartition partition, Compression compression, int maxBatchBytes) {
+        this.partition = partition;
+        this.compression = compression;
+        this.maxBatchBytes = maxBatchBytes;
+    }
+
+    TopicPartition getPartition() {
+        return partition;
+    }
+
+    void appendRecord(OutputRecord record) {
+        int start = records.getSize();
+        records.writeInt(0);
+        writeField(record.array, record.keyOffset, record.keyLength);
+        writeField(record.array, record.valueOffset, record.valueLength);
+        records.writeSignedVarLong(record.headers.size());
+        for (int index = 0; index < record.headers.size(); index++) {
+            Header header = record.headers.get(index);
+            byte[] name = header.key().getBytes(StandardCharsets.UTF_8);
+            writeField(name, 0, name.length);
+            writeField(header.value(), 0, header.value().length);
+        }
+        ByteBuffer.wrap(records.getArray()).putInt(start, records.getSize() - start - Integer.BYTES);
+    }
+
+    boolean hasUnacknowledgedRecords() {
+        return acknowledgedBytes < records.getSize();
+    }
+
+    /** Returns the first unacknowledged batch. */
+    MemoryRecords getBatch(ProducerIdAndEpoch producer) {
+        if (batch == null) {
+            batch = buildBatch(producer);
+        }
+        return batch;
+    }
+
+    void acknowledgeBatch() {
+        acknowledgedBytes = batchEnd;
+        nextSequence += batchRecordCount;
+        batch = null;
+    }
+
+    /** Halves the size limit after the broker has refused the batch. Returns false if it has only one record. */
+    boolean splitBatch() {
+        maxBatchBytes = batchBytes.getSize() / 2;
+        batch = null;
+        return batchRecordCount > 1;
+    }
+
+    void endTransaction() {
+        if (records.getArray().length / MAX_CAPACITY_FACTOR > Math.max(records.getSize(), HEADER_BYTES)) {
+            records = new ByteWriter();
+            batchBytes = new ByteWriter();
+        }
+        records.truncate(0);
+        acknowledgedBytes = 0;
+        nextSequence = 0;
+    }
+
+    private void writeField(byte[] array, int offset, int length) {
+        records.writeSignedVarLong(length);
+        if (length > 0) {
+            records.writeBytes(array, offset, length);
+        }
+    }
+
+    private MemoryRecords buildBatch(ProducerIdAndEpoch producer) {
+        frameRecords();
+        ByteBuffer buffer = compression.type() == CompressionType.NONE
+                ? ByteBuffer.wrap(batchBytes.getArray(), 0, batchBytes.getSize())
+                : compressRecords();
+        long timestamp = System.currentTimeMillis();
+        DefaultRecordBatch.writeHeader(
+                buffer,
+                /* baseOffset= */ 0,
+                /* lastOffsetDelta= */ batchRecordCount - 1,
+                buffer.limit(),
+                RecordBatch.MAGIC_VALUE_V2,
+                compression.type(),
+                TimestampType.CREATE_TIME,
+                timestamp,
+                timestamp,
+                producer.producerId,
+                producer.epoch,
+                nextSequence,
+                /* isTransactional= */ true,
+                /* isControlBatch= */ false,
+                /* isDeleteHorizonSet= */ false,
+                RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                batchRecordCount);
+        return MemoryRecords.readableRecords(buffer.position(0));
+    }
+
+    /** Writes at least one record behind an empty batch header. */
+    private void frameRecords() {
+        batchBytes.truncate(0);
+        batchBytes.writeBytes(EMPTY_HEADER);
+        batchRecordCount = 0;
+        ByteReader reader =
+                new ByteReader(records.getArray(), acknowledgedBytes, records.getSize() - acknowledgedBytes);
+        while (reader.getRemainingBytes() > 0) {
+            int length = reader.readInt();
+            if (batchRecordCount > 0 && length > maxBatchBytes - batchBytes.getSize() - MAX_RECORD_PREFIX_BYTES) {
+                break;
+            }
+            batchBytes.writeSignedVarLong(2L + ByteUtils.sizeOfVarint(batchRecordCount) + length);
+            batchBytes.writeByte(0); // Attributes.
+            batchBytes.writeByte(0); // Timestamp delta.
+            batchBytes.writeSignedVarLong(batchRecordCount++);
+            batchBytes.writeBytes(records.getArray(), reader.skipBytes(length), length);
+            batchEnd = reader.getPosition();
+        }
+    }
+
+    private ByteBuffer compressRecords() {
+        var output = new ByteBufferOutputStream(HEADER_BYTES + batchBytes.getSize() / 2);
+        output.position(HEADER_BYTES);
+        try (OutputStream stream = compression.wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2)) {
+            stream.write(batchBytes.getArray(), HEADER_BYTES, batchBytes.getSize() - HEADER_BYTES);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return output.buffer().flip();
+    }
+}

@@ -1,0 +1,150 @@
+package io.keylane.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.StreamWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Leader changes among three brokers. Broker 1 is the controller and never stops. */
+@Timeout(120)
+class ReplicatedTopicTest {
+    private static final long POLL_INTERVAL_NANOS = 20_000_000;
+
+    /** A restarted broker cannot register until its former session has expired. */
+    private static final Map<String, String> CONTROLLER_PROPERTIES = Map.of(
+            "replica.selector.class", "org.apache.kafka.common.replica.RackAwareReplicaSelector",
+            "broker.session.timeout.ms", "4000");
+
+    private static TestBroker first;
+    private static TestBroker second;
+    private static TestBroker third;
+
+    @BeforeAll
+    static void startBrokers(@TempDir Path directory) throws IOException {
+        first = new TestBroker(directory.resolve("1"), null, CONTROLLER_PROPERTIES);
+        // The transaction log and the progress topic must be on the broker that stays up.
+        first.openProducer("creates-transaction-log").close();
+        first.createTopic("keylane-progress", Map.of("cleanup.policy", "compact"));
+        second = new TestBroker(directory.resolve("2"), first, Map.of("broker.rack", "near"));
+        third = new TestBroker(directory.resolve("3"), first, Map.of("node.id", "3"));
+    }
+
+    @AfterAll
+    static void stopBrokers() throws IOException {
+        third.close();
+        second.close();
+        first.close();
+    }
+
+    @Test
+    void followsLeaderThroughFailureAndReassignment() throws Exception {
+        try (var topic = new OpenTopic("moving", List.of(2, 3), Map.of())) {
+            topic.transferValue("a");
+            second.stopServer();
+            topic.transferValue("b");
+            second.startServer();
+            var reassignment = Map.of(topic.partition, Optional.of(new NewPartitionReassignment(List.of(1))));
+            topic.session.sendRequest(
+                    admin -> admin.alterPartitionReassignments(reassignment).all());
+            topic.waitUntil(info -> hasLeader(info, 1));
+            assertThat(topic.transferValue("c")).containsExactly("a", "b", "c");
+        }
+    }
+
+    @Test
+    void readsFromFollowerInSameRackUntilItStops() throws Exception {
+        try (var topic = new OpenTopic("nearby", List.of(1, 2), Map.of("consumer.client.rack", "near"))) {
+            topic.transferValue("a");
+            topic.transferValue("b");
+            second.stopServer();
+            assertThat(topic.transferValue("c")).containsExactly("a", "b", "c");
+            second.startServer();
+        }
+    }
+
+    @Test
+    void stopsWhenUncleanElectionTruncatesInput() throws Exception {
+        try (var topic = new OpenTopic("truncated", List.of(2, 3), Map.of())) {
+            topic.transferValue("a");
+            third.stopServer();
+            topic.transferValue("lost");
+            second.stopServer();
+            third.startServer();
+            topic.session.sendRequest(admin -> admin.electLeaders(ElectionType.UNCLEAN, Set.of(topic.partition))
+                    .all());
+            assertThatThrownBy(() -> topic.reader.pollUntil(() -> false))
+                    .isInstanceOf(ConnectorException.class)
+                    .hasMessageContaining("truncation");
+            second.startServer();
+        }
+    }
+
+    private static boolean hasLeader(TopicPartitionInfo info, int nodeId) {
+        Node leader = info.leader();
+        return leader != null && leader.id() == nodeId;
+    }
+
+    /** A topic with one partition, a stream that writes it and a reader. */
+    private static final class OpenTopic implements AutoCloseable {
+        final TopicPartition partition;
+        final AdminSession session = first.openAdmin();
+        final KafkaSink<String> sink;
+        final StreamWriter writer;
+        final TestReader reader;
+
+        OpenTopic(String name, List<Integer> replicas, Map<String, String> properties) {
+            partition = new TopicPartition(name, 0);
+            first.createTopic(new NewTopic(name, Map.of(0, replicas)));
+            waitUntil(info -> hasLeader(info, replicas.get(0)) && info.isr().size() == replicas.size());
+            KafkaCluster cluster = KafkaCluster.builder(first.getAddress())
+                    .setProperties(properties)
+                    .setAllowsUnsafeTopics(true)
+                    .build();
+            sink = KafkaSink.create(cluster, name, (text, record) -> record.writeValue(text));
+            sink.open();
+            writer = sink.getDestination().openStream(name, 0);
+            KafkaSource source = KafkaSource.builder(cluster, name).build();
+            reader = new TestReader(source, source.discoverPartitions());
+        }
+
+        /** Publishes {@code value}, and returns all values that the reader has received with it. */
+        List<String> transferValue(String value) throws InterruptedException {
+            TestOutput.publishRecords(sink, writer, List.of(value));
+            return reader.readThrough(value);
+        }
+
+        void waitUntil(Predicate<TopicPartitionInfo> condition) {
+            while (!condition.test(
+                    session.describeTopic(partition.topic()).partitions().get(0))) {
+                LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+            }
+        }
+
+        @Override
+        public void close() {
+            reader.close();
+            writer.close();
+            session.close();
+        }
+    }
+}
