@@ -10,6 +10,7 @@ import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ final class SourceDriver {
         long offset;
         long watermark;
 
+        /** Whether the source has partitions that this attempt does not read, and whose records must not be late. */
+        boolean isWatermarkHeld;
+
         Partition(SourcePosition start) {
             this.start = start;
             offset = start.offset();
@@ -32,7 +36,9 @@ final class SourceDriver {
 
         /** Only the end of the partition gives it the watermark that stands for that end. */
         void raiseWatermark(long newWatermark) {
-            watermark = Math.max(watermark, Math.min(newWatermark, Timer.END_OF_INPUT_MILLIS - 1));
+            if (!isWatermarkHeld) {
+                watermark = Math.max(watermark, Math.min(newWatermark, Timer.END_OF_INPUT_MILLIS - 1));
+            }
         }
     }
 
@@ -41,6 +47,9 @@ final class SourceDriver {
         final boolean hasEventTime;
         final Output<Object> output;
         final Map<Integer, Partition> partitions = new TreeMap<>();
+
+        /** Over all tasks. */
+        int assignedPartitionCount;
 
         @Nullable
         SourceReader<Object> reader;
@@ -81,6 +90,13 @@ final class SourceDriver {
             selectPartition(partition).watermark = Timer.END_OF_INPUT_MILLIS;
         }
 
+        @Override
+        public void reportPartitionCount(int count) {
+            if (count > assignedPartitionCount) {
+                partitions.values().forEach(state -> state.isWatermarkHeld = true);
+            }
+        }
+
         private Partition selectPartition(int partition) {
             Partition state = currentPartition;
             if (state == null || state.start.partition() != partition) {
@@ -91,7 +107,8 @@ final class SourceDriver {
         }
     }
 
-    private final List<SourcePosition> startPositions;
+    private final int taskIndex;
+    private final List<AssignedPartition> assignedPartitions;
     private final OutboxTarget outboxTarget;
     private final List<Input> inputs = new ArrayList<>();
     private Epoch epoch;
@@ -100,8 +117,10 @@ final class SourceDriver {
     private long recordCount;
     private boolean hasAnyEventTime;
 
-    SourceDriver(List<SourcePosition> startPositions, Epoch firstEpoch, OutboxTarget outboxTarget) {
-        this.startPositions = startPositions;
+    SourceDriver(
+            int taskIndex, List<AssignedPartition> assignedPartitions, Epoch firstEpoch, OutboxTarget outboxTarget) {
+        this.taskIndex = taskIndex;
+        this.assignedPartitions = assignedPartitions;
         this.epoch = firstEpoch;
         this.outboxTarget = outboxTarget;
     }
@@ -109,9 +128,13 @@ final class SourceDriver {
     void addSource(Operation.Read<Object> operation, boolean hasEventTime, Output<Object> output) {
         hasAnyEventTime |= hasEventTime;
         Input input = new Input(operation, hasEventTime, output);
-        for (SourcePosition position : startPositions) {
+        for (AssignedPartition assigned : assignedPartitions) {
+            SourcePosition position = assigned.position();
             if (position.source().equals(operation.name())) {
-                input.partitions.put(position.partition(), new Partition(position));
+                input.assignedPartitionCount++;
+                if (assigned.task() == taskIndex) {
+                    input.partitions.put(position.partition(), new Partition(position));
+                }
             }
         }
         if (!input.partitions.isEmpty()) {

@@ -10,12 +10,10 @@ import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,10 +79,6 @@ public final class Task implements TaskInput {
         int[] shards = IntStream.range(0, owners.length)
                 .filter(shard -> owners[shard] == taskIndex)
                 .toArray();
-        List<SourcePosition> positions = assignment.partitions().stream()
-                .filter(partition -> partition.task() == taskIndex)
-                .map(ControlMessage.AssignedPartition::position)
-                .toList();
         OutboxTarget outboxTarget = new OutboxTarget();
         meters = new TaskMeters(registry, taskIndex);
         inputCredits = new InputCredits(assignment.workers().size(), limits.outputCreditBytes() / 16, listener);
@@ -106,7 +100,7 @@ public final class Task implements TaskInput {
         inputs = new ExchangeInput(epochs, executor, router, window, limits.pendingRecordBytes());
         timerAdmission = new TimerAdmission(
                 executor, limits.timersPerEpoch(), MAX_ADMISSIONS_PER_ROUND, budgets::canAdmitNewWork);
-        sources = new SourceDriver(positions, epochs.getOpenEpoch(), outboxTarget);
+        sources = new SourceDriver(taskIndex, assignment.partitions(), epochs.getOpenEpoch(), outboxTarget);
         connectGraph = () -> Pipeline.connectGraph(graph, assignment.catalog(), sources, router, outboxTarget);
     }
 

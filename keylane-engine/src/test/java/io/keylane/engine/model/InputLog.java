@@ -149,6 +149,7 @@ public final class InputLog<T> implements Source<T> {
         public int pollRecords(SourceOutput<T> output, int maxRecordCount) {
             int recordCount = 0;
             firstIndex++;
+            output.reportPartitionCount(partitions.size());
             for (int step = 0; step < offsets.length; step++) {
                 int index = (firstIndex + step) % offsets.length;
                 int partition = partitionIndexes[index];
