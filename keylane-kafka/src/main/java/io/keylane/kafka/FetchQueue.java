@@ -1,42 +1,57 @@
 package io.keylane.kafka;
 
+import io.keylane.kafka.client.FetchTarget;
 import io.keylane.kafka.client.FetchedRecords;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands fetched records from one fetcher thread to one task thread, with one wake-up per fetch. It holds about {@link
- * #CAPACITY_BYTES} of heap; an empty queue admits a fetch of any size.
+ * Hands fetched records from a fetcher thread to one task thread, with one wake-up per response. It exceeds {@link
+ * #CAPACITY_BYTES} by at most one response per broker.
  */
-final class FetchQueue {
+final class FetchQueue implements FetchTarget {
     private static final int CAPACITY_BYTES = 8 << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
     private final Queue<FetchedRecords> entries = new ConcurrentLinkedQueue<>();
-    private final Semaphore freeBytes = new Semaphore(CAPACITY_BYTES);
-    private final Runnable wakeUp;
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final Runnable wakeReader;
+    private boolean hasUnflushedRecords;
     private volatile int partitionCount;
     private volatile @Nullable RuntimeException failure;
 
-    FetchQueue(Runnable wakeUp) {
-        this.wakeUp = wakeUp;
+    FetchQueue(Runnable wakeReader) {
+        this.wakeReader = wakeReader;
     }
 
-    /** Blocks while the queue is full. */
-    void addRecords(List<FetchedRecords> results, int newPartitionCount) throws InterruptedException {
+    @Override
+    public boolean isFull() {
+        return queuedBytes.get() >= CAPACITY_BYTES;
+    }
+
+    @Override
+    public void addRecords(FetchedRecords records, int newPartitionCount) {
         partitionCount = newPartitionCount;
-        for (FetchedRecords records : results) {
-            if (!freeBytes.tryAcquire(countPermits(records))) {
-                wakeUp.run();
-                freeBytes.acquire(countPermits(records));
-            }
-            entries.add(records);
+        queuedBytes.addAndGet(estimateBytes(records));
+        entries.add(records);
+        hasUnflushedRecords = true;
+    }
+
+    @Override
+    public void flushRecords() {
+        if (hasUnflushedRecords) {
+            hasUnflushedRecords = false;
+            wakeReader.run();
         }
-        if (!results.isEmpty()) {
-            wakeUp.run();
+    }
+
+    @Override
+    public void reportFailure(RuntimeException exception) {
+        if (failure == null) {
+            failure = exception;
+            wakeReader.run();
         }
     }
 
@@ -45,25 +60,26 @@ final class FetchQueue {
         return partitionCount;
     }
 
-    void reportFailure(RuntimeException exception) {
-        failure = exception;
-        wakeUp.run();
-    }
-
-    /** Returns the next records or null, or throws the fetcher's failure once the queue is empty. */
+    /**
+     * Returns the next records or null, or throws the fetcher's failure once the queue is empty. {@code wakeFetcher} runs
+     * if the queue ceases to be full.
+     */
     @Nullable
-    FetchedRecords pollRecords() {
+    FetchedRecords pollRecords(Runnable wakeFetcher) {
         RuntimeException knownFailure = failure;
         FetchedRecords records = entries.poll();
         if (records != null) {
-            freeBytes.release(countPermits(records));
+            long oldBytes = queuedBytes.getAndAdd(-estimateBytes(records));
+            if (oldBytes >= CAPACITY_BYTES && oldBytes - estimateBytes(records) < CAPACITY_BYTES) {
+                wakeFetcher.run();
+            }
         } else if (knownFailure != null) {
             throw knownFailure;
         }
         return records;
     }
 
-    private static int countPermits(FetchedRecords records) {
-        return Math.min(CAPACITY_BYTES - ENTRY_OVERHEAD_BYTES, records.getByteCount()) + ENTRY_OVERHEAD_BYTES;
+    private static long estimateBytes(FetchedRecords records) {
+        return (long) records.getByteCount() + ENTRY_OVERHEAD_BYTES;
     }
 }

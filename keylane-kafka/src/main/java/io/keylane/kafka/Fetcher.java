@@ -3,57 +3,122 @@ package io.keylane.kafka;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.kafka.client.BatchConsumer;
-import io.keylane.kafka.client.FetchedRecords;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Owns the consumer of one reader, on its own thread, until that thread is interrupted. */
-final class Fetcher implements Runnable {
+/**
+ * A thread that fetches one topic for all readers in this process, until the last one has left. A request costs more
+ * than its records, so the tasks of a worker share their requests. A request can name a partition only once, so readers
+ * of the same partition get different fetchers.
+ *
+ * <p>Thread ownership: any thread adds and removes readers, under the lock of {@code RUNNING}.
+ */
+final class Fetcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(Fetcher.class);
     private static final long RETRY_BACKOFF_MILLIS = 100;
 
-    private final ClientProperties properties;
-    private final String topic;
-    private final List<PartitionOffset> partitions;
-    private final FetchQueue queue;
+    /** Each task builds its own job graph, so their sources share no object. */
+    private static final List<Fetcher> RUNNING = new ArrayList<>();
 
-    Fetcher(ClientProperties properties, String topic, List<PartitionOffset> partitions, FetchQueue queue) {
-        this.properties = properties;
-        this.topic = topic;
-        this.partitions = partitions;
-        this.queue = queue;
+    /** One incarnation of a topic, and how to reach it. */
+    record Topic(ClientProperties properties, String name, String id) {
+        /** @throws ConnectorException if {@code currentId} is not this topic's id */
+        void checkId(String currentId) {
+            if (!id.equals(currentId)) {
+                throw new ConnectorException(
+                        "Kafka topic '%s' was recreated: it has topicId=%s, but the job's offsets belong to topicId=%s"
+                                .formatted(name, currentId, id));
+            }
+        }
     }
 
-    @Override
-    public void run() {
+    private final Topic topic;
+    private final Thread thread;
+    private final Map<Integer, FetchQueue> queuesByPartition = new HashMap<>();
+    private final Queue<Consumer<BatchConsumer>> pendingChanges = new ConcurrentLinkedQueue<>();
+    private volatile @Nullable BatchConsumer activeConsumer;
+
+    private Fetcher(Topic topic) {
+        this.topic = topic;
+        thread = new Thread(this::runFetcher, "kafka-fetcher-" + topic.name());
+        thread.setDaemon(true);
+    }
+
+    /** Starts to fill {@code queue} from {@code partitions}, and returns the fetcher that does so. */
+    static Fetcher addReader(Topic topic, List<PartitionOffset> partitions, FetchQueue queue) {
+        synchronized (RUNNING) {
+            Fetcher fetcher = RUNNING.stream()
+                    .filter(running -> running.topic.equals(topic)
+                            && partitions.stream()
+                                    .noneMatch(start -> running.queuesByPartition.containsKey(start.partition())))
+                    .findFirst()
+                    .orElseGet(() -> startFetcher(topic));
+            partitions.forEach(start -> fetcher.queuesByPartition.put(start.partition(), queue));
+            fetcher.submitChange(consumer ->
+                    partitions.forEach(start -> consumer.addPartition(start.partition(), start.offset(), queue)));
+            return fetcher;
+        }
+    }
+
+    void removeReader(FetchQueue queue) {
+        synchronized (RUNNING) {
+            queuesByPartition.values().removeIf(queue::equals);
+            submitChange(consumer -> consumer.removeTarget(queue));
+            if (queuesByPartition.isEmpty() && RUNNING.remove(this)) {
+                thread.interrupt();
+            }
+        }
+    }
+
+    void wakeUp() {
+        BatchConsumer consumer = activeConsumer;
+        if (consumer != null) {
+            consumer.wakeUp();
+        }
+    }
+
+    private static Fetcher startFetcher(Topic topic) {
+        Fetcher fetcher = new Fetcher(topic);
+        fetcher.thread.start();
+        RUNNING.add(fetcher);
+        return fetcher;
+    }
+
+    private void submitChange(Consumer<BatchConsumer> change) {
+        pendingChanges.add(change);
+        wakeUp();
+    }
+
+    private void runFetcher() {
         try {
             fetchRecords();
-        } catch (InterruptedException | InterruptException exception) {
-            queue.reportFailure(new IllegalStateException("The reader of topic '" + topic + "' is closed", exception));
         } catch (RuntimeException exception) {
-            queue.reportFailure(exception);
-        } catch (Error error) {
-            queue.reportFailure(new IllegalStateException("The fetcher of topic '" + topic + "' failed", error));
+            failReaders(exception);
+        } catch (InterruptedException | Error exception) {
+            failReaders(new IllegalStateException("The fetcher of topic '" + topic.name() + "' failed", exception));
         }
     }
 
     private void fetchRecords() throws InterruptedException {
-        String topicId = partitions.get(0).identity();
-        checkIdentity(topicId);
-        try (var consumer = new BatchConsumer(
-                new ConsumerConfig(properties.createConsumerConfig()),
-                topic,
-                Uuid.fromString(topicId),
-                partitions.stream().collect(Collectors.toMap(PartitionOffset::partition, PartitionOffset::offset)))) {
+        var config = new ConsumerConfig(topic.properties().createConsumerConfig());
+        try (var consumer = new BatchConsumer(config, topic.name(), Uuid.fromString(topic.id()))) {
+            activeConsumer = consumer;
             while (true) {
-                List<FetchedRecords> records = consumer.pollRecords();
-                queue.addRecords(records, consumer.getPartitionCount());
+                for (var change = pendingChanges.poll(); change != null; change = pendingChanges.poll()) {
+                    change.accept(consumer);
+                }
+                consumer.pollRecords();
                 if (consumer.pollTopicMismatch()) {
                     checkTopicId();
                 }
@@ -61,25 +126,24 @@ final class Fetcher implements Runnable {
         }
     }
 
+    private void failReaders(RuntimeException exception) {
+        List<FetchQueue> queues;
+        synchronized (RUNNING) {
+            RUNNING.remove(this);
+            queues = List.copyOf(queuesByPartition.values());
+        }
+        queues.forEach(queue -> queue.reportFailure(exception));
+    }
+
     /** Asks again, since the metadata of one broker may be stale. */
     private void checkTopicId() throws InterruptedException {
         while (true) {
-            try (AdminSession session = new AdminSession(properties)) {
-                checkIdentity(session.describeTopic(topic).topicId().toString());
+            try (AdminSession session = new AdminSession(topic.properties())) {
+                topic.checkId(session.describeTopic(topic.name()).topicId().toString());
                 return;
             } catch (RetriableException exception) {
-                LOGGER.warn("Waiting for Kafka at {}: {}", properties, exception.getMessage());
+                LOGGER.warn("Waiting for Kafka at {}: {}", topic.properties(), exception.getMessage());
                 Thread.sleep(RETRY_BACKOFF_MILLIS);
-            }
-        }
-    }
-
-    private void checkIdentity(String topicId) {
-        for (PartitionOffset start : partitions) {
-            if (!start.identity().equals(topicId)) {
-                throw new ConnectorException(
-                        "Kafka topic '%s' was recreated: it has topicId=%s, but the job's offsets belong to topicId=%s"
-                                .formatted(topic, topicId, start.identity()));
             }
         }
     }

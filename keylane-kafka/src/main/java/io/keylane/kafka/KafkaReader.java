@@ -9,14 +9,25 @@ import org.jspecify.annotations.Nullable;
 
 /** The task thread's side of a source. It decodes records but does no I/O, so it never blocks. */
 final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> {
+    /** The reader of no partition. */
+    static final class Empty implements SourceReader<ConsumerRecord<byte[], byte[]>> {
+        @Override
+        public int pollRecords(SourceOutput<ConsumerRecord<byte[], byte[]>> output, int maxRecordCount) {
+            return 0;
+        }
+
+        @Override
+        public void close() {}
+    }
+
     private final FetchQueue queue;
-    private final Thread fetcherThread;
+    private final Fetcher fetcher;
     private final RecordCursor cursor = new RecordCursor();
     private @Nullable FetchedRecords currentRecords;
 
-    KafkaReader(FetchQueue queue, Thread fetcherThread) {
+    KafkaReader(FetchQueue queue, Fetcher fetcher) {
         this.queue = queue;
-        this.fetcherThread = fetcherThread;
+        this.fetcher = fetcher;
     }
 
     @Override
@@ -41,12 +52,12 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
 
     @Override
     public void close() {
-        fetcherThread.interrupt();
+        fetcher.removeReader(queue);
         cursor.close();
     }
 
     private @Nullable FetchedRecords openNextRecords(SourceOutput<?> output) {
-        currentRecords = queue.pollRecords();
+        currentRecords = queue.pollRecords(fetcher::wakeUp);
         if (currentRecords != null) {
             output.reportPartitionCount(queue.getPartitionCount());
             cursor.openRecords(currentRecords);

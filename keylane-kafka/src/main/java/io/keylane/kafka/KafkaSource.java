@@ -54,14 +54,14 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     @Override
     public SourceReader<ConsumerRecord<byte[], byte[]>> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
-        FetchQueue queue = new FetchQueue(wakeUp);
-        Thread fetcherThread = new Thread(new Fetcher(properties, topic, List.copyOf(partitions), queue));
-        fetcherThread.setName("kafka-fetcher-" + topic);
-        fetcherThread.setDaemon(true);
-        if (!partitions.isEmpty()) {
-            fetcherThread.start();
+        if (partitions.isEmpty()) {
+            return new KafkaReader.Empty();
         }
-        return new KafkaReader(queue, fetcherThread);
+        var identifiedTopic =
+                new Fetcher.Topic(properties, topic, partitions.get(0).identity());
+        partitions.forEach(offset -> identifiedTopic.checkId(offset.identity()));
+        FetchQueue queue = new FetchQueue(wakeUp);
+        return new KafkaReader(queue, Fetcher.addReader(identifiedTopic, List.copyOf(partitions), queue));
     }
 
     /** Collects the settings of a {@link KafkaSource}. The start position applies only to a new job. */

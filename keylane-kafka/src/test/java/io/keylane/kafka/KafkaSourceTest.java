@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -44,10 +46,7 @@ class KafkaSourceTest extends BrokerFixture {
 
     @Test
     void readsBacklogLargerThanQueue() throws Exception {
-        String[] values = IntStream.range(0, 60)
-                .mapToObj(index -> index + "x".repeat(500_000))
-                .toArray(String[]::new);
-        produceTransaction(true, values);
+        String[] values = produceBacklog();
         try (TestReader reader = openReader()) {
             assertThat(reader.readThrough(values[59]).equals(List.of(values))).isTrue();
         }
@@ -140,6 +139,47 @@ class KafkaSourceTest extends BrokerFixture {
         }
     }
 
+    @Test
+    void servesOtherReadersWhileOneIsFullOrHasFailed() throws Exception {
+        topic += "-shared";
+        broker.createTopic(new NewTopic(topic, 3, (short) 1));
+        source = KafkaSource.builder(cluster, topic).build();
+        List<PartitionOffset> starts = source.discoverPartitions();
+        String[] backlog = produceBacklog();
+        var beyondEnd = new PartitionOffset(2, starts.get(2).identity(), 100);
+        try (TestReader full = new TestReader(source, starts.subList(0, 1));
+                TestReader failed = new TestReader(source, List.of(beyondEnd));
+                var producer = broker.openProducer("other")) {
+            assertReaderStops(failed, "no longer has the next offsets");
+            List<String> expected = new ArrayList<>();
+            while (expected.size() < backlog.length) {
+                expected.add("value-" + expected.size());
+                producer.beginTransaction();
+                producer.send(new ProducerRecord<>(topic, 1, null, expected.get(expected.size() - 1)))
+                        .get();
+                producer.commitTransaction();
+                try (TestReader reopened = new TestReader(source, starts.subList(1, 2))) {
+                    assertThat(reopened.readThrough(expected.get(expected.size() - 1)))
+                            .isEqualTo(expected);
+                }
+            }
+            assertThat(Thread.getAllStackTraces().keySet())
+                    .filteredOn(thread -> thread.getName().equals("kafka-fetcher-" + topic))
+                    .hasSize(1);
+            assertThat(full.readThrough(backlog[backlog.length - 1]).equals(List.of(backlog)))
+                    .isTrue();
+        }
+    }
+
+    /** Writes more bytes to partition 0 than a reader queues. */
+    private String[] produceBacklog() throws ExecutionException, InterruptedException {
+        String[] values = IntStream.range(0, 60)
+                .mapToObj(index -> index + "x".repeat(500_000))
+                .toArray(String[]::new);
+        produceTransaction(true, values);
+        return values;
+    }
+
     private static void assertReaderStops(TestReader reader, String expectedMessage) {
         assertThatThrownBy(() -> reader.pollUntil(() -> false))
                 .isInstanceOf(ConnectorException.class)
@@ -159,7 +199,7 @@ class KafkaSourceTest extends BrokerFixture {
         try (var producer = broker.openProducer(topic)) {
             producer.beginTransaction();
             for (String value : values) {
-                producer.send(new ProducerRecord<>(topic, value)).get();
+                producer.send(new ProducerRecord<>(topic, 0, null, value)).get();
             }
             if (isCommitted) {
                 producer.commitTransaction();

@@ -18,6 +18,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the committed batches of some partitions of one topic, with one request in flight per broker. Requests name
@@ -26,7 +27,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * <p>The consumer of partition 0 asks for the topic's partition count after each response with records of that
  * partition. A partition beyond that count was therefore created after those records were written.
  *
- * <p>Thread ownership: one thread, which an interrupt stops.
+ * <p>Thread ownership: one thread, which an interrupt stops. Any thread may call {@link #wakeUp}.
  */
 public final class BatchConsumer implements AutoCloseable {
     /** The first version with topic ids, of Kafka 3.1. */
@@ -43,35 +44,39 @@ public final class BatchConsumer implements AutoCloseable {
     private int checkedMetadataVersion;
     private int partitionCount;
 
-    public BatchConsumer(ConsumerConfig config, String topic, Uuid topicId, Map<Integer, Long> offsetsByPartition) {
+    public BatchConsumer(ConsumerConfig config, String topic, Uuid topicId) {
         this.config = config;
         this.topic = topic;
         this.topicId = topicId;
         client = new BrokerClient(config);
         client.addTopic(topic);
         checkedMetadataVersion = client.getMetadataVersion();
-        offsetsByPartition.forEach((partition, offset) ->
-                positions.add(new FetchPosition(client, new TopicPartition(topic, partition), offset)));
     }
 
-    /** Waits briefly for responses and returns their records. */
-    public List<FetchedRecords> pollRecords() {
+    /** The partition must not have another target. */
+    public void addPartition(int partition, long offset, FetchTarget target) {
+        positions.add(new FetchPosition(client, new TopicPartition(topic, partition), offset, target));
+    }
+
+    public void removeTarget(FetchTarget target) {
+        positions.removeIf(position -> position.getTarget().equals(target));
+    }
+
+    public void wakeUp() {
+        client.wakeUp();
+    }
+
+    /** Waits briefly for responses, and passes their records to the targets. */
+    public void pollRecords() {
         long delayMillis = startFetches();
         boolean hasResponse = fetchesByNodeId.values().stream().anyMatch(fetch -> fetch.call.isDone());
         client.pollConnections(hasResponse ? 0 : delayMillis);
-        List<FetchedRecords> results = new ArrayList<>();
         for (Fetch fetch : List.copyOf(fetchesByNodeId.values())) {
             if (fetch.call.isDone()) {
                 fetchesByNodeId.remove(fetch.call.getNode().id());
-                completeFetch(fetch, results);
+                completeFetch(fetch);
             }
         }
-        return results;
-    }
-
-    /** Returns the topic's partition count as of the last records of partition 0, or 0 before any. */
-    public int getPartitionCount() {
-        return partitionCount;
     }
 
     /** Returns whether metadata that arrived since the last call lacks the topic, or has another id for it. */
@@ -125,7 +130,7 @@ public final class BatchConsumer implements AutoCloseable {
                 .rackId(config.getString(ConsumerConfig.CLIENT_RACK_CONFIG));
     }
 
-    private void completeFetch(Fetch fetch, List<FetchedRecords> results) {
+    private void completeFetch(Fetch fetch) {
         Map<Integer, FetchResponseData.PartitionData> dataByPartition = new HashMap<>();
         FetchResponse response = fetch.call.getResponse(FetchResponse.class);
         if (response != null) {
@@ -139,16 +144,27 @@ public final class BatchConsumer implements AutoCloseable {
                 && !updatePartitionCount(fetch.call.getNode())) {
             dataByPartition.remove(0);
         }
-        long nowMillis = getMonotonicMillis();
         for (FetchPosition position : fetch.positions) {
-            FetchedRecords records = position.endFetch(
-                    dataByPartition.get(position.getPartition().partition()), nowMillis);
+            if (positions.contains(position)) {
+                deliverRecords(
+                        position, dataByPartition.get(position.getPartition().partition()));
+            }
+        }
+        fetch.positions.forEach(position -> position.getTarget().flushRecords());
+    }
+
+    private void deliverRecords(FetchPosition position, FetchResponseData.@Nullable PartitionData data) {
+        try {
+            FetchedRecords records = position.endFetch(data, getMonotonicMillis());
             if (records != null) {
-                results.add(records);
+                position.getTarget().addRecords(records, partitionCount);
                 // The broker fills a response in request order, so partitions that got nothing come first next time.
                 positions.remove(position);
                 positions.add(position);
             }
+        } catch (RuntimeException exception) {
+            removeTarget(position.getTarget());
+            position.getTarget().reportFailure(exception);
         }
     }
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * The connections to a cluster's brokers, and the metadata of some topics. It has no thread: I/O happens within {@link
  * #pollConnections}.
  *
- * <p>Thread ownership: one thread at a time, except for {@link #cancelCalls}.
+ * <p>Thread ownership: one thread at a time, unless stated.
  */
 final class BrokerClient implements AutoCloseable {
     static final long MAX_POLL_MILLIS = 500;
@@ -151,6 +151,11 @@ final class BrokerClient implements AutoCloseable {
                 millis = TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime())) {
             pollConnections(millis);
         }
+    }
+
+    /** Makes the current or the next poll return at once. Any thread may call it. */
+    void wakeUp() {
+        client.wakeup();
     }
 
     /** Makes the current and each later poll fail. Any thread may call it. */

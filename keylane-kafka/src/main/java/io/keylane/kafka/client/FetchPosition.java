@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class FetchPosition {
     private final BrokerClient client;
     private final TopicPartition partition;
+    private final FetchTarget target;
     private long offset;
 
     /** With it, the broker reports a log that was truncated below {@code offset}, even if it has grown again. */
@@ -28,7 +29,8 @@ final class FetchPosition {
     private int failureCount;
     private long retryMillis = Long.MIN_VALUE;
 
-    FetchPosition(BrokerClient client, TopicPartition partition, long offset) {
+    FetchPosition(BrokerClient client, TopicPartition partition, long offset, FetchTarget target) {
+        this.target = target;
         this.client = client;
         this.partition = partition;
         this.offset = offset;
@@ -36,6 +38,10 @@ final class FetchPosition {
 
     TopicPartition getPartition() {
         return partition;
+    }
+
+    FetchTarget getTarget() {
+        return target;
     }
 
     /** Returns the time until the back-off ends, or {@link Long#MAX_VALUE} if there is none. */
@@ -46,7 +52,7 @@ final class FetchPosition {
     /** Returns the broker to fetch from, or null if the partition cannot be fetched now. */
     @Nullable
     Node findNode(long nowMillis) {
-        if (isInFlight || retryMillis > nowMillis) {
+        if (isInFlight || retryMillis > nowMillis || target.isFull()) {
             return null;
         }
         Node node =
