@@ -15,11 +15,13 @@ public final class DataFile {
     private final StoreDisk disk;
     private final ExtentAllocator allocator = new ExtentAllocator();
     private final Counter readCount;
+    private final Counter deviceReadCount;
     private final Counter readBytes;
 
     public DataFile(StoreDisk disk, MeterRegistry meters) {
         this.disk = disk;
         readCount = meters.counter("keylane.store.disk.reads");
+        deviceReadCount = meters.counter("keylane.store.device.reads");
         readBytes = meters.counter("keylane.store.disk.read.bytes");
     }
 
@@ -78,16 +80,24 @@ public final class DataFile {
         disk.writeData(address, writer.getArray(), 0, writer.getSize());
     }
 
-    public void readBytes(long address, byte[] target, int length) {
-        disk.readData(address, target, 0, length);
-        readCount.increment();
-        readBytes.increment(length);
+    /** Passes each range of {@code batch} to {@code handler}, in any order. */
+    public void readRanges(RangeBatch batch, RangeBatch.Handler handler) {
+        deviceReadCount.increment(disk.readRanges(batch, handler));
+        readCount.increment(batch.getRangeCount());
+        readBytes.increment((double) batch.getByteCount());
+    }
+
+    /** Reads a range of {@code extent} to the start of {@code target}. */
+    public void readBytes(Extent extent, int offset, byte[] target, int length) {
+        RangeBatch batch = new RangeBatch(1);
+        batch.addRange(extent, offset, length);
+        readRanges(batch, (range, rangeLength) -> target);
     }
 
     /** Reads and verifies a range that ends with its checksum. */
     public byte[] readVerifiedBytes(long address, int length, int salt) {
         byte[] bytes = new byte[length];
-        readBytes(address, bytes, length);
+        readBytes(new Extent(address, length), 0, bytes, length);
         Checksums.verifyChecksum(bytes, 0, length, salt, address);
         return bytes;
     }

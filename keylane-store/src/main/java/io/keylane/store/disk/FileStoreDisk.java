@@ -1,6 +1,7 @@
 package io.keylane.store.disk;
 
 import io.keylane.store.StoreException;
+import io.keylane.store.disk.linux.BatchedReads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -24,6 +25,7 @@ public final class FileStoreDisk implements StoreDisk {
     private final Path dataPath;
     private final Path manifestPath;
     private final FileChannel writeChannel;
+    private final @Nullable BatchedReads batchedReads;
     private volatile FileChannel readChannel;
 
     public FileStoreDisk(Path directory) {
@@ -39,6 +41,18 @@ public final class FileStoreDisk implements StoreDisk {
             syncDirectory(Objects.requireNonNullElse(this.directory.getParent(), this.directory));
         } catch (IOException e) {
             throw createFailure("open", e);
+        }
+        batchedReads = BatchedReads.tryOpen(dataPath, this).orElse(null);
+    }
+
+    @Override
+    public int readRanges(RangeBatch batch, RangeBatch.Handler handler) {
+        try {
+            return batchedReads == null
+                    ? StoreDisk.super.readRanges(batch, handler)
+                    : batchedReads.readRanges(batch, handler);
+        } catch (IOException e) {
+            throw createFailure("read", e);
         }
     }
 
@@ -159,7 +173,14 @@ public final class FileStoreDisk implements StoreDisk {
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
+        if (batchedReads != null) {
+            batchedReads.close();
+        }
+        closeChannels();
+    }
+
+    private synchronized void closeChannels() {
         try {
             writeChannel.close();
             readChannel.close();

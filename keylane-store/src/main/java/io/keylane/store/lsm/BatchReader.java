@@ -4,29 +4,24 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.store.ReadBatch;
 import io.keylane.store.memtable.Memtable;
-import io.keylane.store.run.FilterProbes;
-import io.keylane.store.run.Run;
-import io.keylane.store.run.RunFilters;
+import io.keylane.store.run.LookupGroup;
+import io.keylane.store.run.RunGroup;
 import io.keylane.store.run.RunLookups;
-import java.util.Arrays;
 
 /**
  * Looks up the keys of a batch. Each reading thread has its own.
  *
- * <p>A lookup is a chain of about twenty dependent loads that miss the CPU cache. So a group of keys takes each step
- * together, in a short loop whose iterations are independent, and the processor overlaps their misses.
+ * <p>A lookup is a chain of dependent loads that miss the CPU cache. So a group of keys takes each step together, in a
+ * short loop whose iterations are independent, and the processor overlaps their misses. Arrays of references are new
+ * for each group: storing into an old array costs the garbage collector more, and an idle thread must not keep
+ * memtables and filters reachable.
  */
 final class BatchReader {
-    private static final int GROUP_SIZE = 64;
+    /** Blocks are larger than the cells that they yield, so a group may read this many times the bytes it returns. */
+    private static final long BLOCK_BYTES_PER_CELL_BYTE = 4;
 
-    private final long[] hashes = new long[GROUP_SIZE];
-    private final ShardView[] views = new ShardView[GROUP_SIZE];
-
-    /** Bit {@code i} is set if the filter of run {@code i} matches. Runs from the 64th on are not tested in advance. */
-    private final long[] candidateRuns = new long[GROUP_SIZE];
-
-    private final FilterProbes probes = new FilterProbes();
-    private final RunLookups lookups = new RunLookups(GROUP_SIZE);
+    private final LookupGroup keys = new LookupGroup();
+    private final RunLookups runLookups = new RunLookups();
 
     /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
@@ -34,99 +29,96 @@ final class BatchReader {
 
     /** Implements {@link io.keylane.store.StateStore#readCells}. The caller is in a read epoch. */
     int readCells(StoreContext context, ReadBatch batch, int startIndex, int maxBytes, ByteWriter cells) {
-        int startSize = cells.getSize();
-        try {
-            for (int start = startIndex; start < batch.keyCount(); start += GROUP_SIZE) {
-                int count = Math.min(GROUP_SIZE, batch.keyCount() - start);
-                findViews(context, batch, start, count);
-                prefetchMemtableSlots(count);
-                queryFilters(count);
-                locateBlocks(batch, start, count);
-                for (int index = 0; index < count; index++) {
-                    if (!readCell(batch, start, index, cells)) {
+        long endSize = (long) cells.getSize() + maxBytes;
+        for (int start = startIndex; start < batch.keyCount(); ) {
+            try {
+                findCells(context, batch, start, maxBytes);
+                for (int key = 0; key < keys.keyCount; key++) {
+                    if (keys.hasCell(key)) {
+                        keys.copyCell(key, cells);
+                    } else {
                         Entries.writeAbsentCell(cells);
                     }
-                    if (cells.getSize() - startSize >= maxBytes) {
-                        return start + index + 1;
+                    if (cells.getSize() >= endSize) {
+                        return start + key + 1;
                     }
                 }
+                start += keys.keyCount;
+            } finally {
+                keys.clear();
             }
-            return batch.keyCount();
-        } finally {
-            // An idle thread must not keep memtables and filters reachable.
-            Arrays.fill(views, ShardView.EMPTY);
-            lookups.clear();
         }
+        return batch.keyCount();
     }
 
-    private void findViews(StoreContext context, ReadBatch batch, int start, int count) {
-        for (int index = 0; index < count; index++) {
-            Shard shard = context.shards().findShard(batch.shards()[start + index]);
-            views[index] = shard == null ? ShardView.EMPTY : shard.getReadableView();
+    /** Fills {@code keys} with the keys from {@code start} on, at least one, and their cells. */
+    private void findCells(StoreContext context, ReadBatch batch, int start, int maxBytes) {
+        // Groups of equal size avoid a small last one, whose misses would not overlap.
+        int remainingCount = batch.keyCount() - start;
+        int count = (remainingCount - 1) / ((remainingCount - 1) / LookupGroup.MAX_KEY_COUNT + 1) + 1;
+        keys.keyCount = count;
+        keys.keyBytes = batch.keyBytes();
+        System.arraycopy(batch.keyOffsets(), start, keys.keyOffsets, 0, count);
+        System.arraycopy(batch.keyLengths(), start, keys.keyLengths, 0, count);
+        for (int key = 0; key < count; key++) {
+            keys.hashes[key] = context.hasher().hashKey(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]);
         }
-        for (int index = 0; index < count; index++) {
-            hashes[index] = context.hasher()
-                    .hashKey(batch.keyBytes(), batch.keyOffsets()[start + index], batch.keyLengths()[start + index]);
+        ShardView[] views = findViews(context.shards(), batch.shards(), start, count);
+        RunGroup[] groups = new RunGroup[count];
+        for (int key = 0; key < count; key++) {
+            groups[key] = RunGroup.selectGroup(
+                    views[key].runGroups(), keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]);
         }
+        prefetchMemtables(views);
+        readMemtables(views, maxBytes);
+        runLookups.findCells(context.file(), context.indexes(), keys, groups, BLOCK_BYTES_PER_CELL_BYTE * maxBytes);
     }
 
-    private void prefetchMemtableSlots(int count) {
+    private ShardView[] findViews(ShardTable table, long[] shardIds, int start, int count) {
+        Shard[] shards = new Shard[count];
+        for (int key = 0; key < count; key++) {
+            shards[key] = table.findShard(shardIds[start + key]);
+        }
+        ShardView[] views = new ShardView[count];
+        for (int key = 0; key < count; key++) {
+            views[key] = shards[key] == null ? ShardView.EMPTY : shards[key].getReadableView();
+        }
         long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += views[index].memtables().length;
+        for (ShardView view : views) {
+            sum += (long) view.memtables().length + view.runGroups().length;
         }
-        for (int index = 0; index < count; index++) {
-            Memtable[] memtables = views[index].memtables();
-            sum += memtables.length == 0 ? 0 : memtables[0].prefetchIndexHeader();
+        prefetchSink = sum;
+        return views;
+    }
+
+    private void prefetchMemtables(ShardView[] views) {
+        long sum = 0;
+        for (ShardView view : views) {
+            sum += view.memtables().length == 0 ? 0 : view.memtables()[0].prefetchIndexHeader();
         }
-        for (int index = 0; index < count; index++) {
-            for (Memtable memtable : views[index].memtables()) {
-                sum += memtable.prefetchSlot(hashes[index]);
+        for (int key = 0; key < views.length; key++) {
+            for (Memtable memtable : views[key].memtables()) {
+                sum += memtable.prefetchSlot(keys.hashes[key]);
             }
+        }
+        for (int key = 0; key < views.length; key++) {
+            Memtable[] memtables = views[key].memtables();
+            sum += memtables.length == 0 ? 0 : memtables[0].prefetchEntry(keys.hashes[key]);
         }
         prefetchSink = sum;
     }
 
-    private void queryFilters(int count) {
-        RunFilters[] filtersByKey = new RunFilters[count];
-        for (int index = 0; index < count; index++) {
-            filtersByKey[index] = views[index].filters();
-        }
-        prefetchSink = probes.queryFilters(filtersByKey, hashes, candidateRuns);
-    }
-
-    /** Finds each key's block in its newest candidate run, and prefetches its memtable entry. */
-    private void locateBlocks(ReadBatch batch, int start, int count) {
-        lookups.clear();
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            Memtable[] memtables = views[index].memtables();
-            sum += memtables.length == 0 ? 0 : memtables[0].prefetchEntry(hashes[index]);
-            if (candidateRuns[index] != 0) {
-                Run run = views[index].runs()[Long.numberOfTrailingZeros(candidateRuns[index])];
-                lookups.addLookup(index, run, batch.keyOffsets()[start + index], batch.keyLengths()[start + index]);
+    /** Cuts the group short when its cells reach {@code maxBytes}. */
+    private void readMemtables(ShardView[] views, int maxBytes) {
+        for (int key = 0; key < keys.keyCount; key++) {
+            for (Memtable memtable : views[key].memtables()) {
+                if (memtable.readCell(
+                        keys.hashes[key], keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key], keys.cells)) {
+                    keys.finishCell(key);
+                    keys.keyCount = keys.cells.getSize() >= maxBytes ? key + 1 : keys.keyCount;
+                    break;
+                }
             }
         }
-        prefetchSink = sum + lookups.locateBlocks(batch.keyBytes());
-    }
-
-    private boolean readCell(ReadBatch batch, int start, int index, ByteWriter cells) {
-        byte[] keys = batch.keyBytes();
-        int offset = batch.keyOffsets()[start + index];
-        int length = batch.keyLengths()[start + index];
-        for (Memtable memtable : views[index].memtables()) {
-            if (memtable.readCell(hashes[index], keys, offset, length, cells)) {
-                return true;
-            }
-        }
-        Run[] runs = views[index].runs();
-        for (int age = Long.numberOfTrailingZeros(candidateRuns[index]); age < runs.length; age++) {
-            if ((age >= Long.SIZE || ((candidateRuns[index] >>> age) & 1) != 0)
-                    && runs[age].getMissingFilterBits(hashes[index]) == 0
-                    && lookups.readCell(index, runs[age], keys, offset, length, cells)) {
-                return true;
-            }
-        }
-        return false;
     }
 }

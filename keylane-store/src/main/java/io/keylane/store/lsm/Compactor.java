@@ -73,12 +73,7 @@ final class Compactor {
             List<SortedCursor> sources = merge.inputs().stream()
                     .map(run -> run.openCursor(Keys.EMPTY))
                     .toList();
-            long maxEntryCount = merge.inputs().stream()
-                    .mapToLong(run -> run.getStatistics().entryCount())
-                    .sum();
-            installOutput(
-                    merge,
-                    merger.mergeSources(merge.shard(), sources, maxEntryCount, merge.olderRuns(), merge.watermark()));
+            installOutput(merge, merger.mergeSources(merge.shard(), sources, merge.olderRuns(), merge.watermark()));
         } catch (StoreException e) {
             if (!e.isCorruption()) {
                 throw e;

@@ -54,11 +54,7 @@ final class Flusher {
         memtable.prefetchAllEntries();
         List<SortedCursor> sources = List.of(memtable.openCursor(Keys.EMPTY, Keys.EMPTY));
         Run run = merger.mergeSources(
-                shard,
-                sources,
-                memtable.countKeys(),
-                shard.view.runs(),
-                sealed.position().watermark());
+                shard, sources, shard.view.runs(), sealed.position().watermark());
         try (var unused = lock.acquire()) {
             shard.view = shard.view.replaceOldestMemtable(run);
             shard.flushedPosition = sealed.position();

@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.run.RunGroup;
 import io.keylane.store.run.RunStatistics;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +30,7 @@ final class Maintenance {
 
     private void refreshFilters(Shard shard) {
         ShardView view = shard.view;
-        if (!view.filters().isCurrent(view.runs())) {
+        if (!RunGroup.hasCurrentFilters(view.runGroups(), view.runs())) {
             try (var unused = lock.acquire()) {
                 shard.view = new ShardView(shard.view.memtables(), shard.view.runs());
             }

@@ -24,7 +24,7 @@ import java.util.List;
  */
 record Manifest(long hashSeed, List<ShardEntry> shards) {
     private static final int MAGIC = 0x4b4c534d;
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     record ShardEntry(long id, ShardPosition position, List<RunReference> runs) {}
 

@@ -5,20 +5,16 @@ import io.keylane.store.run.RunLayout;
 
 /**
  * Divides a store's memory. Filters may take 50% and indexes 20%; 10% is for buffers, and memtables get the rest. As the
- * data grows, new runs get larger blocks and fewer filter bits, so that their metadata still fits.
+ * data grows, new runs get larger blocks, so that their indexes still fit.
  */
 record MemoryBudget(long totalBytes) {
     private static final long MIN_TOTAL_BYTES = 64 << 10;
     private static final int MIN_BLOCK_BYTES = 1 << 10;
     private static final int MAX_BLOCK_BYTES = 16 << 10;
     private static final int INDEX_BYTES_PER_BLOCK = 20;
-    private static final double MAX_FILTER_BITS_PER_KEY = 14;
 
-    /** New runs aim below the limits, because older runs were planned for less data. */
-    private static final double TARGET_UTILIZATION = 0.8;
-
-    /** What the smaller runs of a typical shard take from the average. */
-    private static final double LARGEST_RUN_PENALTY_BITS = 1.5;
+    /** A node gets the reads of a third of its shards, or half after a failure. The rest is a margin for growth. */
+    private static final double RESIDENT_INDEX_FRACTION = 0.6;
 
     MemoryBudget {
         if (totalBytes < MIN_TOTAL_BYTES) {
@@ -55,16 +51,14 @@ record MemoryBudget(long totalBytes) {
         return new ChunkPool(Integer.highestOneBit((int) chunkBytes));
     }
 
-    /**
-     * Plans a run that holds the fraction {@code shardFraction} of its shard's entries. For given memory, lookups read
-     * the fewest blocks when each run's false positive rate is proportional to its size.
-     */
-    RunLayout planLayout(long storeEntryCount, long storeDataBytes, double shardFraction) {
-        double blockBytes = (double) storeDataBytes * INDEX_BYTES_PER_BLOCK / (TARGET_UTILIZATION * getMaxIndexBytes());
-        double averageBits = TARGET_UTILIZATION * getMaxFilterBytes() * Byte.SIZE / Math.max(1, storeEntryCount);
-        double bits = averageBits - LARGEST_RUN_PENALTY_BITS - Math.log(shardFraction) / Math.pow(Math.log(2), 2);
+    /** Bounds the filters that a run holds before it is registered. */
+    long getMaxNewFilterBytes() {
+        return totalBytes / 64;
+    }
+
+    RunLayout planLayout(long storeDataBytes) {
+        double blockBytes = RESIDENT_INDEX_FRACTION * storeDataBytes * INDEX_BYTES_PER_BLOCK / getMaxIndexBytes();
         return new RunLayout(
-                (int) Math.max(MIN_BLOCK_BYTES, Math.min(MAX_BLOCK_BYTES, blockBytes)),
-                Math.min(MAX_FILTER_BITS_PER_KEY, bits));
+                (int) Math.max(MIN_BLOCK_BYTES, Math.min(MAX_BLOCK_BYTES, blockBytes)), getMaxNewFilterBytes());
     }
 }

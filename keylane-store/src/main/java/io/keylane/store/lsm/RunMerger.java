@@ -4,10 +4,11 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.state.State;
 import io.keylane.store.key.CursorMerger;
 import io.keylane.store.key.SortedCursor;
+import io.keylane.store.run.KeySample;
 import io.keylane.store.run.Run;
-import io.keylane.store.run.RunLayout;
 import io.keylane.store.run.RunWriter;
 import io.micrometer.core.instrument.Counter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class RunMerger {
     private static final int BUFFER_BYTES = 288 << 10;
     private static final int CANCELLATION_CHECK_MASK = 1023;
-    private static final int SAMPLING_INTERVAL = 32;
-    private static final int MAX_SAMPLED_ENTRY_BYTES = 1024;
 
     private final StoreContext context;
     private final Counter writtenBytes;
+    private final LongArrayList hashBuffer = new LongArrayList();
     private ByteWriter buffer = new ByteWriter();
 
     RunMerger(StoreContext context, String meterName) {
@@ -35,12 +35,9 @@ final class RunMerger {
      * @param watermark a watermark that is durable whenever the new run is
      */
     @Nullable
-    Run mergeSources(Shard shard, List<SortedCursor> sources, long maxEntryCount, Run[] olderRuns, long watermark) {
-        long olderEntryCount = Arrays.stream(olderRuns)
-                .mapToLong(run -> run.getStatistics().entryCount())
-                .sum();
-        RunLayout layout = context.runs().planLayout(maxEntryCount, maxEntryCount + olderEntryCount);
-        RunWriter writer = new RunWriter(context.file(), context.indexes(), layout, maxEntryCount, buffer);
+    Run mergeSources(Shard shard, List<SortedCursor> sources, Run[] olderRuns, long watermark) {
+        RunWriter writer =
+                new RunWriter(context.file(), context.indexes(), context.runs().planLayout(), buffer, hashBuffer);
         Run run = null;
         try {
             if (copyEntries(shard, new CursorMerger(sources), writer, olderRuns, watermark)) {
@@ -80,20 +77,23 @@ final class RunMerger {
         long expiry = entry.getExpiry();
         if (!entry.isTombstone() && (expiry > watermark || expiry == State.NO_EXPIRY)) {
             int entryBytes = writer.addEntry(entry, hash, expiry);
-            // A sample of the small entries is enough to estimate how much older data the run overwrites.
-            int weight = entryBytes < MAX_SAMPLED_ENTRY_BYTES ? SAMPLING_INTERVAL : 1;
-            if ((hash & (weight - 1)) == 0 && mayContainKey(olderRuns, hash)) {
+            int weight = KeySample.getWeight(hash, entry.getCellLength());
+            if (weight != 0 && mayContainSampledKey(olderRuns, hash)) {
                 writer.addOverwrittenBytes((long) weight * entryBytes);
             }
-        } else if (mayContainKey(olderRuns, hash)) {
+        } else if (mayContainKey(olderRuns, entry, hash)) {
             // A deleted or expired entry must go on hiding older values of its key.
             writer.addTombstone(entry, hash);
         }
     }
 
-    private static boolean mayContainKey(Run[] runs, long hash) {
+    private static boolean mayContainSampledKey(Run[] runs, long hash) {
+        return Arrays.stream(runs).anyMatch(run -> run.mayContainSampledKey(hash));
+    }
+
+    private static boolean mayContainKey(Run[] runs, SortedCursor entry, long hash) {
         for (Run run : runs) {
-            if (run.getMissingFilterBits(hash) == 0) {
+            if (run.mayContainKey(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength(), hash)) {
                 return true;
             }
         }

@@ -2,25 +2,25 @@ package io.keylane.store.lsm;
 
 import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.Run;
-import io.keylane.store.run.RunFilters;
+import io.keylane.store.run.RunGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable lists of a shard's memtables and runs, newest first. Every memtable is newer than every run. */
-record ShardView(Memtable[] memtables, Run[] runs, RunFilters filters) {
+record ShardView(Memtable[] memtables, Run[] runs, RunGroup[] runGroups) {
     static final ShardView EMPTY = new ShardView(new Memtable[0], new Run[0]);
 
     ShardView(Memtable[] memtables, Run[] runs) {
-        this(memtables, runs, new RunFilters(runs));
+        this(memtables, runs, RunGroup.createGroups(runs));
     }
 
     ShardView addMemtable(Memtable memtable) {
         Memtable[] newMemtables = new Memtable[memtables.length + 1];
         newMemtables[0] = memtable;
         System.arraycopy(memtables, 0, newMemtables, 1, memtables.length);
-        return new ShardView(newMemtables, runs, filters);
+        return new ShardView(newMemtables, runs, runGroups);
     }
 
     /** Replaces the oldest memtable with its run, which is null if no entry remained. */

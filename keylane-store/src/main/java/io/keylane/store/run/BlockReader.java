@@ -31,11 +31,15 @@ final class BlockReader {
 
     /** Reads the table's bytes {@code [start, end)} to the start of the buffer. */
     void readRange(DataFile file, Table table, int start, int end) {
-        int length = end - start;
+        file.readBytes(table, start, prepareBuffer(end - start), end - start);
+    }
+
+    /** Returns the buffer, with room for {@code length} bytes. */
+    byte[] prepareBuffer(int length) {
         if (length > buffer.length || buffer.length > MAX_RETAINED_BYTES) {
             buffer = new byte[length + length / 8];
         }
-        file.readBytes(table.address + start, buffer, length);
+        return buffer;
     }
 
     /** Verifies the table's block {@code [start, end)}, which is at {@code bufferOffset}, and moves before its first entry. */

@@ -26,7 +26,7 @@ public final class IndexCache {
         byte[] index = table.getCachedIndex();
         if (index == null) {
             index = file.readVerifiedBytes(
-                    table.address + table.dataBytes, table.indexBytes, table.getSalt(table.dataBytes));
+                    table.address + table.dataBytes, table.getIndexBytes(), table.getSalt(table.dataBytes));
             addIndex(table, index);
         }
         return index;
@@ -37,7 +37,7 @@ public final class IndexCache {
             return;
         }
         table.cachedIndex = index;
-        residentBytes.addAndGet(table.indexBytes);
+        residentBytes.addAndGet(table.getIndexBytes());
         linkNewest(table);
         while (residentBytes.get() > maxBytes) {
             Table candidate = Objects.requireNonNull(oldest);
@@ -54,7 +54,7 @@ public final class IndexCache {
     synchronized void removeIndex(Table table) {
         if (table.cachedIndex != null) {
             table.cachedIndex = null;
-            residentBytes.addAndGet(-table.indexBytes);
+            residentBytes.addAndGet(-table.getIndexBytes());
             unlinkTable(table);
         }
     }

@@ -6,44 +6,63 @@ import io.keylane.store.key.SortedCursor;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable sorted sequence of one shard's entries. Any thread may read it, until {@link #freeExtents}. */
 public final class Run {
-    /** Approximate heap sizes of the objects of a run and of a table. */
-    private static final int RUN_OBJECT_BYTES = 512;
+    /** Approximate heap sizes of the objects of a run, a table and a section. */
+    private static final int RUN_OBJECT_BYTES = 640;
 
-    private static final int TABLE_OBJECT_BYTES = 72;
+    private static final int TABLE_OBJECT_BYTES = 80;
+    private static final int SECTION_OBJECT_BYTES = 120;
+
+    /** Dropping a tombstone saves about an eighth of what avoiding a block read does. */
+    private static final int MERGE_QUERY_SAMPLING_MASK = 8 * RunGroup.QUERY_SAMPLING_INTERVAL - 1;
 
     private final RunReference reference;
     private final RunDirectory directory;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
-    private volatile BloomFilter filter;
+
+    /** The sections of key class {@code c} are {@code [classStarts[c], classStarts[c + 1])}. */
+    private final int[] classStarts = new int[Section.KEY_CLASS_COUNT + 1];
 
     final DataFile file;
     final IndexCache indexes;
     final Table[] tables;
     final byte[] tableIndex;
+    final Section[] sections;
 
-    Run(DataFile file, IndexCache indexes, RunReference reference, RunDirectory directory, BloomFilter filter) {
+    Run(DataFile file, IndexCache indexes, RunReference reference, RunDirectory directory) {
         this.file = file;
         this.indexes = indexes;
         this.reference = reference;
         this.directory = directory;
-        this.filter = filter;
         tables = directory.tables();
         tableIndex = directory.tableIndex();
+        sections = new Section[directory.sections().size()];
+        long smallFilterAddress = reference.address() + reference.directoryBytes();
+        for (int number = 0; number < sections.length; number++) {
+            Section.Layout layout = directory.sections().get(number);
+            long address = layout.hasOwnExtent() ? layout.address() : smallFilterAddress;
+            smallFilterAddress += layout.hasOwnExtent() ? 0 : layout.getDiskBytes();
+            sections[number] = new Section(layout, address, Section.computeSalt(reference.salt(), number));
+            Arrays.fill(classStarts, layout.keyClass() + 1, classStarts.length, number + 1);
+        }
     }
 
-    /** Opens a run of the manifest, without its filter, and reserves its extents. */
+    /** Opens a run of the manifest, without its filters, and reserves its extents. */
     public static Run openRun(DataFile file, IndexCache indexes, RunReference reference) {
         file.checkRange(reference.address(), reference.directoryBytes());
         byte[] bytes = file.readVerifiedBytes(reference.address(), reference.directoryBytes(), reference.salt());
         RunDirectory directory = RunDirectory.readFrom(new ByteReader(bytes), reference.salt());
         file.reserveExtent(reference.address(), directory.getExtentBytes(reference.directoryBytes()));
         for (Table table : directory.tables()) {
-            file.reserveExtent(table.address, table.getExtentBytes());
+            file.reserveExtent(table.address, table.byteCount);
         }
-        return new Run(file, indexes, reference, directory, BloomFilter.MATCH_ALL);
+        directory.sections().stream()
+                .filter(Section.Layout::hasOwnExtent)
+                .forEach(section -> file.reserveExtent(section.address(), section.getDiskBytes()));
+        return new Run(file, indexes, reference, directory);
     }
 
     public RunReference getReference() {
@@ -54,17 +73,50 @@ public final class Run {
         return directory.statistics();
     }
 
-    /** Returns zero if the run may hold a key with this hash. */
-    public long getMissingFilterBits(long hash) {
-        return filter.getMissingBits(hash);
+    /** For a merge. Returns true also if the key's filter is not in memory. */
+    public boolean mayContainKey(byte[] key, int offset, int length, long hash) {
+        Section section = findSection(key, offset, length);
+        if (section == null) {
+            return false;
+        }
+        if ((hash & MERGE_QUERY_SAMPLING_MASK) == 0) {
+            section.absentQueryCount++;
+        }
+        return BloomFilter.mayContainHash(section.filter, hash);
     }
 
-    BloomFilter getFilter() {
-        return filter;
+    /** Requires a hash that is in the {@link KeySample}. */
+    public boolean mayContainSampledKey(long hash) {
+        return BloomFilter.mayContainHash(directory.sampleFilter(), KeySample.rehash(hash));
+    }
+
+    List<Section> getSections(int keyClass) {
+        return Arrays.asList(sections).subList(classStarts[keyClass], classStarts[keyClass + 1]);
+    }
+
+    boolean hasKeyClass(int keyClass) {
+        return classStarts[keyClass] < classStarts[keyClass + 1];
+    }
+
+    /** Returns the only section that may hold the key, or null if the run has no key of its class. */
+    @Nullable
+    Section findSection(byte[] key, int offset, int length) {
+        int keyClass = Section.getKeyClass(key, offset, length);
+        int first = classStarts[keyClass];
+        int last = classStarts[keyClass + 1] - 1;
+        if (first >= last) {
+            return first == last ? sections[first] : null;
+        }
+        return sections[Math.max(first, SparseIndex.findPart(directory.sectionIndex(), key, offset, length))];
     }
 
     Table findTable(byte[] key, int offset, int length) {
         return tables[SparseIndex.findPart(tableIndex, key, offset, length)];
+    }
+
+    /** Loads what {@link #findTable} reads first. The caller must consume the result. */
+    long prefetchTableIndex() {
+        return (long) tables.length + tableIndex[tableIndex.length / 3] + tableIndex[0];
     }
 
     /** Returns the entries from {@code fromKey} on. */
@@ -73,33 +125,12 @@ public final class Run {
     }
 
     public long getDirectoryMemoryBytes() {
-        return RUN_OBJECT_BYTES + tableIndex.length + (long) TABLE_OBJECT_BYTES * tables.length;
-    }
-
-    /** Returns the memory that the filter needs, whether or not it is loaded. */
-    public long getFilterBytes() {
-        return (long) Long.BYTES * directory.filterWordCount();
-    }
-
-    public boolean isFilterLoaded() {
-        return filter != BloomFilter.MATCH_ALL;
-    }
-
-    public void loadFilter() {
-        filter = BloomFilter.readFrom(
-                file,
-                getFilterAddress(reference),
-                ~reference.salt(),
-                directory.filterWordCount(),
-                directory.filterBitsPerWord());
-    }
-
-    static long getFilterAddress(RunReference reference) {
-        return reference.address() + DataFile.roundToPages(reference.directoryBytes());
-    }
-
-    public void unloadFilter() {
-        filter = BloomFilter.MATCH_ALL;
+        return RUN_OBJECT_BYTES
+                + (long) tableIndex.length
+                + directory.sectionIndex().length
+                + (long) Long.BYTES * directory.sampleFilter().length
+                + (long) TABLE_OBJECT_BYTES * tables.length
+                + (long) SECTION_OBJECT_BYTES * sections.length;
     }
 
     /** A new run has one reference. */
@@ -114,13 +145,25 @@ public final class Run {
 
     public void freeExtents() {
         freeTables(file, indexes, Arrays.asList(tables));
+        freeFilters(file, directory.sections());
         file.freeExtent(reference.address(), directory.getExtentBytes(reference.directoryBytes()));
     }
 
     static void freeTables(DataFile file, IndexCache indexes, List<Table> tables) {
         for (Table table : tables) {
             indexes.removeIndex(table);
-            file.freeExtent(table.address, table.getExtentBytes());
+            file.freeExtent(table.address, table.byteCount);
         }
+    }
+
+    static void freeFilters(DataFile file, List<Section.Layout> sections) {
+        sections.stream()
+                .filter(Section.Layout::hasOwnExtent)
+                .forEach(section -> file.freeExtent(section.address(), section.getDiskBytes()));
+    }
+
+    /** Returns the memory of the filters that are loaded now. */
+    public long getFilterBytes() {
+        return Arrays.stream(sections).mapToLong(Section::getResidentWordCount).sum() * Long.BYTES;
     }
 }

@@ -1,4 +1,9 @@
 package io.keylane.store.run;
 
-/** The memory that a new run may use: smaller blocks need a larger index. Under one bit per key, it has no filter. */
-public record RunLayout(int blockBytes, double filterBitsPerKey) {}
+/**
+ * The memory that a new run may use.
+ *
+ * @param blockBytes smaller blocks need a larger index
+ * @param maxFilterBytes the filters that stay in memory while the run is written; others are loaded later
+ */
+public record RunLayout(int blockBytes, long maxFilterBytes) {}

@@ -1,102 +1,112 @@
 package io.keylane.store.run;
 
-import io.keylane.api.serialization.ByteWriter;
+import io.keylane.store.disk.DataFile;
 import java.util.Objects;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Point lookups in runs. Those of a group of keys can be announced first, so that their index searches overlap their
- * cache misses. Announcing reads nothing from the disk. Not thread-safe.
+ * Looks up a group of keys in their runs, in rounds. A round reads one block for each open key, from the newest run
+ * whose filter matches. Only a false positive needs another round. Not thread-safe.
  */
 public final class RunLookups {
-    private final BlockReader blocks = new BlockReader();
-    private final Lookup[] lookupsByKey;
-    private final Lookup[] announced;
-    private int announcedCount;
+    private final FilterProbes probes = new FilterProbes();
+    private final TableLookups tableLookups = new TableLookups();
 
-    /** One key in one run. {@code block} is meaningful once {@code index} is set. */
-    private static final class Lookup {
-        private @Nullable Run run;
-        private @Nullable Table table;
-        private byte @Nullable [] index;
-        private int block;
-        private int keyOffset;
-        private int keyLength;
-    }
+    /** Bit {@code age} is clear if the filter of that run excludes the key. */
+    private final long[] candidates = new long[LookupGroup.MAX_KEY_COUNT];
 
-    public RunLookups(int maxKeyCount) {
-        lookupsByKey = Stream.generate(Lookup::new).limit(maxKeyCount).toArray(Lookup[]::new);
-        announced = lookupsByKey.clone();
-    }
+    /** For each key, the age of the run that it was last looked up in. */
+    private final int[] ages = new int[LookupGroup.MAX_KEY_COUNT];
 
-    public void addLookup(int keyNumber, Run run, int keyOffset, int keyLength) {
-        Lookup lookup = lookupsByKey[keyNumber];
-        lookup.run = run;
-        lookup.keyOffset = keyOffset;
-        lookup.keyLength = keyLength;
-        announced[announcedCount++] = lookup;
-    }
+    private final int[] openKeys = new int[LookupGroup.MAX_KEY_COUNT];
+    private int nextSampledKey;
 
-    /** Searches the cached indexes for the announced keys. The caller must consume the result. */
-    public long locateBlocks(byte[] keys) {
-        long sum = findTables(keys);
-        for (int number = 0; number < announcedCount; number++) {
-            Lookup lookup = announced[number];
-            lookup.index = Objects.requireNonNull(lookup.table).getCachedIndex();
-            sum += lookup.index == null ? 0 : SparseIndex.getPartCount(lookup.index);
+    /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
+    /**
+     * Finds the cells of the keys that have none yet. A cell may be a tombstone. It cuts {@code keys} short, to at
+     * least one key, rather than hold much more than {@code maxBytes} of blocks and cells.
+     */
+    public void findCells(DataFile file, IndexCache indexes, LookupGroup keys, RunGroup[] groups, long maxBytes) {
+        for (int key = 0; key < keys.keyCount; key++) {
+            groups[key] = keys.hasCell(key) ? RunGroup.EMPTY : groups[key];
+            openKeys[key] = key;
+            ages[key] = -1;
         }
-        for (int number = 0; number < announcedCount; number++) {
-            byte[] index = announced[number].index;
-            sum += index == null ? 0 : SparseIndex.prefetchWords(index);
+        prefetchSink = probes.queryFilters(groups, keys.hashes, keys.keyCount, candidates);
+        int openCount = selectRuns(keys, groups, keys.keyCount);
+        for (; openCount > 0; openCount = selectRuns(keys, groups, openCount)) {
+            Table[] tables = findTables(keys, groups, openCount);
+            tableLookups.findCells(file, indexes, keys, openKeys, tables, maxBytes);
         }
-        for (int number = 0; number < announcedCount; number++) {
-            Lookup lookup = announced[number];
-            if (lookup.index != null) {
-                lookup.block = SparseIndex.findPart(lookup.index, keys, lookup.keyOffset, lookup.keyLength);
-                sum += SparseIndex.getPartOffset(lookup.index, lookup.block);
+        for (; nextSampledKey < keys.keyCount; nextSampledKey += RunGroup.QUERY_SAMPLING_INTERVAL) {
+            int key = nextSampledKey;
+            groups[key].countAbsentQueries(
+                    Math.min(ages[key], groups[key].runs.length),
+                    keys.keyBytes,
+                    keys.keyOffsets[key],
+                    keys.keyLengths[key]);
+        }
+        nextSampledKey -= keys.keyCount;
+    }
+
+    /** Moves each open key that has no cell to its next candidate run, and returns how many have one. */
+    private int selectRuns(LookupGroup keys, RunGroup[] groups, int openCount) {
+        int selectedCount = 0;
+        for (int index = 0; index < openCount && openKeys[index] < keys.keyCount; index++) {
+            int key = openKeys[index];
+            if (!keys.hasCell(key) && selectRun(keys, groups[key], key)) {
+                openKeys[selectedCount++] = key;
             }
         }
-        return sum;
+        return selectedCount;
     }
 
-    private long findTables(byte[] keys) {
+    private boolean selectRun(LookupGroup keys, RunGroup group, int key) {
+        while (true) {
+            int age = ages[key] + 1;
+            if (age < Long.SIZE) {
+                age = Long.numberOfTrailingZeros(candidates[key] & (-1L << age));
+            }
+            ages[key] = age;
+            if (age >= group.filters.length) {
+                return false;
+            }
+            if ((age < Long.SIZE && group.filters[age] != BloomFilter.MATCH_ALL)
+                    || querySection(keys, group.runs[age], key)) {
+                return true;
+            }
+        }
+    }
+
+    private static boolean querySection(LookupGroup keys, Run run, int key) {
+        Section section = run.findSection(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]);
+        return BloomFilter.mayContainHash(Objects.requireNonNull(section).filter, keys.hashes[key]);
+    }
+
+    /** The array is new, because storing a reference into an old array costs the garbage collector more. */
+    private Table[] findTables(LookupGroup keys, RunGroup[] groups, int openCount) {
         long sum = 0;
-        for (int number = 0; number < announcedCount; number++) {
-            Run run = Objects.requireNonNull(announced[number].run);
-            sum += run.tables.length + run.tableIndex[run.tableIndex.length / 3] + run.tableIndex[0];
+        for (int index = 0; index < openCount; index++) {
+            int key = openKeys[index];
+            sum += (long) groups[key].onlyTables.length + groups[key].runs.length;
         }
-        for (int number = 0; number < announcedCount; number++) {
-            Lookup lookup = announced[number];
-            lookup.table = Objects.requireNonNull(lookup.run).findTable(keys, lookup.keyOffset, lookup.keyLength);
+        for (int index = 0; index < openCount; index++) {
+            int key = openKeys[index];
+            if (groups[key].onlyTables[ages[key]] == null) {
+                sum += groups[key].runs[ages[key]].prefetchTableIndex();
+            }
         }
-        return sum;
-    }
-
-    /** Reads one block. Appends the key's cell, which may be a tombstone, and returns whether {@code run} has one. */
-    public boolean readCell(int keyNumber, Run run, byte[] keys, int offset, int length, ByteWriter cells) {
-        Lookup lookup = lookupsByKey[keyNumber];
-        Table table = lookup.table;
-        byte[] index = lookup.index;
-        int block = lookup.block;
-        if (lookup.run != run || table == null || index == null) {
-            table = run.findTable(keys, offset, length);
-            index = run.indexes.getIndex(table);
-            block = SparseIndex.findPart(index, keys, offset, length);
+        prefetchSink = sum;
+        Table[] tables = new Table[openCount];
+        for (int index = 0; index < openCount; index++) {
+            int key = openKeys[index];
+            Table onlyTable = groups[key].onlyTables[ages[key]];
+            tables[index] = onlyTable != null
+                    ? onlyTable
+                    : groups[key].runs[ages[key]].findTable(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]);
         }
-        int start = SparseIndex.getPartOffset(index, block);
-        int end = SparseIndex.getPartOffset(index, block + 1);
-        blocks.readRange(run.file, table, start, end);
-        blocks.openBlock(table, start, end, 0);
-        return blocks.findCell(keys, offset, length, cells);
-    }
-
-    public void clear() {
-        while (announcedCount > 0) {
-            Lookup lookup = announced[--announcedCount];
-            lookup.run = null;
-            lookup.table = null;
-            lookup.index = null;
-        }
+        return tables;
     }
 }

@@ -7,6 +7,7 @@ import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -21,27 +22,23 @@ public final class RunWriter {
     private final RunLayout layout;
     private final ByteWriter buffer;
     private final int salt = ThreadLocalRandom.current().nextInt();
-    private final @Nullable BloomFilter filter;
+    private final SectionWriter sections;
     private final List<Table> tables = new ArrayList<>();
     private final SparseIndex.Builder tableIndex = new SparseIndex.Builder();
     private final SparseIndex.Builder blockIndex = new SparseIndex.Builder();
     private final RunStatistics.Builder statistics = new RunStatistics.Builder();
 
-    /** Hashes enter the filter in groups, so that their cache misses overlap. */
-    private final long[] pendingHashes = new long[256];
-
-    private int pendingHashCount;
     private byte[] previousKey = new byte[64];
     private int previousKeyLength;
     private int blockStart;
 
-    /** {@code buffer} is scratch space that the caller may reuse for its next run. */
-    public RunWriter(DataFile file, IndexCache indexes, RunLayout layout, long maxEntryCount, ByteWriter buffer) {
+    /** {@code buffer} and {@code hashBuffer} are scratch space that the caller may reuse for its next run. */
+    public RunWriter(DataFile file, IndexCache indexes, RunLayout layout, ByteWriter buffer, LongArrayList hashBuffer) {
         this.file = file;
         this.indexes = indexes;
         this.layout = layout;
         this.buffer = buffer;
-        filter = layout.filterBitsPerKey() < 1 ? null : BloomFilter.create(maxEntryCount, layout.filterBitsPerKey());
+        sections = new SectionWriter(file, salt, layout.maxFilterBytes(), hashBuffer);
         buffer.truncate(0);
     }
 
@@ -74,6 +71,8 @@ public final class RunWriter {
         int size = buffer.getSize();
         // A table also ends where the first key byte changes, which keeps the common prefix of its index long.
         boolean isTableFull = size >= (sharedLength == 0 ? layout.blockBytes() : TABLE_BYTES);
+        sections.addKey(key, offset, length, sharedLength, tables.size() + (isTableFull ? 1 : 0));
+        sections.addHash(hash, cellLength);
         if (size == 0 || isTableFull || size - blockStart + cellLength > layout.blockBytes()) {
             // The separator is the shortest prefix of the key that is above the previous key.
             startBlock(key, offset, Math.min(length, sharedLength + 1), isTableFull);
@@ -87,18 +86,7 @@ public final class RunWriter {
         }
         System.arraycopy(key, offset, previousKey, 0, length);
         previousKeyLength = length;
-        pendingHashes[pendingHashCount++] = hash;
-        if (pendingHashCount == pendingHashes.length) {
-            addPendingHashes();
-        }
         return start;
-    }
-
-    private void addPendingHashes() {
-        for (int index = 0; filter != null && index < pendingHashCount; index++) {
-            filter.addHash(pendingHashes[index]);
-        }
-        pendingHashCount = 0;
     }
 
     private void writeHeader(int sharedLength, int suffixLength, int cellLength) {
@@ -153,32 +141,23 @@ public final class RunWriter {
             return null;
         }
         finishTable();
-        addPendingHashes();
-        RunStatistics runStatistics = statistics.build();
-        BloomFilter finalFilter = filter == null
-                ? BloomFilter.MATCH_ALL
-                : filter.shrinkTo(0.75 * layout.filterBitsPerKey() * runStatistics.entryCount());
-        RunDirectory directory = new RunDirectory(
-                tables.toArray(new Table[0]),
-                tableIndex.buildIndex(0),
-                runStatistics,
-                filter == null ? 0 : finalFilter.getWordCount(),
-                finalFilter.getBitsPerWord());
+        RunDirectory directory =
+                sections.createDirectory(tables.toArray(new Table[0]), tableIndex.buildIndex(0), statistics.build());
         directory.writeTo(buffer);
         Checksums.appendChecksum(buffer, 0, salt);
         int directoryBytes = buffer.getSize();
-        RunReference reference =
-                new RunReference(file.allocateExtent(directory.getExtentBytes(directoryBytes)), directoryBytes, salt);
+        sections.appendSmallFilters(buffer);
+        RunReference reference = new RunReference(file.allocateExtent(buffer.getSize()), directoryBytes, salt);
         file.writePages(reference.address(), buffer);
-        if (filter != null) {
-            finalFilter.writeTo(file, Run.getFilterAddress(reference), ~salt, buffer);
-        }
-        return new Run(file, indexes, reference, directory, finalFilter);
+        Run run = new Run(file, indexes, reference, directory);
+        sections.transferFilters(run);
+        return run;
     }
 
     /** Frees what was written of a run that will not be finished. */
     public void abortRun() {
         Run.freeTables(file, indexes, tables);
         tables.clear();
+        sections.freeExtents();
     }
 }

@@ -22,7 +22,6 @@ final class SparseIndex {
     private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
-    private static final int PREFETCH_COUNT = 8;
 
     private SparseIndex() {}
 
@@ -35,31 +34,38 @@ final class SparseIndex {
         return (int) INT_VIEW.get(index, getPairOffset(index, part));
     }
 
-    /** Loads the words that a search reads first. The caller must consume the result. */
-    static long prefetchWords(byte[] index) {
-        int wordsOffset = HEADER_BYTES + getPrefixLength(index);
-        int partCount = getPartCount(index);
-        long sum = 0;
-        for (int point = 1; point < PREFETCH_COUNT; point++) {
-            sum += index[wordsOffset + point * partCount / PREFETCH_COUNT * Long.BYTES];
-        }
-        return sum;
+    static int getWordsOffset(byte[] index) {
+        return HEADER_BYTES + getPrefixLength(index);
+    }
+
+    static long getWord(byte[] index, int wordsOffset, int part) {
+        return (long) LONG_VIEW.get(index, wordsOffset + part * Long.BYTES);
+    }
+
+    /** Compares the start of the key with the common prefix of the separators. */
+    static int compareToPrefix(byte[] index, byte[] key, int offset, int length) {
+        int prefixLength = getPrefixLength(index);
+        return Keys.compareKeys(key, offset, Math.min(length, prefixLength), index, HEADER_BYTES, prefixLength);
+    }
+
+    /** Requires a key that starts with the common prefix. */
+    static long readKeyWord(byte[] index, byte[] key, int offset, int length) {
+        return Keys.readWord(key, offset + getPrefixLength(index), offset + length);
     }
 
     static int findPart(byte[] index, byte[] key, int offset, int length) {
         int partCount = getPartCount(index);
-        int prefixLength = getPrefixLength(index);
-        int comparison =
-                Keys.compareKeys(key, offset, Math.min(length, prefixLength), index, HEADER_BYTES, prefixLength);
+        int comparison = compareToPrefix(index, key, offset, length);
         if (comparison != 0) {
             return comparison < 0 ? 0 : partCount - 1;
         }
+        int prefixLength = getPrefixLength(index);
         int end = offset + length;
-        long keyWord = Keys.readWord(key, offset + prefixLength, end);
+        long keyWord = readKeyWord(index, key, offset, length);
         int low = 0;
         for (int high = partCount; high - low > 1; ) {
             int middle = (low + high) >>> 1;
-            long word = (long) LONG_VIEW.get(index, HEADER_BYTES + prefixLength + middle * Long.BYTES);
+            long word = getWord(index, HEADER_BYTES + prefixLength, middle);
             boolean isAtOrAfter = (word == keyWord && Keys.hasTail(word))
                     ? compareTail(index, middle, key, offset + prefixLength + Keys.WORD_KEY_BYTES, end) <= 0
                     : word + Long.MIN_VALUE <= keyWord + Long.MIN_VALUE;

@@ -1,14 +1,11 @@
 package io.keylane.store.run;
 
+import io.keylane.store.disk.Extent;
 import org.jspecify.annotations.Nullable;
 
 /** One extent of a run: blocks, then their {@link SparseIndex} with a checksum. The index is paged in and out. */
-final class Table {
-    final long address;
+final class Table extends Extent {
     final int dataBytes;
-
-    /** Includes the checksum. */
-    final int indexBytes;
 
     private final int salt;
 
@@ -25,9 +22,8 @@ final class Table {
     boolean isReferenced;
 
     Table(long address, int dataBytes, int indexBytes, int salt) {
-        this.address = address;
+        super(address, dataBytes + indexBytes);
         this.dataBytes = dataBytes;
-        this.indexBytes = indexBytes;
         this.salt = salt;
     }
 
@@ -48,7 +44,8 @@ final class Table {
         return cachedIndex;
     }
 
-    long getExtentBytes() {
-        return (long) dataBytes + indexBytes;
+    /** Includes the checksum. */
+    int getIndexBytes() {
+        return byteCount - dataBytes;
     }
 }

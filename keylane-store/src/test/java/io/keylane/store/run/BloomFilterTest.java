@@ -4,51 +4,40 @@ import static io.keylane.store.StoreFixtures.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.store.disk.DataFile;
-import io.keylane.store.disk.FileStoreDisk;
 import io.keylane.store.key.KeyHasher;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.nio.file.Path;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BloomFilterTest {
     private static final int KEY_COUNT = 100_000;
 
     private final KeyHasher hasher = new KeyHasher(7);
 
-    @TempDir
-    Path directory;
-
     private long hashKey(int number) {
         byte[] key = toBytes("\1\15card-" + number);
         return hasher.hashKey(key, 0, key.length);
     }
 
-    private long countMatches(BloomFilter filter, int firstNumber) {
+    private long countMatches(long[] filter, int firstNumber) {
         return IntStream.range(firstNumber, firstNumber + KEY_COUNT)
-                .filter(number -> filter.getMissingBits(hashKey(number)) == 0)
+                .filter(number -> BloomFilter.mayContainHash(filter, hashKey(number)))
                 .count();
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 16})
-    void matchesAllKeysAndFewOthersAfterShrinkingAndReloading(int overestimate) {
-        BloomFilter original = BloomFilter.create((long) KEY_COUNT * overestimate, 14);
-        IntStream.range(0, KEY_COUNT).forEach(number -> original.addHash(hashKey(number)));
-        BloomFilter filter = original.shrinkTo(10.0 * KEY_COUNT);
-        try (FileStoreDisk disk = new FileStoreDisk(directory)) {
-            DataFile file = new DataFile(disk, new SimpleMeterRegistry());
-            filter.writeTo(file, 0, 5, new ByteWriter());
-            BloomFilter loaded = BloomFilter.readFrom(file, 0, 5, filter.getWordCount(), filter.getBitsPerWord());
+    @CsvSource({"0, 0.004", "1, 0.035", "2, 0.26"})
+    void matchesAllKeysAndFewOthersAfterReloadingAndFolding(int foldCount, double maxFalsePositiveRate) {
+        long[] original = BloomFilter.createFilter(
+                LongArrayList.toList(IntStream.range(0, KEY_COUNT).mapToLong(this::hashKey)));
+        ByteWriter writer = new ByteWriter();
+        BloomFilter.writeFilter(writer, original);
+        long[] filter = BloomFilter.foldFilter(
+                BloomFilter.readFilter(writer.getArray(), 0, original.length), original.length >> foldCount);
 
-            assertThat(disk.getDataBytes())
-                    .isEqualTo(DataFile.roundToPages(BloomFilter.getDiskBytes(filter.getWordCount())));
-            assertThat(loaded.getWordCount() * Long.SIZE).isLessThanOrEqualTo(14 * KEY_COUNT);
-            assertThat(countMatches(loaded, 0)).isEqualTo(KEY_COUNT);
-            assertThat(countMatches(loaded, KEY_COUNT)).isLessThan(KEY_COUNT / 100);
-        }
+        assertThat(Math.round((double) filter.length * Long.SIZE / KEY_COUNT)).isEqualTo(16 >> foldCount);
+        assertThat(countMatches(filter, 0)).isEqualTo(KEY_COUNT);
+        assertThat((double) countMatches(filter, KEY_COUNT) / KEY_COUNT).isLessThan(maxFalsePositiveRate);
     }
 }

@@ -1,0 +1,206 @@
+package io.keylane.store.run;
+
+import io.keylane.store.StoreException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the filters of all sections in memory within a budget, each whole, folded or not at all. Memory goes where it
+ * saves the most block reads per byte. So a replica that gets few reads keeps few filters, and so does a state whose
+ * reads always find their key. Loading a filter for one lookup would cost more than the read that it saves. Thread-safe.
+ */
+public final class FilterCache {
+    private static final Logger LOG = LoggerFactory.getLogger(FilterCache.class);
+
+    /** Level 0 is no filter, and the highest is the whole one. */
+    private static final int MAX_LEVEL = BloomFilter.MAX_FOLD_COUNT + 1;
+
+    private static final float[] FALSE_POSITIVE_RATES = {1, 0.24f, 0.03f, 0.003f};
+    private static final int MAX_AVERAGED_ROUND_COUNT = 32;
+
+    /** Orders the filters that nothing queries by size. */
+    private static final float MIN_QUERY_COUNT = 1e-3f;
+
+    /** A loaded level counts this much more, so that noise in the samples does not reload filters. */
+    private static final float RESIDENT_PREFERENCE = 2;
+
+    /** A rank is the exponent and three mantissa bits of a benefit. */
+    private static final int RANK_SHIFT = 20;
+
+    private static final int RANK_COUNT = 1 << (Integer.SIZE - 1 - RANK_SHIFT);
+
+    /** A later round loads the rest, with newer statistics. */
+    private static final long MAX_ROUND_READ_BYTES = 256 << 20;
+
+    private record Load(Run run, Section section, int wordCount, int rank) {}
+
+    private final long maxBytes;
+    private final Set<Run> runs = new LinkedHashSet<>();
+    private final AtomicLong residentBytes = new AtomicLong();
+    private long completeBytes;
+
+    public FilterCache(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    public long getResidentBytes() {
+        return residentBytes.get();
+    }
+
+    public synchronized int getRunCount() {
+        return runs.size();
+    }
+
+    /** Keeps the filters that {@code run} has in memory, as far as they fit. */
+    public synchronized void addRun(Run run) {
+        runs.add(run);
+        for (Section section : run.sections) {
+            completeBytes += getLevelBytes(section, MAX_LEVEL);
+            long[] filter = section.filter;
+            section.filter = BloomFilter.MATCH_ALL;
+            replaceFilter(section, filter);
+        }
+    }
+
+    public synchronized void removeRun(Run run) {
+        runs.remove(run);
+        for (Section section : run.sections) {
+            completeBytes -= getLevelBytes(section, MAX_LEVEL);
+            replaceFilter(section, BloomFilter.MATCH_ALL);
+        }
+    }
+
+    /** Keeps the previous filter if the new one would exceed the budget. */
+    private void replaceFilter(Section section, long[] filter) {
+        int wordCount = filter == BloomFilter.MATCH_ALL ? 0 : filter.length;
+        long addedBytes = (long) Long.BYTES * (wordCount - section.getResidentWordCount());
+        if (residentBytes.get() + addedBytes <= maxBytes) {
+            section.filter = filter;
+            residentBytes.addAndGet(addedBytes);
+        }
+    }
+
+    /**
+     * Runs one round of balancing. One thread calls this, at regular intervals.
+     *
+     * @param onChange runs after filters may have been shrunk, and again after others have been loaded
+     */
+    public void balanceFilters(BooleanSupplier isCancelled, Runnable onChange) {
+        List<Load> loads = new ArrayList<>();
+        if (shrinkFilters(loads)) {
+            onChange.run();
+        }
+        loads.sort(Comparator.comparingInt(Load::rank).reversed());
+        long readBytes = 0;
+        for (Load load : loads) {
+            if (isCancelled.getAsBoolean() || readBytes >= MAX_ROUND_READ_BYTES) {
+                break;
+            }
+            readBytes += load.section.layout.getDiskBytes();
+            try {
+                installFilter(load, BloomFilter.foldFilter(load.section.readFilter(load.run.file), load.wordCount));
+            } catch (StoreException e) {
+                handleUnreadableFilter(load, e);
+            }
+        }
+        if (!loads.isEmpty()) {
+            onChange.run();
+        }
+    }
+
+    /** Shrinks the filters above their planned level, and lists those below it. Returns whether any has shrunk. */
+    private synchronized boolean shrinkFilters(List<Load> loads) {
+        // The remainder is for new runs, until the next round.
+        long plannedBytes = maxBytes - maxBytes / 16;
+        if (residentBytes.get() == completeBytes && completeBytes <= plannedBytes) {
+            return false;
+        }
+        long[] bytesByRank = sumBytesByRank();
+        int lowestRank = RANK_COUNT - 1;
+        for (; lowestRank > 0 && bytesByRank[lowestRank] <= plannedBytes; lowestRank--) {
+            plannedBytes -= bytesByRank[lowestRank];
+        }
+        long previousBytes = residentBytes.get();
+        for (Run run : runs) {
+            for (Section section : run.sections) {
+                int level = 0;
+                for (; level < MAX_LEVEL && getRank(section, level) >= lowestRank; level++) {
+                    // The lowest rank fits only in part.
+                    long stepBytes = getRank(section, level) == lowestRank ? getStepBytes(section, level) : 0;
+                    if (stepBytes > plannedBytes) {
+                        break;
+                    }
+                    plannedBytes -= stepBytes;
+                }
+                moveToLevel(run, section, level, loads);
+            }
+        }
+        return residentBytes.get() < previousBytes;
+    }
+
+    /** Also moves the counts of the last round into the averages. */
+    private long[] sumBytesByRank() {
+        long[] bytesByRank = new long[RANK_COUNT];
+        for (Run run : runs) {
+            for (Section section : run.sections) {
+                section.averagedRoundCount = Math.min(MAX_AVERAGED_ROUND_COUNT, section.averagedRoundCount + 1);
+                section.averageAbsentQueryCount +=
+                        (section.absentQueryCount - section.averageAbsentQueryCount) / section.averagedRoundCount;
+                section.absentQueryCount = 0;
+                for (int level = 0; level < MAX_LEVEL; level++) {
+                    bytesByRank[getRank(section, level)] += getStepBytes(section, level);
+                }
+            }
+        }
+        return bytesByRank;
+    }
+
+    private void moveToLevel(Run run, Section section, int level, List<Load> loads) {
+        int wordCount = getLevelBytes(section, level) / Long.BYTES;
+        if (wordCount < section.getResidentWordCount()) {
+            replaceFilter(
+                    section, level == 0 ? BloomFilter.MATCH_ALL : BloomFilter.foldFilter(section.filter, wordCount));
+        } else if (wordCount > section.getResidentWordCount() && !section.isFilterUnreadable) {
+            loads.add(new Load(run, section, wordCount, getRank(section, 0)));
+        }
+    }
+
+    /** Ranks the step from {@code level} to the next by the reads that it saves per byte. Higher steps rank lower. */
+    private static int getRank(Section section, int level) {
+        boolean isResident = section.getResidentWordCount() * Long.BYTES > getLevelBytes(section, level);
+        float benefit = Math.max(MIN_QUERY_COUNT, section.averageAbsentQueryCount)
+                * (FALSE_POSITIVE_RATES[level] - FALSE_POSITIVE_RATES[level + 1])
+                * (isResident ? RESIDENT_PREFERENCE : 1)
+                / getStepBytes(section, level);
+        return Float.floatToRawIntBits(benefit) >>> RANK_SHIFT;
+    }
+
+    private static int getStepBytes(Section section, int level) {
+        return getLevelBytes(section, level + 1) - getLevelBytes(section, level);
+    }
+
+    private static int getLevelBytes(Section section, int level) {
+        return level == 0 ? 0 : (section.layout.wordCount() * Long.BYTES) >> (MAX_LEVEL - level);
+    }
+
+    private synchronized void installFilter(Load load, long[] filter) {
+        if (runs.contains(load.run)) {
+            replaceFilter(load.section, filter);
+        }
+    }
+
+    /** The section works without its filter. If the run was freed during the load, its extent may have been reused. */
+    private synchronized void handleUnreadableFilter(Load load, StoreException cause) {
+        if (runs.contains(load.run)) {
+            LOG.warn("Cannot load a filter of run={}", load.run.getReference(), cause);
+            load.section.isFilterUnreadable = true;
+        }
+    }
+}
