@@ -17,6 +17,9 @@ import java.util.BitSet;
  * node's unsent results reach their budget, and the client repeats those reads.
  */
 final class KeyReadTask implements ReaderPool.Task {
+    /** Larger requests are split, so that several readers can wait for the disk. */
+    static final int MAX_KEY_COUNT = 512;
+
     /** The array elements of one key. */
     private static final int QUEUED_BYTES_PER_KEY = 24;
 
@@ -59,7 +62,7 @@ final class KeyReadTask implements ReaderPool.Task {
         this.storeShards = new long[capacity];
         this.keyOffsets = new int[capacity];
         this.keyLengths = new int[capacity];
-        this.cells = new ByteWriter(capacity * EXPECTED_CELL_BYTES);
+        this.cells = new ByteWriter(0);
     }
 
     /** Returns whether the task is full. */
@@ -75,14 +78,42 @@ final class KeyReadTask implements ReaderPool.Task {
     }
 
     @Override
+    public int getKeyCount() {
+        return keyCount;
+    }
+
+    /** The key offsets ascend. */
+    ReadBatch getKeys() {
+        return new ReadBatch(keyCount, storeShards, keyBytes, keyOffsets, keyLengths);
+    }
+
+    /** Consumes the cells of the first keys, at most {@code maxCount}, and returns their number. For a reader. */
+    int acceptCells(ByteReader source, int maxCount) {
+        readKeyCount = Math.min(keyCount, maxCount);
+        int start = source.getPosition();
+        EntryCursor cursor = new EntryCursor();
+        for (int index = 0; index < readKeyCount; index++) {
+            cursor.readCell(source);
+        }
+        cells.writeBytes(source.getArray(), start, source.getPosition() - start);
+        countResultBytes();
+        return readKeyCount;
+    }
+
+    private void countResultBytes() {
+        responder.addResultBytes(cells.getSize() - resultBytes);
+        resultBytes = cells.getSize();
+    }
+
+    /** Reads the keys that {@link #acceptCells} has left. */
+    @Override
     public void readStore() {
-        ReadBatch batch = new ReadBatch(keyCount, storeShards, keyBytes, keyOffsets, keyLengths);
+        ReadBatch batch = getKeys();
         int stepBytes = context.getSettings().reads().responseBytes();
         try {
             while (readKeyCount < keyCount && responder.hasResultBudget()) {
                 readKeyCount = context.getStore().readCells(batch, readKeyCount, stepBytes, cells);
-                responder.addResultBytes(cells.getSize() - resultBytes);
-                resultBytes = cells.getSize();
+                countResultBytes();
             }
         } catch (StoreException exception) {
             context.recordCorruption(exception);

@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the main loop.
  */
 public final class ReadService {
-    /** Larger requests are split, so that several readers can wait for the disk. */
-    private static final int MAX_TASK_KEY_COUNT = 512;
-
     private enum Availability {
         READY,
         APPLYING,
@@ -50,7 +47,7 @@ public final class ReadService {
         this.context = context;
         this.scheduler = scheduler;
         this.responder = new ReadResponder(context, scheduler);
-        this.readers = new ReaderPool(context, this::sendFinishedResults);
+        this.readers = new ReaderPool(context, responder, this::sendFinishedResults);
     }
 
     public void handleRead(String senderName, JobReplica job, ReadRequest request) {
@@ -121,7 +118,7 @@ public final class ReadService {
                     isRefused ? Availability.UNAVAILABLE : findAvailability(job, shard, floor, mayWait);
             if (shard != null && availability == Availability.READY) {
                 if (task == null) {
-                    int capacity = Math.min(remainingCount, MAX_TASK_KEY_COUNT);
+                    int capacity = Math.min(remainingCount, KeyReadTask.MAX_KEY_COUNT);
                     task = new KeyReadTask(context, responder, job, recipient, arrivalNanos, reads, capacity);
                 }
                 if (task.addKey(readId, shard, keyOffset, keyLength)) {

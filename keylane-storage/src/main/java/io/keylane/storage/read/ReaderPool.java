@@ -7,15 +7,24 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Runs store reads on as few loops as possible. One reader drains the queue while the data is cached. Readers that are
+ * Runs store reads on as few loops as possible. One reader drains the queue in batches while the data is cached. Readers that are
  * still busy at the next tick are blocked on the disk or saturated, so their number doubles.
  *
- * <p>Thread ownership: the main loop. The readers share only the two queues and their active flags with it.
+ * <p>Thread ownership: the main loop. The readers share only the queues, flags and counters with it.
  */
 final class ReaderPool {
+    /** The active readers divide this. Many are active if their reads block one by one, and then batches must be short. */
+    private static final int TOTAL_BATCH_KEY_COUNT = 2048;
+
+    private static final int MIN_BATCH_KEY_COUNT = 64;
+
     interface Task {
+        /** Returns the number of keys that the task counts as. */
+        int getKeyCount();
+
         /** Runs on a reader, and may block. */
         void readStore();
 
@@ -23,25 +32,30 @@ final class ReaderPool {
         void sendResults();
     }
 
-    private record Reader(EventLoop loop, AtomicBoolean isActive) {}
+    private record Reader(EventLoop loop, AtomicBoolean isActive, KeyReadBatch batch) {}
 
     private final StorageContext context;
+    private final ReadResponder responder;
     private final Runnable completionHandler;
     private final List<Reader> readers = new ArrayList<>();
     private final Queue<Task> queuedTasks = new ConcurrentLinkedQueue<>();
     private final Queue<Task> finishedTasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isNotificationPending = new AtomicBoolean();
+    private final AtomicInteger queuedKeyCount = new AtomicInteger();
+    private final AtomicInteger activeReaderCount = new AtomicInteger();
     private volatile boolean isNotifying;
     private int openTaskCount;
 
     /** {@code completionHandler} runs on the main loop when tasks have finished after {@link #startFirstReader}. */
-    ReaderPool(StorageContext context, Runnable completionHandler) {
+    ReaderPool(StorageContext context, ReadResponder responder, Runnable completionHandler) {
+        this.responder = responder;
         this.context = context;
         this.completionHandler = completionHandler;
     }
 
     void addTask(Task task) {
         openTaskCount++;
+        queuedKeyCount.addAndGet(task.getKeyCount());
         queuedTasks.add(task);
     }
 
@@ -52,7 +66,7 @@ final class ReaderPool {
     /** Reads now and reports finished tasks at once, which costs two thread wake-ups per call. */
     void startFirstReader() {
         isNotifying = true;
-        if (countActiveReaders() == 0) {
+        if (activeReaderCount.get() == 0) {
             startReaders(1);
         }
     }
@@ -60,7 +74,8 @@ final class ReaderPool {
     /** Called on each tick. Unless {@code notifies}, finished tasks wait for the next {@link #sendResults}. */
     void widenPool(boolean notifies) {
         isNotifying = notifies;
-        startReaders(Math.max(1, countActiveReaders()));
+        int activeCount = Math.max(1, activeReaderCount.get());
+        startReaders(Math.min(activeCount, queuedKeyCount.get() / getBatchKeyCount(2 * activeCount) + 1));
     }
 
     void sendResults() {
@@ -70,12 +85,8 @@ final class ReaderPool {
         }
     }
 
-    private int countActiveReaders() {
-        int activeCount = 0;
-        for (Reader reader : readers) {
-            activeCount += reader.isActive.get() ? 1 : 0;
-        }
-        return activeCount;
+    private static int getBatchKeyCount(int readerCount) {
+        return Math.max(MIN_BATCH_KEY_COUNT, TOTAL_BATCH_KEY_COUNT / readerCount);
     }
 
     private void startReaders(int count) {
@@ -83,28 +94,62 @@ final class ReaderPool {
         int startedCount = 0;
         for (int index = 0; index < maxReaderCount && startedCount < count && !queuedTasks.isEmpty(); index++) {
             if (index == readers.size()) {
-                readers.add(new Reader(context.createLoop("storage-read-" + index), new AtomicBoolean()));
+                readers.add(new Reader(
+                        context.createLoop("storage-read-" + index),
+                        new AtomicBoolean(),
+                        new KeyReadBatch(context, responder, TOTAL_BATCH_KEY_COUNT + KeyReadTask.MAX_KEY_COUNT)));
             }
             Reader reader = readers.get(index);
-            if (reader.isActive.compareAndSet(false, true)) {
+            if (tryActivate(reader)) {
                 startedCount++;
                 context.runTask(reader.loop, () -> drainQueue(reader));
             }
         }
     }
 
+    private boolean tryActivate(Reader reader) {
+        boolean isActivated = reader.isActive.compareAndSet(false, true);
+        activeReaderCount.addAndGet(isActivated ? 1 : 0);
+        return isActivated;
+    }
+
     private void drainQueue(Reader reader) {
         do {
-            for (Task task = queuedTasks.poll(); task != null; task = queuedTasks.poll()) {
-                task.readStore();
-                finishedTasks.add(task);
-                if (isNotifying && isNotificationPending.compareAndSet(false, true)) {
-                    context.runOnMainLoop(this::handleNotification);
-                }
+            for (List<Task> tasks = takeTasks(); !tasks.isEmpty(); tasks = takeTasks()) {
+                runTasks(reader.batch, tasks);
             }
             reader.isActive.set(false);
+            activeReaderCount.decrementAndGet();
             // The main loop may have added a task while this reader still looked active.
-        } while (!queuedTasks.isEmpty() && reader.isActive.compareAndSet(false, true));
+        } while (!queuedTasks.isEmpty() && tryActivate(reader));
+    }
+
+    private List<Task> takeTasks() {
+        List<Task> tasks = new ArrayList<>();
+        int maxKeyCount = getBatchKeyCount(Math.max(1, activeReaderCount.get()));
+        int keyCount = 0;
+        for (Task task = queuedTasks.poll(); task != null; task = keyCount < maxKeyCount ? queuedTasks.poll() : null) {
+            tasks.add(task);
+            keyCount += task.getKeyCount();
+        }
+        queuedKeyCount.addAndGet(-keyCount);
+        return tasks;
+    }
+
+    private void runTasks(KeyReadBatch batch, List<Task> tasks) {
+        for (Task task : tasks) {
+            if (task instanceof KeyReadTask keyTask) {
+                batch.addTask(keyTask);
+            }
+        }
+        batch.readCells();
+        for (Task task : tasks) {
+            task.readStore();
+            finishedTasks.add(task);
+            if (isNotifying && isNotificationPending.compareAndSet(false, true)) {
+                context.runOnMainLoop(this::handleNotification);
+            }
+        }
     }
 
     private void handleNotification() {

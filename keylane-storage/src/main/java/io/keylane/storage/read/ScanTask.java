@@ -50,6 +50,12 @@ final class ScanTask implements ReaderPool.Task {
         responder.addQueuedBytes(QUEUED_BYTES);
     }
 
+    /** A scan reads from each run of its shard in turn, so it takes as long as many keys. */
+    @Override
+    public int getKeyCount() {
+        return KeyReadTask.MAX_KEY_COUNT / 2;
+    }
+
     @Override
     public void readStore() {
         if (!responder.hasResultBudget()) {
