@@ -29,6 +29,14 @@ final class AdminRoutes {
     }
 
     void addRoutes() {
+        context.addAdminRoute("GET", "/cluster", query -> callLeader(Leader::describeCluster));
+        for (boolean isDecommissioned : new boolean[] {true, false}) {
+            context.addAdminRoute("POST", isDecommissioned ? "/decommission" : "/decommission/cancel", query -> {
+                awaitResult(callLeader(
+                        leader -> leader.decommissionNode(query.getOrDefault("node", ""), isDecommissioned)));
+                return callLeader(Leader::describeCluster);
+            });
+        }
         context.addAdminRoute("GET", "/status", query -> callLeader(leader -> leader.getStatus(query.get("job"))));
         context.addAdminRoute("GET", "/checkpoints", query -> {
             CheckpointId after = query.containsKey("after") ? parseIdentifier(query.get("after")) : null;

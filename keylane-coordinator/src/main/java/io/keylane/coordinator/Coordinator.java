@@ -7,6 +7,10 @@ import io.keylane.coordinator.state.Command;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +27,8 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
     private final Environment environment;
     private final CoordinatorSettings settings;
     private final ReplicatedLog log;
+    private final AtomicLong receivedMessageCount = new AtomicLong();
+    private final AtomicLong sentMessageCount = new AtomicLong();
     private ClusterState state = new ClusterState();
     private @Nullable Leader leader;
 
@@ -41,6 +47,15 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
         return state;
     }
 
+    /** Counts the messages to and from workers and storage nodes, without those of Raft. */
+    public void registerMeters(MeterRegistry registry) {
+        Map.of("received", receivedMessageCount, "sent", sentMessageCount)
+                .forEach((direction, count) -> FunctionCounter.builder(
+                                "keylane.coordinator.control.messages", count, AtomicLong::get)
+                        .tag("direction", direction)
+                        .register(registry));
+    }
+
     public boolean isLeader() {
         return leader != null;
     }
@@ -56,6 +71,7 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
 
     @Override
     public void handleMessage(String senderName, Message message) {
+        receivedMessageCount.incrementAndGet();
         if (leader != null) {
             leader.handleMessage(senderName, message);
         }
@@ -91,7 +107,7 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
     public void handleLeadership(long term) {
         handleLeadershipLoss();
         LOG.info("Leading in term={}", term);
-        leader = new Leader(environment, settings, state, log, term);
+        leader = new Leader(environment, settings, state, log, term, sentMessageCount);
     }
 
     @Override

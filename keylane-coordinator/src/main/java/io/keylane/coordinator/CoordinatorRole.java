@@ -59,6 +59,7 @@ public final class CoordinatorRole implements NodeRole {
                 coordinator.handleDisconnect(nodeName);
             }
         });
+        coordinator.registerMeters(context.getMeterRegistry());
         Gauge.builder("keylane.coordinator.verified", () -> log.isVerified() ? 1 : 0)
                 .description("1 once this coordinator has caught up after its start, so that its vote counts")
                 .register(context.getMeterRegistry());

@@ -1,13 +1,16 @@
 package io.keylane.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.Placement.ShardMove;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +88,46 @@ final class ShardMoveTest {
         cluster.storageNodes.get(2).diskFailure = "No space left on device";
         cluster.runForMillis(35_000);
         assertMovedOff(2);
+    }
+
+    @Test
+    void remembersDecommissioningThroughLeaderChangeAndKeepsThreeNodes() {
+        cluster.runForMillis(2000);
+        var requests = Stream.of("storage-0", "storage-1", "storage-2", "storage-9")
+                .map(name -> cluster.getLeader().decommissionNode(name, true))
+                .toList();
+        cluster.runUntil(() -> requests.stream().allMatch(CompletableFuture::isDone), 500);
+        assertThatThrownBy(requests.get(2)::join).hasMessageContaining("2 available storage nodes remain");
+        assertThatThrownBy(requests.get(3)::join).hasMessageContaining("node='storage-9' must be one of");
+        assertThat(cluster.getLeader().describeCluster().isBalanced()).isFalse();
+
+        cluster.log.changeLeader();
+        cluster.runForMillis(10_000);
+        assertMovedOff(0, 1);
+        assertThat(cluster.getLeader().describeCluster().isBalanced()).isTrue();
+        assertThat(cluster.getJob().attempt().number()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsWorkingReplicaWhileItsJointLearnerLags() {
+        cluster.runForMillis(2000);
+        workers.get(0).acceptsPlacements = false;
+        var request = cluster.getLeader().decommissionNode("storage-0", true);
+        cluster.runUntil(
+                () -> request.isDone()
+                        && !getMoves().isEmpty()
+                        && getMoves().stream().allMatch(ShardMove::isJoint),
+                3000);
+        cluster.storageNodes.forEach(
+                node -> node.laggingShards = IntStream.range(0, 16).toArray());
+        cluster.runForMillis(200);
+        workers.get(0).acceptsPlacements = true;
+        cluster.runForMillis(5000);
+        assertThat(cluster.getJob().placement().replicas()).contains(0);
+
+        finishRepairs();
+        cluster.runForMillis(3000);
+        assertMovedOff(0);
     }
 
     private void startMovesWithLaggingLearners() {

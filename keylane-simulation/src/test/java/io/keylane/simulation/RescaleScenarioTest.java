@@ -8,6 +8,7 @@ import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.simulation.cluster.ClusterConfiguration;
 import io.keylane.simulation.cluster.Host;
+import io.keylane.simulation.cluster.StorageHost;
 import io.keylane.simulation.cluster.TestCluster;
 import io.keylane.simulation.cluster.WorkerHost;
 import java.time.Duration;
@@ -81,6 +82,24 @@ class RescaleScenarioTest extends Scenario {
         runWithInput(Duration.ofSeconds(1));
         cluster.waitUntilCaughtUp();
         assertThat(cluster.getInput().getReplayCount()).isZero();
+    }
+
+    @Test
+    void replacesAllStorageNodesUnderLoadWithoutNewAttempt() {
+        startJob();
+        for (StorageHost oldNode : cluster.getStorageNodes()) {
+            cluster.addStorageNode().start();
+            runWithInput(Duration.ofSeconds(1));
+            var request = cluster.callLeader(leader -> leader.decommissionNode(oldNode.getName(), true));
+            runWithInputUntil(
+                    () -> request.isDone() && oldNode.getDisk().getStore().listShards().length == 0);
+            oldNode.retire();
+        }
+        runWithInput(Duration.ofSeconds(1));
+        cluster.waitUntilRecovered();
+
+        assertThat(cluster.getJobRecord().placement().replicas()).containsOnly(3, 4, 5);
+        assertThat(getAttempt()).isOne();
     }
 
     private void useBalancing(CoordinatorSettings.Balancing balancing) {

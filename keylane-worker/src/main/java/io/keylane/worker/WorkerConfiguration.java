@@ -16,6 +16,7 @@ import io.keylane.node.config.Setting;
 import io.keylane.node.config.SettingParsers;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** The {@code worker.*} settings. */
 public final class WorkerConfiguration {
@@ -25,6 +26,11 @@ public final class WorkerConfiguration {
 
     public static final Setting<String> JOB = new Setting<>(
             "worker.job", null, "The name of a job on the class path.", SettingParsers::parseNonEmptyText);
+    public static final Setting<Optional<String>> JOB_NAME = new Setting<>(
+            "worker.job-name",
+            "auto",
+            "The name under which the cluster keeps this job and its state. With auto, that of worker.job. Set it to run one job twice.",
+            SettingParsers.createOptionalParser("auto", SettingParsers::parseNonEmptyText));
     public static final Setting<List<String>> JOB_ARGUMENTS = new Setting<>(
             "worker.job-arguments",
             "[]",
@@ -88,6 +94,7 @@ public final class WorkerConfiguration {
 
     static final List<Setting<?>> ALL = List.of(
             JOB,
+            JOB_NAME,
             JOB_ARGUMENTS,
             TASKS,
             WARM_UP,
@@ -102,6 +109,10 @@ public final class WorkerConfiguration {
             PREFETCH_WINDOW);
 
     private WorkerConfiguration() {}
+
+    public static String getJobName(Configuration configuration) {
+        return configuration.get(JOB_NAME).orElseGet(() -> configuration.get(JOB));
+    }
 
     static WorkerSettings createWorkerSettings(Configuration configuration) {
         long cacheBytes = configuration.get(STATE_CACHE);

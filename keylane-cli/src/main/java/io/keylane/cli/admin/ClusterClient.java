@@ -2,6 +2,7 @@ package io.keylane.cli.admin;
 
 import io.keylane.cli.process.Polling;
 import io.keylane.coordinator.admin.CheckpointsResponse;
+import io.keylane.coordinator.admin.ClusterResponse;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.node.StartupException;
@@ -41,10 +42,14 @@ public final class ClusterClient {
         return thread;
     });
 
-    private record Leader(InetSocketAddress address, StatusResponse status) {}
+    private record Leader<R>(InetSocketAddress address, R response) {}
+
+    private interface Request<T> {
+        T sendRequest() throws IOException;
+    }
 
     private interface LeaderRequest<T> {
-        T sendRequest(Leader leader) throws IOException;
+        T sendRequest(Leader<StatusResponse> leader) throws IOException;
     }
 
     private final ClusterAccess access;
@@ -79,7 +84,7 @@ public final class ClusterClient {
     }
 
     public StatusResponse getStatus() {
-        return callLeader(Leader::status);
+        return callLeader(Leader::response);
     }
 
     /** Returns the newest checkpoints, or with {@code afterIdentifier} the oldest ones after it. */
@@ -97,6 +102,20 @@ public final class ClusterClient {
     public StopResponse stopJob(Duration timeout) {
         return withRetryTimeout(timeout).callLeader(leader -> client.withTimeout(timeout)
                 .postJson(leader.address(), "/stop", jobParameters, StopResponse.class));
+    }
+
+    public ClusterResponse describeCluster() {
+        return retryRequest(() -> findLeader("/cluster", ClusterResponse.class).response());
+    }
+
+    /** Returns when the coordinators have stored the decision. The shards move afterwards. */
+    public ClusterResponse decommissionNode(String nodeName, boolean isDecommissioned) {
+        String path = isDecommissioned ? "/decommission" : "/decommission/cancel";
+        return retryRequest(() -> client.postJson(
+                findLeader("/cluster", ClusterResponse.class).address(),
+                path,
+                Map.of("node", nodeName),
+                ClusterResponse.class));
     }
 
     public PinnedCheckpoint pinCheckpoint() {
@@ -134,10 +153,14 @@ public final class ClusterClient {
     }
 
     private <T> T callLeader(LeaderRequest<T> request) {
+        return retryRequest(() -> request.sendRequest(findLeader("/status", StatusResponse.class)));
+    }
+
+    private <T> T retryRequest(Request<T> request) {
         long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
         while (true) {
             try {
-                return request.sendRequest(findLeader());
+                return request.sendRequest();
             } catch (IOException exception) {
                 throwIfInvalid(exception);
                 if (System.nanoTime() - deadlineNanos >= 0) {
@@ -149,10 +172,10 @@ public final class ClusterClient {
     }
 
     /** Asks all coordinators at once, so that a paused one causes no delay. */
-    private Leader findLeader() throws IOException {
+    private <R> Leader<R> findLeader(String path, Class<R> type) throws IOException {
         Map<String, IOException> failures = new ConcurrentHashMap<>();
-        List<Callable<Leader>> probes = access.adminEndpoints().stream()
-                .<Callable<Leader>>map(endpoint -> () -> probeCoordinator(endpoint, failures))
+        List<Callable<Leader<R>>> probes = access.adminEndpoints().stream()
+                .<Callable<Leader<R>>>map(endpoint -> () -> probeCoordinator(endpoint, path, type, failures))
                 .toList();
         try {
             return PROBE_EXECUTOR.invokeAny(probes);
@@ -167,12 +190,11 @@ public final class ClusterClient {
         }
     }
 
-    private Leader probeCoordinator(NodeEndpoint endpoint, Map<String, IOException> failures) throws IOException {
+    private <R> Leader<R> probeCoordinator(
+            NodeEndpoint endpoint, String path, Class<R> type, Map<String, IOException> failures) throws IOException {
         var address = InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port());
         try {
-            return new Leader(
-                    address,
-                    client.withTimeout(PROBE_TIMEOUT).getJson(address, "/status", jobParameters, StatusResponse.class));
+            return new Leader<>(address, client.withTimeout(PROBE_TIMEOUT).getJson(address, path, jobParameters, type));
         } catch (IOException exception) {
             failures.put(endpoint.name(), exception);
             throw exception;

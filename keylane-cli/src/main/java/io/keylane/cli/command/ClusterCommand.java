@@ -11,7 +11,16 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "cluster", description = "Manages a cluster on this machine.", subcommands = ClusterStartCommand.class)
+@Command(
+        name = "cluster",
+        description = "Manages the nodes and jobs of a cluster.",
+        subcommands = {
+            ClusterStartCommand.class,
+            AddNodeCommand.class,
+            AddJobCommand.class,
+            DecommissionCommand.class,
+            ClusterShowCommand.class
+        })
 public final class ClusterCommand {
     static final class DirectoryOption {
         @Option(names = "--dir", required = true, paramLabel = "DIRECTORY", description = "The local cluster.")

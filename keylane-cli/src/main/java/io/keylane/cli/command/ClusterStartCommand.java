@@ -2,20 +2,18 @@ package io.keylane.cli.command;
 
 import io.keylane.cli.local.ClusterManifest;
 import io.keylane.cli.local.ClusterSpec;
+import io.keylane.cli.local.JobSpec;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.process.Installation;
-import io.keylane.cli.process.Jobs;
 import io.keylane.cli.process.Role;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
         name = "start",
@@ -26,14 +24,8 @@ final class ClusterStartCommand implements Runnable {
     @Option(names = "--dir", required = true, paramLabel = "DIRECTORY", description = "Holds all data and logs.")
     Path directory;
 
-    @Option(names = "--job", required = true, paramLabel = "NAME", description = "The job to run, such as fraud.")
-    String jobName;
-
-    @Option(names = "--workers", paramLabel = "COUNT", description = "Default: ${DEFAULT-VALUE}.")
-    int workerCount = 2;
-
-    @Option(names = "--tasks-per-worker", paramLabel = "COUNT", description = "Default: ${DEFAULT-VALUE}.")
-    int tasksPerWorker = 2;
+    @Mixin
+    JobOptions jobOptions;
 
     @Option(names = "--storage-nodes", paramLabel = "COUNT", description = "Default: the previous count, or 3.")
     @Nullable
@@ -52,12 +44,6 @@ final class ClusterStartCommand implements Runnable {
             description = "Injected storage latency, such as none or fixed:50ms. Default: ${DEFAULT-VALUE}.")
     String latency = "remote";
 
-    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for all nodes.")
-    Map<String, String> settings = new LinkedHashMap<>();
-
-    @Mixin
-    ClassPathOption classPath;
-
     @Option(names = "--coordinator-jvm-option", paramLabel = "OPTION", description = "Follows the default options.")
     List<String> coordinatorJvmOptions = new ArrayList<>();
 
@@ -67,21 +53,19 @@ final class ClusterStartCommand implements Runnable {
     @Option(names = "--worker-jvm-option", paramLabel = "OPTION", description = "Follows the default options.")
     List<String> workerJvmOptions = new ArrayList<>();
 
-    @Parameters(paramLabel = "JOB_ARGUMENT", description = "Passed to the job.")
-    List<String> jobArguments = new ArrayList<>();
-
     @Override
     public void run() {
+        JobSpec job = jobOptions.toSpec();
         var spec = new ClusterSpec(
-                jobName,
-                jobArguments,
-                Jobs.resolveClassPath(classPath.classPaths),
-                workerCount,
-                tasksPerWorker,
+                job.jobName(),
+                job.jobArguments(),
+                job.jobClassPath(),
+                job.workerCount(),
+                job.tasksPerWorker(),
                 storageNodeCount,
                 basePort,
                 latency,
-                settings,
+                job.settings(),
                 Map.of(
                         Role.COORDINATOR, coordinatorJvmOptions,
                         Role.STORAGE, storageJvmOptions,
@@ -91,6 +75,6 @@ final class ClusterStartCommand implements Runnable {
         ClusterManifest manifest = cluster.readManifest();
         System.out.printf(
                 "Job %s is running on %d nodes, from port %d. Logs are in %s.%n",
-                jobName, manifest.nodes().size(), manifest.basePort(), directory.resolve("logs"));
+                job.jobName(), manifest.nodes().size(), manifest.basePort(), directory.resolve("logs"));
     }
 }

@@ -53,11 +53,13 @@ final class ClusterTarget {
 
     /** Returns the graph of the job that the configuration's workers run, and selects that job. */
     JobGraph loadJob(List<String> classPaths) {
-        Configuration configuration = loadConfiguration();
-        String name = Objects.requireNonNullElseGet(jobName, () -> configuration.get(WorkerConfiguration.JOB));
-        jobName = name;
-        List<String> classPath = new ArrayList<>(Jobs.resolveClassPath(classPaths));
         LocalCluster cluster = findLocalCluster();
+        Configuration configuration =
+                cluster != null ? cluster.loadConfiguration(cluster.findWorker(jobName)) : loadConfiguration();
+        String configuredName = WorkerConfiguration.getJobName(configuration);
+        jobName = Objects.requireNonNullElse(jobName, configuredName);
+        String name = jobName.equals(configuredName) ? configuration.get(WorkerConfiguration.JOB) : jobName;
+        List<String> classPath = new ArrayList<>(Jobs.resolveClassPath(classPaths));
         if (cluster != null) {
             classPath.addAll(cluster.readManifest().jobClassPath());
         }

@@ -104,14 +104,25 @@ public final class ClusterDirectory {
     }
 
     void updateSetting(String nodeName, String settingName, String value) throws IOException {
+        Map<String, String> settings = readSettings(nodeName);
+        settings.put(settingName, value);
+        writeSettings(nodeName, settings);
+    }
+
+    /** Returns a modifiable copy. */
+    Map<String, String> readSettings(String nodeName) throws IOException {
         Properties properties = new Properties();
         try (Reader reader = Files.newBufferedReader(getConfigurationFile(nodeName))) {
             properties.load(reader);
         }
         Map<String, String> settings = new HashMap<>();
         properties.stringPropertyNames().forEach(name -> settings.put(name, properties.getProperty(name)));
-        settings.put(settingName, value);
-        writeSettings(nodeName, settings);
+        return settings;
+    }
+
+    /** Returns whether a node has ever had this name. The coordinators would take a new one for the old one. */
+    boolean isNameUsed(String nodeName) {
+        return Files.exists(getLogFile(nodeName));
     }
 
     /** Runs {@code operation} while no other process, and no other thread with this instance, changes the files. */

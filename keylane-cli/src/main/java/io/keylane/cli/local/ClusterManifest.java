@@ -3,6 +3,7 @@ package io.keylane.cli.local;
 import io.keylane.cli.process.Role;
 import io.keylane.node.StartupException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The content of {@code cluster.json}. */
 public record ClusterManifest(int formatVersion, int basePort, List<String> jobClassPath, List<LocalNode> nodes) {
@@ -22,6 +23,16 @@ public record ClusterManifest(int formatVersion, int basePort, List<String> jobC
                 .findFirst()
                 .orElseThrow(() -> new StartupException("The cluster has no node '%s'; its nodes are %s"
                         .formatted(name, nodes.stream().map(LocalNode::name).toList())));
+    }
+
+    ClusterManifest withNodes(List<LocalNode> newNodes, List<String> addedClassPath) {
+        return new ClusterManifest(
+                formatVersion,
+                basePort,
+                Stream.concat(jobClassPath.stream(), addedClassPath.stream())
+                        .distinct()
+                        .toList(),
+                newNodes);
     }
 
     ClusterManifest withNode(LocalNode replacement) {

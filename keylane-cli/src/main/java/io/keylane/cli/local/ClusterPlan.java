@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the nodes of a local cluster, with their ports and settings, from a spec and the previous start. */
@@ -29,9 +31,10 @@ final class ClusterPlan {
         this.spec = spec;
         int basePort = selectBasePort(spec, previous);
         List<LocalNode> nodes = new ArrayList<>();
-        addNodes(nodes, Role.COORDINATOR, COORDINATOR_COUNT, basePort);
-        addNodes(nodes, Role.STORAGE, selectStorageNodeCount(spec, previous), basePort);
-        addNodes(nodes, Role.WORKER, spec.workerCount(), basePort);
+        IntStream.range(0, COORDINATOR_COUNT)
+                .forEach(index -> nodes.add(createNode(Role.COORDINATOR, index, basePort)));
+        selectStorageIndexes(previous).forEach(index -> nodes.add(createNode(Role.STORAGE, index, basePort)));
+        IntStream.range(0, spec.workerCount()).forEach(index -> nodes.add(createNode(Role.WORKER, index, basePort)));
         manifest = new ClusterManifest(ClusterManifest.FORMAT_VERSION, basePort, spec.jobClassPath(), nodes);
     }
 
@@ -41,11 +44,7 @@ final class ClusterPlan {
 
     /** Returns all settings of {@code node}. Each node has those of all roles, so tools can use any node's file. */
     Map<String, String> createSettings(LocalNode node) {
-        Map<String, String> settings = new LinkedHashMap<>();
-        settings.put("node.name", node.name());
-        settings.put("node.data-directory", node.dataDirectory());
-        settings.put("node.port", Integer.toString(node.getPort()));
-        settings.put("node.admin-port", Integer.toString(node.getAdminPort()));
+        Map<String, String> settings = createIdentitySettings(node);
         settings.put("cluster.coordinators", formatCoordinators());
         settings.put(
                 "cluster.security-directory", directory.getSecurityDirectory().toString());
@@ -53,12 +52,7 @@ final class ClusterPlan {
         settings.put(
                 "worker.job-arguments",
                 AdminJson.MAPPER.valueToTree(spec.jobArguments()).toString());
-        for (String name : spec.settings().keySet()) {
-            if (settings.containsKey(name)) {
-                throw new StartupException(
-                        "--set %s is not allowed: a local cluster derives it from the other options".formatted(name));
-            }
-        }
+        requireNotDerived(spec.settings(), settings.keySet());
         settings.put("worker.tasks", Integer.toString(spec.tasksPerWorker()));
         settings.put("storage.latency", spec.latency());
         settings.put("cluster.expected-workers", Integer.toString(spec.workerCount()));
@@ -75,24 +69,65 @@ final class ClusterPlan {
                 .collect(Collectors.joining(","));
     }
 
-    private void addNodes(List<LocalNode> nodes, Role role, int nodeCount, int basePort) {
-        for (int index = 0; index < nodeCount; index++) {
-            String name = role + "-" + index;
-            int port = basePort + PORTS_PER_NODE * getPortPairIndex(role, index);
-            if (basePort < 1 || basePort > MAX_PORT || port + 1 > MAX_PORT) {
+    static Map<String, String> createIdentitySettings(LocalNode node) {
+        Map<String, String> settings = new LinkedHashMap<>();
+        settings.put("node.name", node.name());
+        settings.put("node.data-directory", node.dataDirectory());
+        settings.put("node.port", Integer.toString(node.getPort()));
+        settings.put("node.admin-port", Integer.toString(node.getAdminPort()));
+        return settings;
+    }
+
+    static void requireNotDerived(Map<String, String> userSettings, Set<String> derivedNames) {
+        for (String name : userSettings.keySet()) {
+            if (derivedNames.contains(name)) {
                 throw new StartupException(
-                        "--base-port=%d gives %s a port outside 1 to %d".formatted(basePort, name, MAX_PORT));
+                        "--set %s is not allowed: a local cluster derives it from the other options".formatted(name));
             }
-            nodes.add(new LocalNode(
-                    name,
-                    role,
-                    0,
-                    "",
-                    List.of(port, port + 1),
-                    directory.getDataDirectory(name).toString(),
-                    directory.getLogFile(name).toString(),
-                    spec.jvmOptions().getOrDefault(role, List.of())));
         }
+    }
+
+    static LocalNode createNode(
+            ClusterDirectory directory, Role role, int index, int basePort, List<String> jvmOptions) {
+        String name = role + "-" + index;
+        int port = basePort + PORTS_PER_NODE * getPortPairIndex(role, index);
+        if (basePort < 1 || basePort > MAX_PORT || port + 1 > MAX_PORT) {
+            throw new StartupException(
+                    "--base-port=%d gives %s a port outside 1 to %d".formatted(basePort, name, MAX_PORT));
+        }
+        return new LocalNode(
+                name,
+                role,
+                0,
+                "",
+                List.of(port, port + 1),
+                directory.getDataDirectory(name).toString(),
+                directory.getLogFile(name).toString(),
+                jvmOptions);
+    }
+
+    /** Returns the indexes of {@code role} that no node in {@code nodes} has, and that no removed storage node had. */
+    static IntStream findFreeIndexes(ClusterDirectory directory, Role role, List<LocalNode> nodes) {
+        return IntStream.iterate(0, index -> index + 1).filter(index -> {
+            String name = role + "-" + index;
+            return nodes.stream().noneMatch(node -> node.name().equals(name))
+                    && !(role == Role.STORAGE && directory.isNameUsed(name));
+        });
+    }
+
+    private LocalNode createNode(Role role, int index, int basePort) {
+        return createNode(directory, role, index, basePort, spec.jvmOptions().getOrDefault(role, List.of()));
+    }
+
+    private IntStream selectStorageIndexes(@Nullable ClusterManifest previous) {
+        int count = selectStorageNodeCount(spec, previous);
+        if (previous == null) {
+            return IntStream.range(0, count);
+        }
+        List<LocalNode> existing = previous.findNodes(Role.STORAGE);
+        return IntStream.concat(
+                existing.stream().mapToInt(LocalNode::getIndex),
+                findFreeIndexes(directory, Role.STORAGE, existing).limit(count - existing.size()));
     }
 
     /** Storage nodes and workers alternate, so a node's ports do not depend on the number of other nodes. */
@@ -120,8 +155,9 @@ final class ClusterPlan {
         }
         ClusterSpec.requireAtLeast("--storage-nodes", count, Placement.REPLICA_COUNT);
         if (count < previousCount) {
-            throw new StartupException("--storage-nodes=%d is below the %d nodes that hold this cluster's data"
-                    .formatted(count, previousCount));
+            throw new StartupException(
+                    "--storage-nodes=%d is below the %d nodes that hold this cluster's data; use \"cluster decommission\""
+                            .formatted(count, previousCount));
         }
         return count;
     }

@@ -11,12 +11,18 @@ import io.keylane.cli.process.Settings;
 import io.keylane.node.StartupException;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.security.ClusterAuthority;
+import io.keylane.worker.WorkerConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +45,34 @@ public final class LocalCluster {
 
     /** Returns the settings that tools need to reach the cluster and to load its job. */
     public Configuration loadConfiguration() {
-        return directory.describeNode(readManifest().nodes().get(0)).loadConfiguration();
+        return loadConfiguration(readManifest().nodes().get(0));
+    }
+
+    public Configuration loadConfiguration(LocalNode node) {
+        return directory.describeNode(node).loadConfiguration();
+    }
+
+    /** Returns the first worker of a job. {@code jobName} may be null if all workers run the same one. */
+    public LocalNode findWorker(@Nullable String jobName) {
+        Map<String, LocalNode> workersByJob = new TreeMap<>();
+        readManifest().findNodes(Role.WORKER).forEach(node -> workersByJob.putIfAbsent(getJobName(node), node));
+        LocalNode worker = workersByJob.get(
+                jobName == null && workersByJob.size() == 1
+                        ? workersByJob.keySet().iterator().next()
+                        : Objects.requireNonNullElse(jobName, ""));
+        if (worker == null) {
+            throw new StartupException("--job='%s' must be one of %s"
+                    .formatted(Objects.requireNonNullElse(jobName, ""), workersByJob.keySet()));
+        }
+        return worker;
+    }
+
+    public ClusterResizer createResizer() {
+        return new ClusterResizer(this, directory, launcher);
+    }
+
+    String getJobName(LocalNode worker) {
+        return WorkerConfiguration.getJobName(loadConfiguration(worker));
     }
 
     /** {@code jobName} may be null if the cluster has one job. */
@@ -57,8 +90,9 @@ public final class LocalCluster {
     /** Creates or resumes the cluster and returns when its job runs. A failure or SIGINT leaves no process. */
     public void startCluster(ClusterSpec spec) {
         Jobs.buildGraph(spec.jobName(), spec.jobArguments(), spec.jobClassPath());
-        launcher.launchNodes(() -> prepareCluster(spec).nodes(), nodes -> new StartupMonitor(createClient(null), nodes)
-                .waitForJob());
+        launcher.launchNodes(
+                () -> prepareCluster(spec).nodes(),
+                nodes -> new StartupMonitor(createClient(getJobName(findWorker(null))), nodes).waitForJob());
     }
 
     /** Starts a dead node on whatever its data directory holds, and returns when it answers admin requests. */
@@ -139,9 +173,25 @@ public final class LocalCluster {
             }
         }
         try {
-            return new StopResult(createClient(null).stopJob(timeout).lastCheckpoint(), "");
-        } catch (ClusterUnavailableException | StartupException exception) {
-            return new StopResult(null, String.valueOf(exception.getMessage()));
+            List<String> jobNames = liveNodes.stream()
+                    .filter(node -> node.role() == Role.WORKER)
+                    .map(this::getJobName)
+                    .distinct()
+                    .toList();
+            List<CompletableFuture<String>> stops = jobNames.stream()
+                    .map(name -> CompletableFuture.supplyAsync(
+                            () -> createClient(name).stopJob(timeout).lastCheckpoint()
+                                    + (jobNames.size() > 1 ? " of " + name : ""),
+                            action -> new Thread(action, "stop-" + name).start()))
+                    .toList();
+            // One job's failure does not cut the last checkpoint of another short.
+            CompletableFuture.allOf(stops.toArray(CompletableFuture[]::new)).join();
+            return new StopResult(stops.stream().map(CompletableFuture::join).collect(Collectors.joining(", ")), "");
+        } catch (CompletionException exception) {
+            return new StopResult(
+                    null,
+                    String.valueOf(Objects.requireNonNullElse(exception.getCause(), exception)
+                            .getMessage()));
         }
     }
 

@@ -47,6 +47,10 @@ public record LocalNode(
         return new LocalNode(name, role, process.pid(), process.startTime(), ports, dataDirectory, logFile, jvmOptions);
     }
 
+    int getIndex() {
+        return Integer.parseInt(name.substring(name.lastIndexOf('-') + 1));
+    }
+
     int getPort() {
         return ports.get(0);
     }

@@ -23,6 +23,7 @@ final class StartupMonitor {
     private final List<LocalNode> nodes;
     private String waitReason = "the admin API does not answer";
     private long lastNonFailedNanos = System.nanoTime();
+    private int minTaskCount;
 
     StartupMonitor(ClusterClient client, List<LocalNode> nodes) {
         this.client = client;
@@ -37,6 +38,12 @@ final class StartupMonitor {
     /** Returns when the job has completed a checkpoint with the new workers. */
     void waitForJob() {
         waitUntil(() -> isJobRunning() && areNodesHealthy());
+    }
+
+    /** Returns when the job runs and each new worker has tasks. */
+    void waitForTasks() {
+        minTaskCount = 1;
+        waitForJob();
     }
 
     private void waitUntil(BooleanSupplier condition) {
@@ -72,7 +79,8 @@ final class StartupMonitor {
         StatusResponse status;
         try {
             status = client.withRetryTimeout(Duration.ZERO).getStatus();
-        } catch (ClusterUnavailableException exception) {
+        } catch (ClusterUnavailableException | StartupException exception) {
+            // The coordinators refuse the name of a job until its first worker has registered.
             waitReason = String.valueOf(exception.getMessage());
             lastNonFailedNanos = System.nanoTime();
             return false;
@@ -88,6 +96,9 @@ final class StartupMonitor {
         } else if (System.nanoTime() - lastNonFailedNanos > FAILURE_CONFIRMATION_DELAY.toNanos()) {
             throw new StartupException("The job failed: " + cause);
         }
-        return hasAllWorkers && (status.jobState() == JobState.RUNNING || hasFinishedAgain(status));
+        boolean haveTasks = status.workers().stream()
+                .filter(worker -> nodes.stream().anyMatch(node -> node.name().equals(worker.name())))
+                .allMatch(worker -> worker.taskCount() >= minTaskCount);
+        return hasAllWorkers && haveTasks && (status.jobState() == JobState.RUNNING || hasFinishedAgain(status));
     }
 }

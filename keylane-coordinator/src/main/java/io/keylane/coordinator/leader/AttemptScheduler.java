@@ -73,7 +73,7 @@ final class AttemptScheduler {
     CreateJob planCreation() {
         List<WorkerRegistration> registrations = getRegistrations(workers.getStaying());
         List<StorageNodeView> nodes = storage.getViews(null).stream()
-                .filter(StorageNodeView::isAvailable)
+                .filter(StorageNodeView::acceptsShards)
                 .toList();
         if (registrations.isEmpty()
                 || nodes.size() < Placement.REPLICA_COUNT

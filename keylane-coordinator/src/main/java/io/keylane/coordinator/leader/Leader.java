@@ -2,9 +2,11 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointsResponse;
+import io.keylane.coordinator.admin.ClusterResponse;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.log.ReplicatedLog;
+import io.keylane.coordinator.state.Change.DecommissionNode;
 import io.keylane.coordinator.state.ClusterState;
 import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.JobRecord;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,13 +37,20 @@ import org.jspecify.annotations.Nullable;
 public final class Leader implements MessageHandler {
     private final LeaderContext context;
     private final StorageRegistry storage;
+    private final StorageAdmin storageAdmin;
     private final Map<String, JobController> controllers = new TreeMap<>();
     private EventLoop.ScheduledAction tickAction;
 
     public Leader(
-            Environment environment, CoordinatorSettings settings, ClusterState state, ReplicatedLog log, long term) {
-        this.context = new LeaderContext(environment, settings, state, log, term);
+            Environment environment,
+            CoordinatorSettings settings,
+            ClusterState state,
+            ReplicatedLog log,
+            long term,
+            AtomicLong sentMessageCount) {
+        this.context = new LeaderContext(environment, settings, state, log, term, sentMessageCount);
         this.storage = new StorageRegistry(context);
+        this.storageAdmin = new StorageAdmin(context, storage);
         state.getJobs().forEach(job -> getController(job.name()));
         this.tickAction =
                 environment.getMainLoop().schedule(settings.timeouts().tick().toNanos(), this::handleTick);
@@ -67,6 +77,10 @@ public final class Leader implements MessageHandler {
 
     /** Reacts to a command that has just taken effect. */
     public void handleCommit(Command command) {
+        if (command.change() instanceof DecommissionNode) {
+            storageAdmin.update();
+            return;
+        }
         JobController controller = getController(command.jobName());
         controller.handleCommit(getJob(controller), command.change());
     }
@@ -77,10 +91,23 @@ public final class Leader implements MessageHandler {
         RuntimeException cause =
                 new IllegalStateException("The leadership of term=%d has ended".formatted(context.term));
         controllers.values().forEach(controller -> controller.close(cause));
+        storageAdmin.failRequests(cause);
     }
 
     public StatusResponse getStatus(@Nullable String jobName) {
         return new StatusReporter(context, storage).createStatus(findController(jobName));
+    }
+
+    public ClusterResponse describeCluster() {
+        return storageAdmin.describeCluster(controllers.keySet().stream()
+                .map(this::getStatus)
+                .map(ClusterResponse.JobSummary::fromStatus)
+                .toList());
+    }
+
+    /** Moves all shards off a storage node, or lets it hold shards again. The result completes at the commit. */
+    public CompletableFuture<Boolean> decommissionNode(String nodeName, boolean isDecommissioned) {
+        return storageAdmin.addRequest(new DecommissionNode(nodeName, isDecommissioned));
     }
 
     /** Returns the oldest {@code limit} checkpoints after {@code after}, or the newest ones if it is null. */
@@ -118,6 +145,7 @@ public final class Leader implements MessageHandler {
     private void handleTick() {
         context.clock.getNanos();
         controllers.values().forEach(JobController::update);
+        storageAdmin.update();
         tickAction = context.environment
                 .getMainLoop()
                 .schedule(context.timeouts.tick().toNanos(), this::handleTick);

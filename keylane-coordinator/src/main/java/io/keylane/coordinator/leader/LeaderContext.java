@@ -5,6 +5,7 @@ import io.keylane.coordinator.log.ReplicatedLog;
 import io.keylane.coordinator.state.ClusterState;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.runtime.Environment;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What all parts of one leadership share. */
 final class LeaderContext {
@@ -15,10 +16,17 @@ final class LeaderContext {
     final ReplicatedLog log;
     final long term;
     final ObservedClock clock;
+    private final AtomicLong sentMessageCount;
     private long sequenceNumber;
 
     LeaderContext(
-            Environment environment, CoordinatorSettings settings, ClusterState state, ReplicatedLog log, long term) {
+            Environment environment,
+            CoordinatorSettings settings,
+            ClusterState state,
+            ReplicatedLog log,
+            long term,
+            AtomicLong sentMessageCount) {
+        this.sentMessageCount = sentMessageCount;
         this.environment = environment;
         this.settings = settings;
         this.timeouts = settings.timeouts();
@@ -33,6 +41,7 @@ final class LeaderContext {
     }
 
     void sendMessage(String nodeName, ControlMessage message) {
+        sentMessageCount.incrementAndGet();
         environment.getTransport().sendMessage(nodeName, message);
     }
 }

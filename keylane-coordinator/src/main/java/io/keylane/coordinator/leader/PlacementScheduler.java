@@ -28,8 +28,16 @@ final class PlacementScheduler {
             return null;
         }
         placementCheckNanos = context.clock.getNanos();
-        Placement placement = PlacementPlanner.advancePlacement(
-                job.placement(), storage.getViews(job), job.recoveryPoint().placementVersion());
+        Placement placement = findNextPlacement(context, storage, job);
         return placement == null ? null : new ChangePlacement(placement);
+    }
+
+    /** Returns the next version of the job's placement, or null. Only a job that takes checkpoints can finish a move. */
+    static @Nullable Placement findNextPlacement(LeaderContext context, StorageRegistry storage, JobRecord job) {
+        return PlacementPlanner.advancePlacement(
+                job.placement(),
+                storage.getViews(job),
+                job.recoveryPoint().placementVersion(),
+                context.settings.balancing().maxMovesPerNode());
     }
 }

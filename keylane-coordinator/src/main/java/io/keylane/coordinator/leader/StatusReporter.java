@@ -197,6 +197,9 @@ final class StatusReporter {
         List<StorageNodeStatus> statuses = new ArrayList<>();
         for (int index = 0; index < nodes.size(); index++) {
             StorageNodeView node = nodes.get(index);
+            if (node.isDecommissioned() && shardCounts[index] == 0 && !storage.isAlive(node.endpoint())) {
+                continue;
+            }
             StorageReport report = storage.findReport(node.endpoint().name());
             statuses.add(new StorageNodeStatus(
                     node.endpoint().name(),

@@ -149,12 +149,13 @@ final class StorageRegistry {
         return nodes.computeIfAbsent(endpoint.name(), name -> new Node(endpoint));
     }
 
-    private static StorageNodeView createView(Node node, @Nullable JobRecord job) {
+    private StorageNodeView createView(Node node, @Nullable JobRecord job) {
         StorageJobReport jobReport = job == null ? null : findJobReport(node.report, job);
         return new StorageNodeView(
                 node.endpoint,
                 node.report == null ? "" : node.report.zone(),
                 node.getHealth(),
+                context.state.getStorageMembership().isDecommissioned(node.endpoint.name()),
                 jobReport == null ? 0 : jobReport.placementVersion(),
                 jobReport == null
                         ? Set.of()

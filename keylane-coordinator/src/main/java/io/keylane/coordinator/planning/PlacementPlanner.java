@@ -8,39 +8,51 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Places the replicas of a new job, and moves those of lost storage nodes.
+ * Places the replicas of a new job, and moves them: off lost and decommissioned nodes, into distinct zones, and onto
+ * nodes that have fewer than the others.
  *
  * <p>A move has three steps, each a placement version: add a learner; make it joint once it has caught up; replace the
  * old replica once a checkpoint has completed under the joint version. Cancelling is safe before the last step, since
  * every quorum until then includes one in the old replica set.
  */
 public final class PlacementPlanner {
+    private final Placement placement;
     private final List<StorageNodeView> nodes;
-    private final int[] shardCounts;
+    private final int[] replicas;
+    /** As it is after {@code moves}. */
+    private final ReplicaDistribution distribution;
 
-    private PlacementPlanner(List<StorageNodeView> nodes) {
+    private final NavigableMap<Integer, ShardMove> moves = new TreeMap<>();
+    /** A new leader knows neither the health nor the zone of a node before its report. */
+    private final boolean areAllNodesKnown;
+
+    private PlacementPlanner(Placement placement, List<StorageNodeView> nodes) {
+        this.placement = placement;
         this.nodes = nodes;
-        this.shardCounts = new int[nodes.size()];
+        this.replicas = placement.replicas().clone();
+        this.distribution = new ReplicaDistribution(nodes, replicas);
+        this.areAllNodesKnown = nodes.stream().noneMatch(node -> node.health() == StorageNodeView.Health.UNKNOWN);
+        placement.moves().forEach(move -> distribution.moveReplica(move.fromNode(), move.toNode()));
     }
 
-    /** Requires at least three nodes, all available. */
+    /** Requires at least three nodes, all of which accept shards. */
     public static Placement createPlacement(int shardCount, List<StorageNodeView> nodes) {
-        PlacementPlanner planner = new PlacementPlanner(nodes);
+        ReplicaDistribution distribution = new ReplicaDistribution(nodes, new int[0]);
         int[] firstReplicaCounts = new int[nodes.size()];
         int[] replicas = new int[shardCount * Placement.REPLICA_COUNT];
         for (int shard = 0; shard < shardCount; shard++) {
             List<Integer> shardNodes = new ArrayList<>();
             while (shardNodes.size() < Placement.REPLICA_COUNT) {
-                shardNodes.add(planner.allocateNode(shardNodes));
+                int node = distribution.selectNode(
+                        shardNodes.stream().mapToInt(Integer::intValue).toArray(), -1);
+                distribution.addReplica(node);
+                shardNodes.add(node);
             }
             // Readers prefer the first replica. Alternating the others spreads a dead node's reads over both.
             shardNodes.sort(Comparator.<Integer>comparingInt(node -> firstReplicaCounts[node])
@@ -60,89 +72,127 @@ public final class PlacementPlanner {
      *
      * @param nodes the nodes of {@code placement} in its order, then all other known nodes
      * @param checkpointVersion the placement version of the last completed checkpoint
+     * @param maxMovesPerNode the moves to one node, above which none starts from a replica that still works
      */
     public static @Nullable Placement advancePlacement(
-            Placement placement, List<StorageNodeView> nodes, int checkpointVersion) {
-        PlacementPlanner planner = new PlacementPlanner(nodes);
-        int[] replicas = placement.replicas().clone();
-        NavigableMap<Integer, ShardMove> moves = planner.advanceMoves(placement, replicas, checkpointVersion);
-        planner.addLearners(replicas, moves);
-
+            Placement placement, List<StorageNodeView> nodes, int checkpointVersion, int maxMovesPerNode) {
+        PlacementPlanner planner = new PlacementPlanner(placement, nodes);
+        boolean isJointCommitted = checkpointVersion >= placement.version();
+        // Each change is a new version, for which the joint moves would need another checkpoint.
+        boolean canExtend = isJointCommitted || placement.moves().stream().noneMatch(ShardMove::isJoint);
+        placement.moves().forEach(move -> planner.advanceMove(move, isJointCommitted, canExtend));
+        if (!Arrays.equals(planner.replicas, placement.replicas())) {
+            planner.balanceFirstReplicas();
+        }
+        planner.replaceLostReplicas();
+        if (canExtend && planner.areAllNodesKnown) {
+            planner.moveWorkingReplicas(maxMovesPerNode);
+        }
         List<NodeEndpoint> endpoints =
                 nodes.stream().map(StorageNodeView::endpoint).toList();
-        List<ShardMove> newMoves = List.copyOf(moves.values());
+        List<ShardMove> newMoves = List.copyOf(planner.moves.values());
         boolean isUnchanged = newMoves.equals(placement.moves())
                 && endpoints.subList(0, placement.nodes().size()).equals(placement.nodes());
-        return isUnchanged ? null : new Placement(placement.version() + 1, endpoints, replicas, newMoves);
+        return isUnchanged ? null : new Placement(placement.version() + 1, endpoints, planner.replicas, newMoves);
     }
 
-    /** Writes finished moves to {@code replicas}, and returns the remaining ones by shard. */
-    private NavigableMap<Integer, ShardMove> advanceMoves(Placement placement, int[] replicas, int checkpointVersion) {
-        boolean isJointCommitted = checkpointVersion >= placement.version();
-        // A promotion is a new version, for which the joint moves would need another checkpoint.
-        boolean canPromote = isJointCommitted || placement.moves().stream().noneMatch(ShardMove::isJoint);
-        NavigableMap<Integer, ShardMove> moves = new TreeMap<>();
-        for (ShardMove move : placement.moves()) {
-            StorageNodeView learner = nodes.get(move.toNode());
-            // Also if joint: the learner may have failed unnoticed, and finishing would delete a working replica.
-            if (learner.isUnavailable() || nodes.get(move.fromNode()).isAvailable()) {
-                continue;
+    private void advanceMove(ShardMove move, boolean isJointCommitted, boolean canPromote) {
+        StorageNodeView source = nodes.get(move.fromNode());
+        StorageNodeView learner = nodes.get(move.toNode());
+        int[] shardNodes = getShardNodes(move.shard());
+        distribution.moveReplica(move.toNode(), move.fromNode());
+        boolean isNeeded = !source.acceptsShards()
+                || !areAllNodesKnown
+                || distribution.isImprovement(shardNodes, move.fromNode(), move.toNode());
+        // Also if joint: the learner may have failed unnoticed, and finishing would delete a working replica.
+        if (!isNeeded || learner.isUnavailable() || learner.isDecommissioned()) {
+            return;
+        }
+        distribution.moveReplica(move.fromNode(), move.toNode());
+        boolean isCaughtUp = learner.placementVersion() == placement.version()
+                && !learner.laggingShards().contains(move.shard());
+        if (move.isJoint() && isJointCommitted && (isCaughtUp || source.isUnavailable())) {
+            int offset = move.shard() * Placement.REPLICA_COUNT;
+            for (int index = 0; index < shardNodes.length; index++) {
+                replicas[offset + index] = shardNodes[index] == move.fromNode() ? move.toNode() : shardNodes[index];
             }
-            if (move.isJoint() && isJointCommitted) {
-                int replicaIndex = getShardNodes(replicas, move.shard()).indexOf(move.fromNode());
-                replicas[move.shard() * Placement.REPLICA_COUNT + replicaIndex] = move.toNode();
-                continue;
-            }
-            boolean isCaughtUp = learner.placementVersion() == placement.version()
-                    && !learner.laggingShards().contains(move.shard());
+        } else {
             boolean isJoint = move.isJoint() || (canPromote && isCaughtUp);
             moves.put(move.shard(), new ShardMove(move.shard(), move.fromNode(), move.toNode(), isJoint));
         }
-        return moves;
     }
 
-    private void addLearners(int[] replicas, Map<Integer, ShardMove> moves) {
-        if (nodes.stream().noneMatch(node -> node.health() == StorageNodeView.Health.LOST)) {
-            return;
+    /** Readers prefer the first replica of a shard. Nothing else depends on the order. */
+    private void balanceFirstReplicas() {
+        int[] firstReplicaCounts = new int[nodes.size()];
+        IntStream.range(0, placement.getShardCount())
+                .forEach(shard -> firstReplicaCounts[replicas[shard * Placement.REPLICA_COUNT]]++);
+        for (int index = 0; index < replicas.length; index++) {
+            int firstIndex = index - index % Placement.REPLICA_COUNT;
+            int node = replicas[index];
+            int firstNode = replicas[firstIndex];
+            if (nodes.get(node).acceptsShards() && firstReplicaCounts[firstNode] - firstReplicaCounts[node] > 1) {
+                firstReplicaCounts[firstNode]--;
+                firstReplicaCounts[node]++;
+                replicas[firstIndex] = node;
+                replicas[index] = firstNode;
+            }
         }
-        Arrays.stream(replicas).forEach(node -> shardCounts[node]++);
-        moves.values().forEach(move -> shardCounts[move.toNode()]++);
-        for (int shard = 0; shard < replicas.length / Placement.REPLICA_COUNT; shard++) {
-            List<Integer> shardNodes = getShardNodes(replicas, shard);
-            Optional<Integer> lostNode = shardNodes.stream()
-                    .filter(node -> nodes.get(node).health() == StorageNodeView.Health.LOST)
-                    .findFirst();
-            if (lostNode.isPresent() && !moves.containsKey(shard)) {
-                shardNodes.remove(lostNode.get());
-                int learner = allocateNode(shardNodes);
+    }
+
+    private void replaceLostReplicas() {
+        for (int index = 0; index < replicas.length; index++) {
+            int shard = index / Placement.REPLICA_COUNT;
+            if (nodes.get(replicas[index]).needsReplacement() && !moves.containsKey(shard)) {
+                int learner = distribution.selectNode(getShardNodes(shard), replicas[index]);
                 if (learner >= 0) {
-                    moves.put(shard, new ShardMove(shard, lostNode.get(), learner, false));
+                    addMove(new ShardMove(shard, replicas[index], learner, false));
                 }
             }
         }
     }
 
-    /** Returns the available node outside {@code shardNodes} with the least used zone, then the fewest shards; or -1. */
-    private int allocateNode(List<Integer> shardNodes) {
-        Optional<Integer> choice = IntStream.range(0, nodes.size())
-                .boxed()
-                .filter(node -> nodes.get(node).isAvailable() && !shardNodes.contains(node))
-                .min(Comparator.<Integer>comparingLong(
-                                node -> countInZone(shardNodes, nodes.get(node).zone()))
-                        .thenComparingInt(node -> shardCounts[node]));
-        choice.ifPresent(node -> shardCounts[node]++);
-        return choice.orElse(-1);
+    private void moveWorkingReplicas(int maxMovesPerNode) {
+        int[] moveCounts = new int[nodes.size()];
+        moves.values().forEach(move -> moveCounts[move.toNode()]++);
+        for (int shard = 0; shard < placement.getShardCount(); shard++) {
+            ShardMove move = moves.containsKey(shard) ? null : findMove(shard);
+            if (move != null && moveCounts[move.toNode()] < maxMovesPerNode) {
+                moveCounts[move.toNode()]++;
+                addMove(move);
+            }
+        }
     }
 
-    private long countInZone(List<Integer> shardNodes, String zone) {
-        return shardNodes.stream()
-                .filter(node -> nodes.get(node).zone().equals(zone))
-                .count();
+    /** Returns the move from a decommissioned node, or else the improvement that relieves the fullest node; or null. */
+    private @Nullable ShardMove findMove(int shard) {
+        int[] shardNodes = getShardNodes(shard);
+        boolean isHealthy = Arrays.stream(shardNodes)
+                .mapToObj(nodes::get)
+                .allMatch(node -> node.isAvailable() && !node.laggingShards().contains(shard));
+        ShardMove bestMove = null;
+        for (int source : shardNodes) {
+            int learner = distribution.selectNode(shardNodes, source);
+            if (learner >= 0 && nodes.get(source).isDecommissioned()) {
+                return new ShardMove(shard, source, learner, false);
+            }
+            if (learner >= 0
+                    && isHealthy
+                    && distribution.isImprovement(shardNodes, source, learner)
+                    && (bestMove == null
+                            || distribution.getShardCount(source) > distribution.getShardCount(bestMove.fromNode()))) {
+                bestMove = new ShardMove(shard, source, learner, false);
+            }
+        }
+        return bestMove;
     }
 
-    private static List<Integer> getShardNodes(int[] replicas, int shard) {
-        return Arrays.stream(replicas, shard * Placement.REPLICA_COUNT, (shard + 1) * Placement.REPLICA_COUNT)
-                .boxed()
-                .collect(Collectors.toCollection(ArrayList::new));
+    private void addMove(ShardMove move) {
+        moves.put(move.shard(), move);
+        distribution.moveReplica(move.fromNode(), move.toNode());
+    }
+
+    private int[] getShardNodes(int shard) {
+        return Arrays.copyOfRange(replicas, shard * Placement.REPLICA_COUNT, (shard + 1) * Placement.REPLICA_COUNT);
     }
 }

@@ -9,7 +9,12 @@ import java.util.Set;
  * @param laggingShards the shards that cannot acknowledge segments under {@code placementVersion}
  */
 public record StorageNodeView(
-        NodeEndpoint endpoint, String zone, Health health, int placementVersion, Set<Integer> laggingShards) {
+        NodeEndpoint endpoint,
+        String zone,
+        Health health,
+        boolean isDecommissioned,
+        int placementVersion,
+        Set<Integer> laggingShards) {
     /** Whether a node can hold replicas. */
     public enum Health {
         AVAILABLE,
@@ -27,5 +32,14 @@ public record StorageNodeView(
 
     public boolean isUnavailable() {
         return health == Health.UNAVAILABLE || health == Health.LOST;
+    }
+
+    public boolean acceptsShards() {
+        return isAvailable() && !isDecommissioned;
+    }
+
+    /** Returns whether its replicas are gone for good, so that their shards are short of one. */
+    boolean needsReplacement() {
+        return health == Health.LOST || (isDecommissioned && isUnavailable());
     }
 }

@@ -17,7 +17,8 @@ public sealed interface Change {
             DeclineCheckpoints.class,
             ChangePlacement.class,
             HaltJob.class,
-            ReleasePin.class);
+            ReleasePin.class,
+            DecommissionNode.class);
 
     record CreateJob(String instanceId, Placement placement) implements Change {}
 
@@ -54,4 +55,7 @@ public sealed interface Change {
     record HaltJob(Lifecycle lifecycle, List<CheckpointSummary> declined) implements Change {}
 
     record ReleasePin(CheckpointId checkpoint) implements Change {}
+
+    /** Changes the {@link StorageMembership}, whose revision its command expects. That command names no job. */
+    record DecommissionNode(String nodeName, boolean isDecommissioned) implements Change {}
 }

@@ -20,12 +20,18 @@ public final class ClusterState {
     public record JobSnapshot(JobRecord job, List<CheckpointSummary> history) {}
 
     /** The stored form of the state, after the format version. */
-    public record Snapshot(List<JobSnapshot> jobs) {}
+    public record Snapshot(StorageMembership storageMembership, List<JobSnapshot> jobs) {}
 
     private static final Serializer<Snapshot> SNAPSHOT_SERIALIZER = Serializers.forStrictRecord(Snapshot.class);
 
     private final Map<String, JobRecord> jobs = new TreeMap<>();
     private final Map<String, CheckpointHistory> histories = new HashMap<>();
+
+    private StorageMembership storageMembership = StorageMembership.INITIAL;
+
+    public StorageMembership getStorageMembership() {
+        return storageMembership;
+    }
 
     public @Nullable JobRecord findJob(String jobName) {
         return jobs.get(jobName);
@@ -41,6 +47,11 @@ public final class ClusterState {
 
     /** Applies {@code command} unless it is stale or invalid, and returns whether it did. */
     public boolean applyCommand(Command command) {
+        if (command.change() instanceof Change.DecommissionNode change) {
+            boolean isCurrent = command.expectedRevision() == storageMembership.revision();
+            storageMembership = isCurrent ? storageMembership.applyChange(change) : storageMembership;
+            return isCurrent;
+        }
         String jobName = command.jobName();
         JobRecord job = jobs.get(jobName);
         if (job == null) {
@@ -64,7 +75,7 @@ public final class ClusterState {
                 .toList();
         ByteWriter writer = new ByteWriter();
         Command.writeFormatVersion(writer);
-        SNAPSHOT_SERIALIZER.write(new Snapshot(snapshots), writer);
+        SNAPSHOT_SERIALIZER.write(new Snapshot(storageMembership, snapshots), writer);
         return writer.toByteArray();
     }
 
@@ -72,7 +83,9 @@ public final class ClusterState {
         ByteReader reader = new ByteReader(bytes);
         Command.checkFormatVersion(reader.readByte());
         ClusterState state = new ClusterState();
-        SNAPSHOT_SERIALIZER.read(reader).jobs().forEach(snapshot -> state.addJob(snapshot.job(), snapshot.history()));
+        Snapshot stored = SNAPSHOT_SERIALIZER.read(reader);
+        state.storageMembership = stored.storageMembership();
+        stored.jobs().forEach(snapshot -> state.addJob(snapshot.job(), snapshot.history()));
         return state;
     }
 

@@ -54,6 +54,7 @@ final class PlanningTest {
                         new NodeEndpoint("storage-" + index, "", 0),
                         "zone-" + index % zoneCount,
                         StorageNodeView.Health.AVAILABLE,
+                        false,
                         0,
                         Set.of()))
                 .toList();

@@ -38,13 +38,15 @@ public final class StorageHost extends Host {
             new ScanRange(new byte[0], new byte[0], Integer.MAX_VALUE, Integer.MAX_VALUE);
 
     private final TestCluster cluster;
+    private final String zone;
     private SimulatedDisk disk = new SimulatedDisk();
     private LatencyProfile latency;
     private int writesUntilCrash;
     private @Nullable StorageNode storageNode;
 
-    StorageHost(TestCluster cluster, String name) {
+    StorageHost(TestCluster cluster, String name, String zone) {
         super(cluster.getSimulation(), name);
+        this.zone = zone;
         this.cluster = cluster;
         addLoopDelay("storage-log", cluster.getConfiguration().maxSyncDelay());
         this.latency = LatencyProfile.parse(cluster.getConfiguration().latency());
@@ -77,7 +79,7 @@ public final class StorageHost extends Host {
         storageNode = new StorageNode(
                 node,
                 TestCluster.COORDINATOR_ENDPOINTS,
-                "",
+                zone,
                 cluster.getConfiguration().storage(),
                 observeCalls(Disk.class, disk, (methodName, arguments) -> handleDiskCall(methodName)),
                 new ObservedStoreProvider(),

@@ -13,6 +13,7 @@ import io.keylane.engine.model.ProgramJob;
 import io.keylane.engine.model.PromiseViolation;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.MessageCodec;
 import io.keylane.protocol.testing.SimulatedCluster;
@@ -101,7 +102,8 @@ public final class TestCluster {
     }
 
     public StorageHost addStorageNode() {
-        StorageHost host = new StorageHost(this, "storage-" + storageNodes.size());
+        StorageHost host = new StorageHost(
+                this, "storage-" + storageNodes.size(), "zone-" + storageNodes.size() % Placement.REPLICA_COUNT);
         storageNodes.add(host);
         return host;
     }

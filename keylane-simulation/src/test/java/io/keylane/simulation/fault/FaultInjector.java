@@ -37,6 +37,7 @@ public final class FaultInjector {
     private final SimulatedNetwork network;
     private final RandomGenerator random;
     private final DataLoss dataLoss;
+    private final StorageResizing resizing;
     private final Map<Class<?>, Fault> faultsByTrigger = new HashMap<>();
     private int activeCount;
 
@@ -45,6 +46,7 @@ public final class FaultInjector {
         this.network = cluster.getNetwork();
         this.random = cluster.getSimulation().createRandom();
         this.dataLoss = new DataLoss(cluster);
+        this.resizing = new StorageResizing(cluster);
         cluster.getLog().addCommitObserver(this::scheduleResumption);
         cluster.getLog().addCommitObserver(this::injectTriggeredFault);
     }
@@ -129,6 +131,8 @@ public final class FaultInjector {
             case OLD_DISK -> dataLoss.rewindDisk(chooseStorageNode());
             case CORRUPT_DISK -> runOnce(() -> dataLoss.corruptDisk(chooseStorageNode(), random));
             case STORAGE_NODE_LOSS -> dataLoss.replaceNode(chooseStorageNode());
+            case STORAGE_NODE_ADDITION -> runOnce(resizing::addNode);
+            case DECOMMISSION -> resizing.decommissionNode(chooseStorageNode(), random.nextInt(3) == 0);
             case WORKER_COUNT_CHANGE -> runOnce(this::changeWorkerCount);
             case WORKER_TERMINATION -> runOnce(() -> terminateWorker(chooseHost(cluster.getWorkers())));
             case DESTINATION_OUTAGE -> switchOn(isOn -> cluster.getDestination().setAvailable(!isOn));

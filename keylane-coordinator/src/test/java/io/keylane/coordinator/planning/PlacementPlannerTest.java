@@ -1,0 +1,151 @@
+package io.keylane.coordinator.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.coordinator.planning.StorageNodeView.Health;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.Placement.ShardMove;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class PlacementPlannerTest {
+    private static final int SHARD_COUNT = 1024;
+    private static final int MAX_MOVES_PER_NODE = 32;
+
+    private final Map<Integer, Health> healthByNode = new HashMap<>();
+    private final Set<Integer> decommissionedNodes = new HashSet<>();
+    private int nodeCount;
+    private int zoneCount = 1;
+    private Placement placement;
+
+    @ParameterizedTest
+    @CsvSource({"3,4,1", "3,6,3", "6,9,3", "20,21,1", "12,24,3"})
+    void fillsAddedNodesWithFewMoves(int oldNodeCount, int newNodeCount, int zones) {
+        createPlacement(oldNodeCount, zones);
+        nodeCount = newNodeCount;
+
+        int moveCount = finishMoves(MAX_MOVES_PER_NODE);
+
+        int share = placement.replicas().length / newNodeCount;
+        assertThat(moveCount).isLessThan(share * (newNodeCount - oldNodeCount) * 23 / 20);
+        for (int node = 0; node < nodeCount; node++) {
+            assertThat(countShards(node)).isBetween(share - 2L, share + 2L);
+            int firstNode = node;
+            assertThat(IntStream.range(0, SHARD_COUNT)
+                            .filter(shard -> placement.getReplica(shard, 0) == firstNode)
+                            .count())
+                    .as("first replicas of node %d", node)
+                    .isBetween(share / 3L - 3, share / 3L + 3);
+        }
+        assertDistinctZones(Math.min(zones, Placement.REPLICA_COUNT));
+    }
+
+    @Test
+    void movesShardsOfDecommissionedNodeWithinItsZone() {
+        createPlacement(9, 3);
+        long shardCount = countShards(4);
+        decommissionedNodes.add(4);
+
+        assertThat(finishMoves(MAX_MOVES_PER_NODE)).isEqualTo(shardCount);
+        assertThat(countShards(4)).isZero();
+        assertDistinctZones(3);
+    }
+
+    @Test
+    void replacesLostZoneAtOnceAndRestoresItWhenItReturns() {
+        createPlacement(6, 3);
+        healthByNode.putAll(Map.of(0, Health.LOST, 3, Health.LOST));
+        assertThat(advancePlacement().moves()).hasSize(SHARD_COUNT);
+        finishMoves(SHARD_COUNT);
+        assertThat(countShards(0) + countShards(3)).isZero();
+
+        healthByNode.clear();
+        finishMoves(MAX_MOVES_PER_NODE);
+        assertDistinctZones(3);
+    }
+
+    @Test
+    void keepsMovesWhileNewLeaderWaitsForReportsAndCancelsThemWithDecommissioning() {
+        createPlacement(4, 1);
+        decommissionedNodes.add(0);
+        placement = advancePlacement();
+        int moveCount = placement.moves().size();
+        decommissionedNodes.clear();
+
+        healthByNode.put(1, Health.UNKNOWN);
+        assertThat(advancePlacement().moves()).hasSize(moveCount);
+        healthByNode.clear();
+        assertThat(advancePlacement().moves()).isEmpty();
+    }
+
+    private void createPlacement(int initialNodeCount, int zones) {
+        nodeCount = initialNodeCount;
+        zoneCount = zones;
+        placement = PlacementPlanner.createPlacement(SHARD_COUNT, createViews(0));
+        assertThat(advancePlacement()).isNull();
+    }
+
+    /** Returns the replicas that were replaced. Learners catch up and checkpoints complete at once. */
+    private int finishMoves(int maxMovesPerNode) {
+        int moveCount = 0;
+        for (Placement next = advancePlacement(); next != null; next = advancePlacement()) {
+            assertThat(next.version()).isLessThan(500);
+            assertThat(next.moves().stream()
+                            .collect(Collectors.groupingBy(ShardMove::toNode, Collectors.counting()))
+                            .values())
+                    .allMatch(count -> count <= maxMovesPerNode);
+            for (int index = 0; index < next.replicas().length; index++) {
+                int node = next.replicas()[index];
+                int offset = index - index % Placement.REPLICA_COUNT;
+                moveCount += Arrays.stream(placement.replicas(), offset, offset + Placement.REPLICA_COUNT)
+                                .anyMatch(old -> old == node)
+                        ? 0
+                        : 1;
+            }
+            placement = next;
+        }
+        return moveCount;
+    }
+
+    private Placement advancePlacement() {
+        return PlacementPlanner.advancePlacement(
+                placement, createViews(placement.version()), placement.version(), MAX_MOVES_PER_NODE);
+    }
+
+    private List<StorageNodeView> createViews(int version) {
+        return IntStream.range(0, nodeCount)
+                .mapToObj(node -> new StorageNodeView(
+                        new NodeEndpoint("storage-" + node, "", 0),
+                        "zone-" + node % zoneCount,
+                        healthByNode.getOrDefault(node, Health.AVAILABLE),
+                        decommissionedNodes.contains(node),
+                        version,
+                        Set.of()))
+                .toList();
+    }
+
+    private long countShards(int node) {
+        return Arrays.stream(placement.replicas())
+                .filter(replica -> replica == node)
+                .count();
+    }
+
+    private void assertDistinctZones(int expectedCount) {
+        for (int offset = 0; offset < placement.replicas().length; offset += Placement.REPLICA_COUNT) {
+            int[] shardNodes = Arrays.copyOfRange(placement.replicas(), offset, offset + Placement.REPLICA_COUNT);
+            assertThat(shardNodes).doesNotHaveDuplicates();
+            assertThat(Arrays.stream(shardNodes).map(node -> node % zoneCount).distinct())
+                    .hasSize(expectedCount);
+        }
+    }
+}

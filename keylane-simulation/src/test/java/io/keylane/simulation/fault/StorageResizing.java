@@ -1,0 +1,60 @@
+package io.keylane.simulation.fault;
+
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.Placement;
+import io.keylane.simulation.cluster.StorageHost;
+import io.keylane.simulation.cluster.TestCluster;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Adds storage nodes, and decommissions one at a time. An operator destroys that node as soon as it holds no shard. */
+final class StorageResizing {
+    private static final int MAX_NODE_COUNT = 6;
+
+    private final TestCluster cluster;
+    private @Nullable StorageHost candidate;
+
+    StorageResizing(TestCluster cluster) {
+        this.cluster = cluster;
+        cluster.getLog().addCommitObserver(command -> retireIfEmpty());
+    }
+
+    void addNode() {
+        if (cluster.getStorageNodes().size() < MAX_NODE_COUNT) {
+            cluster.addStorageNode().start();
+        }
+    }
+
+    /** The request may be lost or refused. The result cancels it if {@code isCancelled}. */
+    Runnable decommissionNode(StorageHost host, boolean isCancelled) {
+        if (candidate == null || candidate.isRetired()) {
+            candidate = host;
+        }
+        String name = candidate.getName();
+        cluster.callLeader(leader -> leader.decommissionNode(name, true)).isDone();
+        return () -> {
+            if (isCancelled) {
+                cluster.callLeader(leader -> leader.decommissionNode(name, false))
+                        .isDone();
+            }
+        };
+    }
+
+    private void retireIfEmpty() {
+        JobRecord job = cluster.getChecker().findJob();
+        if (candidate == null
+                || candidate.isRetired()
+                || job == null
+                || !cluster.getLog().getCommittedState().getStorageMembership().isDecommissioned(candidate.getName())) {
+            return;
+        }
+        Placement placement = job.placement();
+        if (Arrays.stream(placement.replicas())
+                .noneMatch(node -> placement.nodes().get(node).name().equals(candidate.getName()))) {
+            candidate.retire();
+            if (cluster.getStorageNodes().size() < Placement.REPLICA_COUNT) {
+                addNode();
+            }
+        }
+    }
+}
