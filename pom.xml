@@ -18,6 +18,11 @@
     <module>keylane-coordinator</module>
     <module>keylane-worker</module>
     <module>keylane-kafka</module>
+    <module>keylane-json</module>
+    <module>keylane-avro</module>
+    <module>keylane-protobuf</module>
+    <module>keylane-files</module>
+    <module>keylane-testing</module>
     <module>keylane-cli</module>
     <module>keylane-simulation</module>
     <module>examples/fraud</module>
@@ -84,6 +89,31 @@
       <dependency>
         <groupId>io.keylane</groupId>
         <artifactId>keylane-kafka</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-json</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-avro</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-protobuf</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-files</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-testing</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -3,7 +3,12 @@ package io.keylane.kafka;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Serializer;
 import java.nio.charset.StandardCharsets;
+import java.util.function.Function;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.serialization.Serde;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes records to one topic, exactly once for {@code read_committed} consumers. */
@@ -25,6 +30,36 @@ public final class KafkaSink<T> implements Sink<T> {
     public static <T> KafkaSink<T> create(KafkaCluster cluster, String topic, KafkaEncoder<? super T> encoder) {
         cluster.getDestination().registerTopic(topic);
         return new KafkaSink<>(cluster.getDestination(), topic, encoder);
+    }
+
+    /** Returns a sink that writes each record as a value, under the key that {@code keySelector} returns for it. */
+    public static <K, T> KafkaSink<T> create(
+            KafkaCluster cluster,
+            String topic,
+            Function<? super T, ? extends K> keySelector,
+            Serializer<K> keyFormat,
+            Serializer<T> valueFormat) {
+        return create(cluster, topic, (record, writer) -> {
+            writer.<K>writeKey(keySelector.apply(record), keyFormat::write);
+            writer.writeValue(record, valueFormat::write);
+        });
+    }
+
+    /** Like the method for Keylane's serializers, with configured serdes. Headers that they add are written too. */
+    public static <K, T> KafkaSink<T> create(
+            KafkaCluster cluster,
+            String topic,
+            Function<? super T, ? extends K> keySelector,
+            Serde<K> keySerde,
+            Serde<T> valueSerde) {
+        var keySerializer = keySerde.serializer();
+        var valueSerializer = valueSerde.serializer();
+        return create(cluster, topic, (record, writer) -> {
+            Headers headers = new RecordHeaders();
+            writer.writeKey(keySerializer.serialize(topic, headers, keySelector.apply(record)));
+            writer.writeValue(valueSerializer.serialize(topic, headers, record));
+            headers.forEach(header -> writer.addHeader(header.key(), header.value()));
+        });
     }
 
     @Override

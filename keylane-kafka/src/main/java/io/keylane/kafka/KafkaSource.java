@@ -3,6 +3,7 @@ package io.keylane.kafka;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceReader;
+import io.keylane.api.serialization.Serializer;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +14,8 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Deserializer;
+import org.apache.kafka.common.serialization.Serde;
 
 /** Reads the committed records of one topic. Offsets are stored in checkpoints, not in a consumer group. */
 public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>> {
@@ -33,6 +36,22 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     @Override
     public List<PartitionOffset> discoverPartitions() {
         return AdminSession.runStartupCheck(properties, "read topic '%s'".formatted(topic), this::listStartOffsets);
+    }
+
+    /** Returns a source of the values, as {@code format} reads them. It skips records without a value. */
+    public <T> Source<T> decodeValues(Serializer<T> format) {
+        return decodeRecords(record -> record.value() == null ? null : format.fromBytes(record.value()));
+    }
+
+    /** Returns a source of the values, as a configured {@code serde} reads them. It skips those that are null. */
+    public <T> Source<T> decodeValues(Serde<T> serde) {
+        Deserializer<T> deserializer = serde.deserializer();
+        return decodeRecords(record -> deserializer.deserialize(topic, record.headers(), record.value()));
+    }
+
+    /** Returns a source of the results of {@code decoder}. */
+    public <T> Source<T> decodeRecords(KafkaDecoder<T> decoder) {
+        return new DecodingSource<>(this, decoder);
     }
 
     private List<PartitionOffset> listStartOffsets(AdminSession session) {

@@ -1,5 +1,6 @@
 package io.keylane.api.serialization;
 
+import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -150,6 +151,21 @@ public final class ByteWriter {
 
     public byte[] toByteArray() {
         return Arrays.copyOf(array, size);
+    }
+
+    /** Returns a stream that appends to this buffer, for libraries that write to streams. Closing it has no effect. */
+    public OutputStream asOutputStream() {
+        return new OutputStream() {
+            @Override
+            public void write(int value) {
+                writeByte(value);
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                writeBytes(bytes, offset, length);
+            }
+        };
     }
 
     private void ensureCapacity(int additionalBytes) {

@@ -1,0 +1,134 @@
+package io.keylane.avro;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.JsonMapping;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.Serializers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Function;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaCompatibility;
+import org.apache.avro.SchemaNormalization;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.BinaryEncoder;
+import org.apache.avro.io.DatumReader;
+import org.apache.avro.io.DatumWriter;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.Encoder;
+import org.apache.avro.io.EncoderFactory;
+import org.apache.avro.specific.SpecificData;
+import org.apache.avro.specific.SpecificRecord;
+
+/** Converts records to Avro's binary encoding, without a schema or other framing, and back. Keep one in a constant. */
+public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
+    private final GenericData model;
+    private final Schema schema;
+    private final DatumWriter<T> datumWriter;
+    private final DatumReader<T> datumReader;
+
+    @SuppressWarnings("unchecked") // The model creates the records of the schema, which have type T.
+    private AvroFormat(GenericData model, Schema schema, Schema writerSchema) {
+        this.model = model;
+        this.schema = schema;
+        this.datumWriter = model.createDatumWriter(schema);
+        this.datumReader = model.createDatumReader(writerSchema, schema);
+    }
+
+    /** Returns the format of generic records of {@code schema}. */
+    public static AvroFormat<GenericRecord> forSchema(Schema schema) {
+        if (schema.getType() != Schema.Type.RECORD) {
+            throw new IllegalArgumentException("schema has type=%s, expected RECORD".formatted(schema.getType()));
+        }
+        return new AvroFormat<>(GenericData.get(), schema, schema);
+    }
+
+    /** Returns the format of a class that Avro's compiler has generated. */
+    public static <T extends SpecificRecord> AvroFormat<T> forClass(Class<T> recordClass) {
+        SpecificData model = SpecificData.getForClass(recordClass);
+        Schema schema = model.getSchema(recordClass);
+        GeneratedClasses.trustClasses(schema);
+        return new AvroFormat<>(model, schema, schema);
+    }
+
+    /**
+     * Returns a function that reads bytes of {@code writerSchema} as records of this format, by Avro's rules of schema
+     * resolution.
+     *
+     * @throws IllegalArgumentException if the schemas are incompatible
+     */
+    public Function<ByteReader, T> createDecoder(Schema writerSchema) {
+        var incompatibilities = SchemaCompatibility.checkReaderWriterCompatibility(schema, writerSchema)
+                .getResult()
+                .getIncompatibilities();
+        if (!incompatibilities.isEmpty()) {
+            var first = incompatibilities.get(0);
+            throw new IllegalArgumentException("%s cannot read writerSchema: %s at %s: %s"
+                    .formatted(schema.getFullName(), first.getType(), first.getLocation(), first.getMessage()));
+        }
+        return new AvroFormat<T>(model, schema, writerSchema)::read;
+    }
+
+    @Override
+    public void write(T record, ByteWriter writer) {
+        BinaryEncoder encoder = EncoderFactory.get().directBinaryEncoder(writer.asOutputStream(), null);
+        try {
+            datumWriter.write(record, encoder);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    @Override
+    public T read(ByteReader reader) {
+        int length = reader.getRemainingBytes();
+        BinaryDecoder decoder =
+                DecoderFactory.get().binaryDecoder(reader.getArray(), reader.skipBytes(length), length, null);
+        try {
+            T record = datumReader.read(null, decoder);
+            if (decoder.isEnd()) {
+                return record;
+            }
+        } catch (IOException | RuntimeException exception) {
+            throw createReadError(exception);
+        }
+        throw new MalformedBytesException("bytes follow the end of a %s record".formatted(schema.getFullName()));
+    }
+
+    /** Returns Avro's JSON encoding. */
+    @Override
+    public String toJson(T record) {
+        ByteWriter writer = new ByteWriter();
+        try {
+            Encoder encoder = EncoderFactory.get().jsonEncoder(schema, writer.asOutputStream());
+            datumWriter.write(record, encoder);
+            encoder.flush();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return Serializers.STRING.fromBytes(writer.toByteArray());
+    }
+
+    @Override
+    public T fromJson(String json) {
+        try {
+            return datumReader.read(null, DecoderFactory.get().jsonDecoder(schema, json));
+        } catch (IOException | RuntimeException exception) {
+            throw createReadError(exception);
+        }
+    }
+
+    /** Holds the schema in Parsing Canonical Form, so a change of documentation or defaults is no new format. */
+    @Override
+    public String getFormat() {
+        return "avro:" + SchemaNormalization.toParsingForm(schema);
+    }
+
+    private MalformedBytesException createReadError(Exception cause) {
+        return new MalformedBytesException("not a valid %s record: %s".formatted(schema.getFullName(), cause), cause);
+    }
+}

@@ -1,0 +1,5 @@
+/** The Avro format. */
+@NullMarked
+package io.keylane.avro;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,60 @@
+package io.keylane.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.StreamWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** An output directory. Its subdirectory {@code .keylane} holds the progress of each output stream. */
+record FileDestination(Path directory) implements Destination {
+    private static final String PART_PREFIX = "part-";
+    private static final int JOB_TAG_LENGTH = 8;
+
+    @Override
+    public StreamWriter openStream(String jobInstanceId, int streamIndex) {
+        String jobTag =
+                UUID.nameUUIDFromBytes(jobInstanceId.getBytes(UTF_8)).toString().substring(0, JOB_TAG_LENGTH);
+        String jobPrefix = PART_PREFIX + jobTag + "-";
+        try {
+            requireNoOtherOutput(jobPrefix);
+            Path streamDirectory = directory.resolve(".keylane").resolve(jobTag + "-" + streamIndex);
+            return new FileStreamWriter(
+                    directory,
+                    "%s%03d-".formatted(jobPrefix, streamIndex),
+                    StreamOwnership.takeOwnership(streamDirectory));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "the directory " + directory;
+    }
+
+    /** A job that starts anew on the output of an earlier run would show each record twice. */
+    private void requireNoOtherOutput(String jobPrefix) throws IOException {
+        List<Path> entries = new ArrayList<>(DurableFiles.listDirectory(directory));
+        for (Path entry : List.copyOf(entries)) {
+            if (Files.isDirectory(entry) && Files.isReadable(entry)) {
+                entries.addAll(DurableFiles.listDirectory(entry));
+            }
+        }
+        for (Path entry : entries) {
+            String name = entry.getFileName().toString();
+            if (name.startsWith(PART_PREFIX) && !name.startsWith(jobPrefix)) {
+                throw new ConnectorException(("The output directory %s holds %s, which another job or an earlier run"
+                                + " wrote. Delete that output, or choose another directory.")
+                        .formatted(directory, directory.relativize(entry)));
+            }
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package io.keylane.files;
+
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.json.JsonFormat;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a JSON Lines file, or all files under a directory, and then ends. Each file is a partition, and a record's
+ * offset is its line number. The input must not change once the job has started.
+ */
+public final class JsonLinesSource<T> implements Source<T> {
+    private final Path path;
+    private final JsonFormat<T> format;
+    private @Nullable List<PartitionOffset> partitions;
+
+    private JsonLinesSource(Path path, JsonFormat<T> format) {
+        this.path = path.toAbsolutePath().normalize();
+        this.format = format;
+    }
+
+    /** Files and directories under {@code path} whose names start with a dot or an underscore are not read. */
+    public static <T> JsonLinesSource<T> create(Path path, JsonFormat<T> format) {
+        return new JsonLinesSource<>(path, format);
+    }
+
+    /** The input is fixed, so only the first call reads it. */
+    @Override
+    public synchronized List<PartitionOffset> discoverPartitions() {
+        if (partitions == null) {
+            InputFiles files = InputFiles.listFiles(path);
+            partitions = IntStream.range(0, files.getCount())
+                    .mapToObj(partition -> new PartitionOffset(partition, files.computeIdentity(partition), 0))
+                    .toList();
+        }
+        return partitions;
+    }
+
+    @Override
+    public SourceReader<T> openReader(List<PartitionOffset> startOffsets, Runnable wakeUp) {
+        return JsonLinesReader.startReader(path, format, List.copyOf(startOffsets), wakeUp);
+    }
+}

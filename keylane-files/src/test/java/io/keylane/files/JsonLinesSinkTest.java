@@ -1,0 +1,169 @@
+package io.keylane.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.EncodedRecords;
+import io.keylane.api.connector.StreamWriter;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.json.JsonFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class JsonLinesSinkTest {
+    private static final String JOB_INSTANCE_ID = "job";
+    private static final JsonFormat<Integer> FORMAT = JsonFormat.forClass(Integer.class);
+    private static final List<String> SUBDIRECTORIES = List.of("first", "second");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void publishesEachSinkToItsSubdirectoryAndRestoresProgress() throws IOException {
+        StreamWriter writer = openWriter();
+        assertThat(writer.readProgress()).isNull();
+        publishNumber(writer, 0);
+        publishNumber(writer, 1);
+
+        assertThat(readNextNumber(openWriter())).isEqualTo(2);
+        assertNumbersBelow(2);
+    }
+
+    @Test
+    void fencesTheFormerWriter() throws IOException {
+        StreamWriter formerWriter = openWriter();
+        publishNumber(formerWriter, 0);
+        StreamWriter writer = openWriter();
+
+        assertThatThrownBy(() -> publishNumber(formerWriter, 1)).isInstanceOf(UncheckedIOException.class);
+        publishNumber(writer, 1);
+        assertNumbersBelow(2);
+    }
+
+    @Test
+    void completesATransactionThatFailedBetweenTwoMoves() throws IOException {
+        StreamWriter writer = openWriter();
+        Path obstacle = Files.createFile(directory.resolve("second"));
+        assertThatThrownBy(() -> publishNumber(writer, 0)).isInstanceOf(UncheckedIOException.class);
+        Files.delete(obstacle);
+
+        assertThat(readNextNumber(openWriter())).isEqualTo(1);
+        assertNumbersBelow(1);
+    }
+
+    @Test
+    void doesNotRepeatFilesThatAReaderHasRemoved() throws IOException {
+        publishNumber(openWriter(), 0);
+        Files.delete(DurableFiles.listDirectory(directory.resolve("first")).get(0));
+
+        assertThat(readNextNumber(openWriter())).isEqualTo(1);
+        assertThat(directory.resolve("first")).isEmptyDirectory();
+    }
+
+    /** Each writer keeps publishing until it is fenced, at whatever step of a transaction or of its own takeover. */
+    @Test
+    void publishesEachNumberOnceWhileWritersReplaceEachOther() throws IOException {
+        AtomicInteger fencedCount = new AtomicInteger();
+        List<CompletableFuture<Void>> publishers = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            RandomGenerator random = new SplittableRandom(index);
+            Runnable publisher = () -> {
+                while (fencedCount.get() < 200) {
+                    try {
+                        StreamWriter writer = openWriter();
+                        for (int count = 0; count < 3; count++) {
+                            publishNumber(writer, readNextNumber(writer));
+                        }
+                    } catch (UncheckedIOException fenced) {
+                        fencedCount.incrementAndGet();
+                        LockSupport.parkNanos(random.nextLong(20_000_000));
+                    }
+                }
+            };
+            publishers.add(CompletableFuture.runAsync(publisher, action -> new Thread(action).start()));
+        }
+        publishers.forEach(CompletableFuture::join);
+
+        StreamWriter writer = openWriter();
+        publishNumber(writer, readNextNumber(writer));
+        assertNumbersBelow(readNextNumber(writer));
+    }
+
+    @Test
+    void refusesTheOutputOfAnotherRunAndACorruptCommitRecord() throws IOException {
+        publishNumber(openWriter(), 0);
+
+        assertThatThrownBy(() -> new FileDestination(directory).openStream("other", 0))
+                .isInstanceOf(ConnectorException.class)
+                .hasMessageContaining("another job or an earlier run");
+        try (Stream<Path> paths = Files.walk(directory)) {
+            Files.write(
+                    paths.filter(path -> path.endsWith("commit")).findAny().orElseThrow(),
+                    new byte[] {0},
+                    StandardOpenOption.APPEND);
+        }
+        assertThatThrownBy(this::openWriter)
+                .isInstanceOf(ConnectorException.class)
+                .hasMessageContaining("corrupt");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "..", "a/b", ".keylane"})
+    void refusesASubdirectoryThatIsNoPlainName(String name) {
+        assertThatThrownBy(() -> JsonLinesSink.create(directory, name, FORMAT))
+                .isInstanceOf(IllegalArgumentException.class);
+    }
+
+    private StreamWriter openWriter() {
+        return new FileDestination(directory).openStream(JOB_INSTANCE_ID, 0);
+    }
+
+    private static int readNextNumber(StreamWriter writer) {
+        byte[] progress = writer.readProgress();
+        return progress == null ? 0 : Serializers.INTEGER.fromBytes(progress);
+    }
+
+    private void publishNumber(StreamWriter writer, int number) {
+        EncodedRecords records = consumer -> SUBDIRECTORIES.forEach(subdirectory -> {
+            ByteWriter encoded = new ByteWriter();
+            JsonLinesSink.create(directory, subdirectory, FORMAT).encodeRecord(number, encoded);
+            consumer.accept(new ByteReader(encoded.toByteArray()));
+        });
+        writer.publishRecords(records, Serializers.INTEGER.toBytes(number + 1));
+    }
+
+    private void assertNumbersBelow(int endNumber) throws IOException {
+        for (String subdirectory : SUBDIRECTORIES) {
+            List<String> lines = new ArrayList<>();
+            for (Path file : new TreeSet<>(DurableFiles.listDirectory(directory.resolve(subdirectory)))) {
+                lines.addAll(Files.readAllLines(file));
+            }
+            assertThat(lines)
+                    .isEqualTo(IntStream.range(0, endNumber)
+                            .mapToObj(Integer::toString)
+                            .toList());
+        }
+    }
+}

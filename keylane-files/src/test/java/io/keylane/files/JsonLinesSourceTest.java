@@ -1,0 +1,196 @@
+package io.keylane.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceOutput;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.json.JsonFormat;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class JsonLinesSourceTest {
+    record Row(String name, long amount) {}
+
+    private static final JsonFormat<Row> FORMAT = JsonFormat.forClass(Row.class);
+    private static final String FIRST_LINE = "{\"name\":\"Zoë\",\"amount\":1}";
+    private static final String SECOND_LINE = "{\"amount\":2,\"name\":\"東京\"}";
+    private static final List<Row> ROWS = List.of(new Row("Zoë", 1), new Row("東京", 2));
+
+    @TempDir
+    Path directory;
+
+    private final List<Long> offsets = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "%s\n%s\n",
+                "%s\n%s",
+                "%s\r\n%s\r\n",
+                "%s\r%s\r",
+                "\uFEFF%s\r\n%s",
+                "\uFEFF\n\n %s \t\n \r\n%s\n\n"
+            })
+    void readsOrdinaryFilesLikeCleanOnes(String template) throws Exception {
+        assertThat(readRows(writeFile("rows.jsonl", template.formatted(FIRST_LINE, SECOND_LINE))))
+                .isEqualTo(ROWS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16LE", "UTF-16BE"})
+    void readsUtf16WithAByteOrderMark(String charset) throws Exception {
+        Path file = Files.writeString(
+                directory.resolve("rows.jsonl"),
+                "\uFEFF" + FIRST_LINE + "\r\n" + SECOND_LINE,
+                Charset.forName(charset));
+
+        assertThat(readRows(file)).isEqualTo(ROWS);
+        assertThat(offsets).containsExactly(1L, 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\r\n", "\uFEFF", "\uFEFF\n"})
+    void endsAFileWithoutRecords(String content) throws Exception {
+        assertThat(readRows(writeFile("rows.jsonl", content))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {"name":"a","amount":"x"}                | field 'amount': the value is not a valid long
+            {"name":"a"}                             | field 'amount': the value is missing or null
+            {"name":"a","amount":1                   | the JSON value is incomplete
+            {"name":"a","amount":                    | the JSON value is incomplete
+            {"name":"a                               | field 'name': invalid JSON: Illegal unquoted character
+            name,amount                              | invalid JSON: Unrecognized token
+            {"name":"a","amount":1},                 | invalid JSON: Unexpected character (','
+            {"amount":1}{"amount":2}                 | another JSON value follows the first
+            [{"name":"a","amount":1}]                | the value is not a valid Row
+            null                                     | the JSON value is null
+            """)
+    void reportsTheFileLineAndCauseOfAMalformedLine(String line, String cause) throws Exception {
+        Path file = writeFile("rows.jsonl", "\uFEFF" + FIRST_LINE + "\r\n\r\n" + line + "\r\n" + SECOND_LINE + "\r\n");
+
+        assertThatThrownBy(() -> readRows(file))
+                .isInstanceOf(ConnectorException.class)
+                .hasMessageStartingWith(file + ", line 3: " + cause);
+    }
+
+    @Test
+    void reportsAnotherEncodingInsteadOfMisreadingIt() throws Exception {
+        Path file = Files.writeString(directory.resolve("rows.jsonl"), "\n" + FIRST_LINE, StandardCharsets.ISO_8859_1);
+
+        assertThatThrownBy(() -> readRows(file)).hasMessageContainingAll("line 2", "Invalid UTF-8");
+    }
+
+    @Test
+    void resumesAtALineNumberAcrossBatches() throws Exception {
+        Path file = writeFile("rows.jsonl", (FIRST_LINE + "\n\n").repeat(30_000));
+        var source = JsonLinesSource.create(file, FORMAT);
+
+        readRows(
+                source,
+                List.of(new PartitionOffset(
+                        0, source.discoverPartitions().get(0).identity(), 2_001)));
+
+        assertThat(offsets)
+                .isEqualTo(LongStream.range(1_000, 30_000)
+                        .mapToObj(index -> 2 * index + 1)
+                        .toList());
+    }
+
+    @Test
+    void readsEachVisibleFileOfADirectoryAsAPartition() throws Exception {
+        writeFile("b/second", SECOND_LINE);
+        writeFile("a.jsonl", FIRST_LINE);
+        writeFile("_SUCCESS", "not JSON");
+        writeFile(".keylane/commit", "not JSON");
+
+        assertThat(readRows(directory)).isEqualTo(ROWS);
+    }
+
+    @Test
+    void refusesInputThatHasChanged() throws Exception {
+        writeFile("a.jsonl", FIRST_LINE);
+        var source = JsonLinesSource.create(directory, FORMAT);
+        List<PartitionOffset> partitions = source.discoverPartitions();
+
+        writeFile("a.jsonl", FIRST_LINE.replace('1', '2'));
+        assertThatThrownBy(() -> readRows(source, partitions)).hasMessageContainingAll("has changed", "a.jsonl");
+        writeFile("a.jsonl", FIRST_LINE);
+        assertThat(readRows(source, partitions)).hasSize(1);
+        writeFile("b.jsonl", SECOND_LINE);
+        assertThatThrownBy(() -> readRows(source, partitions)).hasMessageContainingAll("has changed", "fileCount=1");
+    }
+
+    @Test
+    void refusesMissingInput() {
+        assertThatThrownBy(() -> readRows(directory)).hasMessageContaining("has no file");
+        assertThatThrownBy(() -> readRows(directory.resolve("missing")))
+                .hasMessageEndingWith("missing: it does not exist");
+    }
+
+    private Path writeFile(String name, String content) throws IOException {
+        Files.createDirectories(directory.resolve(name).getParent());
+        return Files.writeString(directory.resolve(name), content);
+    }
+
+    private List<Row> readRows(Path path) throws InterruptedException {
+        var source = JsonLinesSource.create(path, FORMAT);
+        return readRows(source, source.discoverPartitions());
+    }
+
+    /** Polls as a task does: after an empty poll, only a wake-up makes it poll again. */
+    private List<Row> readRows(Source<Row> source, List<PartitionOffset> partitions) throws InterruptedException {
+        RowCollector collector = new RowCollector();
+        Semaphore wakeUps = new Semaphore(0);
+        try (SourceReader<Row> reader = source.openReader(partitions, wakeUps::release)) {
+            while (collector.endedCount < partitions.size()) {
+                if (reader.pollRecords(collector, 100) == 0 && collector.endedCount < partitions.size()) {
+                    wakeUps.acquire();
+                }
+            }
+        }
+        return collector.rows;
+    }
+
+    private final class RowCollector implements SourceOutput<Row> {
+        final List<Row> rows = new ArrayList<>();
+        int endedCount;
+
+        @Override
+        public void emitRecord(int partition, long offset, Row row) {
+            assertThat(partition).isEqualTo(endedCount);
+            rows.add(row);
+            offsets.add(offset);
+        }
+
+        @Override
+        public void advanceOffset(int partition, long nextOffset) {}
+
+        @Override
+        public void advanceWatermark(int partition, long watermarkMillis) {}
+
+        @Override
+        public void endPartition(int partition) {
+            assertThat(partition).isEqualTo(endedCount++);
+        }
+    }
+}

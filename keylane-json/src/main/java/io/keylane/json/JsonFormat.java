@@ -1,0 +1,117 @@
+package io.keylane.json;
+
+import com.fasterxml.jackson.core.ErrorReportConfiguration;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
+import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.JsonMapping;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.serialization.Serializer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+
+/** Converts values to one line of UTF-8 JSON and back, with Jackson. Creating one is slow: keep it in a constant. */
+public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
+    private static final ObjectMapper DEFAULT_MAPPER = createMapperBuilder().build();
+
+    private final Class<T> valueClass;
+    private final ObjectMapper mapper;
+    private final ObjectReader objectReader;
+    private final ObjectWriter objectWriter;
+
+    private JsonFormat(Class<T> valueClass, ObjectMapper mapper) {
+        this.valueClass = valueClass;
+        this.mapper = mapper;
+        this.objectReader = mapper.readerFor(valueClass).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+        this.objectWriter = mapper.writer().without(SerializationFeature.INDENT_OUTPUT);
+    }
+
+    /** Returns the format of {@code valueClass} with the mapper of {@link #createMapperBuilder}. */
+    public static <T> JsonFormat<T> forClass(Class<T> valueClass) {
+        return forClass(valueClass, DEFAULT_MAPPER);
+    }
+
+    public static <T> JsonFormat<T> forClass(Class<T> valueClass, ObjectMapper mapper) {
+        return new JsonFormat<>(valueClass, mapper);
+    }
+
+    /**
+     * Returns the default configuration. It ignores unknown fields, but never guesses: a missing primitive, or a
+     * fraction for an integer, is an error. Equal values give equal bytes, unless they contain a set.
+     */
+    public static JsonMapper.Builder createMapperBuilder() {
+        JsonFactory factory = JsonFactory.builder()
+                // An error would otherwise quote up to 256 characters of input.
+                .errorReportConfiguration(ErrorReportConfiguration.builder()
+                        .maxErrorTokenLength(1)
+                        .build())
+                .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+                .build();
+        return JsonMapper.builder(factory)
+                .addModules(new JavaTimeModule(), new Jdk8Module())
+                .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES, DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+                .enable(
+                        DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
+                        DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+                .disable(
+                        SerializationFeature.WRITE_DATES_AS_TIMESTAMPS,
+                        SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
+                .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+                // The components of a record keep their order. Other properties have none that reflection guarantees.
+                .enable(
+                        MapperFeature.SORT_PROPERTIES_ALPHABETICALLY,
+                        MapperFeature.SORT_CREATOR_PROPERTIES_BY_DECLARATION_ORDER);
+    }
+
+    @Override
+    public void write(T value, ByteWriter writer) {
+        try {
+            writer.writeBytes(objectWriter.writeValueAsBytes(value));
+        } catch (IOException exception) {
+            throw new IllegalArgumentException(
+                    "Cannot write %s as JSON: %s".formatted(valueClass.getName(), exception.getMessage()), exception);
+        }
+    }
+
+    @Override
+    public T read(ByteReader reader) {
+        int length = reader.getRemainingBytes();
+        try {
+            return JsonErrors.requireValue(objectReader.readValue(reader.getArray(), reader.skipBytes(length), length));
+        } catch (IOException exception) {
+            throw new MalformedBytesException(JsonErrors.describeError(exception));
+        }
+    }
+
+    /** Names the properties and their types, so that state or keys of another shape are refused at start. */
+    @Override
+    public String getFormat() {
+        return "json:" + JsonShape.describeType(mapper, valueClass);
+    }
+
+    @Override
+    public String toJson(T value) {
+        return new String(toBytes(value), StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public T fromJson(String json) {
+        return fromBytes(json.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns a parser for one value per line of {@code input}, which the parser closes. */
+    public JsonLinesParser<T> parseLines(InputStream input) throws IOException {
+        return new JsonLinesParser<>(objectReader.without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS), input);
+    }
+}

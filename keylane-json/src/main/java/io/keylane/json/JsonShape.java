@@ -1,0 +1,49 @@
+package io.keylane.json;
+
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Describes the JSON structure of a type. It names no application class, so such classes may be renamed or moved. */
+final class JsonShape {
+    private final ObjectMapper mapper;
+    private final List<JavaType> enclosingTypes = new ArrayList<>();
+
+    private JsonShape(ObjectMapper mapper) {
+        this.mapper = mapper;
+    }
+
+    static String describeType(ObjectMapper mapper, Class<?> valueClass) {
+        return new JsonShape(mapper).describeShape(mapper.constructType(valueClass));
+    }
+
+    private String describeShape(JavaType type) {
+        if (type.isMapLikeType()) {
+            return "{%s=%s}".formatted(describeShape(type.getKeyType()), describeShape(type.getContentType()));
+        } else if (type.isContainerType()) {
+            return "[" + describeShape(type.getContentType()) + "]";
+        } else if (type.isReferenceType()) {
+            return describeShape(type.getContentType());
+        } else if (type.isEnumType()) {
+            return "enum";
+        } else if (type.isPrimitive() || isLibraryClass(type.getRawClass())) {
+            return type.getRawClass().getSimpleName();
+        } else if (enclosingTypes.contains(type)) {
+            return "#" + enclosingTypes.indexOf(type);
+        }
+        enclosingTypes.add(type);
+        String properties = mapper.getSerializationConfig().introspect(type).findProperties().stream()
+                .filter(BeanPropertyDefinition::couldSerialize)
+                .map(property -> property.getName() + ":" + describeShape(property.getPrimaryType()))
+                .collect(Collectors.joining(",", "{", "}"));
+        enclosingTypes.remove(type);
+        return properties;
+    }
+
+    private static boolean isLibraryClass(Class<?> type) {
+        return type.getName().startsWith("java.") || type.getName().startsWith("com.fasterxml.jackson.");
+    }
+}

@@ -1,0 +1,85 @@
+package io.keylane.json;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.keylane.api.serialization.MalformedBytesException;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonFormatTest {
+    enum Status {
+        OPEN,
+        PAID
+    }
+
+    record Item(int price) {}
+
+    record Order(String customerName, Instant time, Status status, List<Item> items, Map<String, Long> totals) {}
+
+    record Tree(String label, List<Tree> children) {}
+
+    private static final JsonFormat<Order> FORMAT = JsonFormat.forClass(Order.class);
+
+    @Test
+    void writesComponentsInOrderAndMapsSorted() {
+        Map<String, Long> totals = new LinkedHashMap<>();
+        totals.put("b", 2L);
+        totals.put("a", 1L);
+        Order order = new Order("Zoë\n😀", Instant.EPOCH, Status.PAID, List.of(new Item(3)), totals);
+
+        assertThat(FORMAT.toJson(order))
+                .isEqualTo("{\"customerName\":\"Zoë\\n😀\",\"time\":\"1970-01-01T00:00:00Z\",\"status\":\"PAID\","
+                        + "\"items\":[{\"price\":3}],\"totals\":{\"a\":1,\"b\":2}}");
+        assertThat(FORMAT.fromBytes(FORMAT.toBytes(order))).isEqualTo(order);
+    }
+
+    @Test
+    void usesTheGivenMapper() {
+        var mapper = JsonFormat.createMapperBuilder()
+                .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .build();
+
+        assertThat(JsonFormat.forClass(Order.class, mapper)
+                        .fromJson("{\"other\":1,\"customer_name\":\"a\"}")
+                        .customerName())
+                .isEqualTo("a");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {"items":[{"price":"secret"}]}         | field 'items[0].price': the value is not a valid int
+            {"items":[{"price":1.5}]}              | field 'items[0].price': the value is not a valid int
+            {"items":[{"price":4111111111111111}]} | field 'items[0].price': the number is out of the range of int
+            {"items":[{}]}                         | field 'items[0].price': the value is missing or null
+            {"status":"secret"}                    | field 'status': the value is not a valid Status [OPEN, PAID]
+            {"time":"secret"}                      | field 'time': the value is not a valid Instant
+            {"totals":{"secret":[]}}               | field 'totals.*': the value is not a valid Long
+            {"customerName":secret}                | invalid JSON: Unrecognized token
+            {"customerName":"secret                | the JSON value is incomplete
+            {} {}                                  | another JSON value follows the first
+            []                                     | the value is not a valid Order
+            null                                   | the JSON value is null
+            ``                                     | there is no JSON value
+            """)
+    void namesTheFieldAndCauseButNoValue(String json, String expectedMessage) {
+        assertThatThrownBy(() -> FORMAT.fromJson(json))
+                .isInstanceOf(MalformedBytesException.class)
+                .hasMessageContaining(expectedMessage)
+                .hasMessageNotContainingAny("secret", "4111");
+    }
+
+    @Test
+    void namesTheStructureInItsFormat() {
+        assertThat(FORMAT.getFormat())
+                .isEqualTo(
+                        "json:{customerName:String,time:Instant,status:enum,items:[{price:int}],totals:{String=Long}}");
+        assertThat(JsonFormat.forClass(Tree.class).getFormat()).isEqualTo("json:{label:String,children:[#0]}");
+    }
+}

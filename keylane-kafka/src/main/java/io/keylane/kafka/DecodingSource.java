@@ -1,0 +1,74 @@
+package io.keylane.kafka;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceOutput;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.api.serialization.MalformedBytesException;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** Applies a decoder to the records of a topic, on the task's thread. */
+record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDecoder<T> decoder) implements Source<T> {
+    @Override
+    public List<PartitionOffset> discoverPartitions() {
+        return source.discoverPartitions();
+    }
+
+    @Override
+    public SourceReader<T> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+        SourceReader<ConsumerRecord<byte[], byte[]>> reader = source.openReader(partitions, wakeUp);
+        return new SourceReader<>() {
+            @Override
+            public int pollRecords(SourceOutput<T> output, int maxRecordCount) {
+                return reader.pollRecords(new DecodingOutput<>(output, decoder), maxRecordCount);
+            }
+
+            @Override
+            public void close() {
+                reader.close();
+            }
+        };
+    }
+
+    private record DecodingOutput<T>(SourceOutput<T> output, KafkaDecoder<T> decoder)
+            implements SourceOutput<ConsumerRecord<byte[], byte[]>> {
+        @Override
+        public void emitRecord(int partition, long offset, ConsumerRecord<byte[], byte[]> record) {
+            T decoded;
+            try {
+                decoded = decoder.decodeRecord(record);
+            } catch (MalformedBytesException exception) {
+                throw new ConnectorException(describeRecord(record) + exception.getMessage(), exception);
+            } catch (RuntimeException exception) {
+                throw new IllegalStateException(describeRecord(record) + exception, exception);
+            }
+            if (decoded == null) {
+                output.advanceOffset(partition, offset + 1);
+            } else {
+                output.emitRecord(partition, offset, decoded);
+            }
+        }
+
+        @Override
+        public void advanceOffset(int partition, long nextOffset) {
+            output.advanceOffset(partition, nextOffset);
+        }
+
+        @Override
+        public void advanceWatermark(int partition, long watermarkMillis) {
+            output.advanceWatermark(partition, watermarkMillis);
+        }
+
+        @Override
+        public void endPartition(int partition) {
+            output.endPartition(partition);
+        }
+
+        private static String describeRecord(ConsumerRecord<?, ?> record) {
+            return "Cannot decode topic='%s', partition=%d, offset=%d: "
+                    .formatted(record.topic(), record.partition(), record.offset());
+        }
+    }
+}

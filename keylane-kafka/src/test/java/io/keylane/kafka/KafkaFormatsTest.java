@@ -1,0 +1,128 @@
+package io.keylane.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceOutput;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.api.connector.StreamWriter;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Serializers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.serialization.Serde;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+
+class KafkaFormatsTest extends BrokerFixture {
+    @Test
+    void writesAndReadsValuesOfAFormatAndSkipsTombstones() throws Exception {
+        publishRecords(KafkaSink.create(cluster, topic, (record, writer) -> writer.writeKey("tombstone")), "");
+        publishRecords(
+                KafkaSink.create(cluster, topic, Object::toString, Serializers.STRING, Serializers.LONG), 7L, 8L);
+
+        assertThat(readRecords(source.decodeValues(Serializers.LONG), 2)).containsExactly(7L, 8L);
+        assertThat(readRecords(source.decodeValues(Serdes.Long()), 2)).containsExactly(7L, 8L);
+        assertThat(readRecords(source.decodeRecords(record -> Serializers.STRING.fromBytes(record.key())), 3))
+                .containsExactly("tombstone", "7", "8");
+    }
+
+    @Test
+    void passesHeadersToAndFromASerde() throws Exception {
+        Serde<String> serde = Serdes.serdeFrom(
+                new StringSerializer() {
+                    @Override
+                    public byte[] serialize(String topicName, Headers headers, String value) {
+                        headers.add("topic", topicName.getBytes(UTF_8));
+                        return serialize(topicName, value);
+                    }
+                },
+                new StringDeserializer() {
+                    @Override
+                    public String deserialize(String topicName, Headers headers, byte[] bytes) {
+                        return deserialize(topicName, bytes) + " in "
+                                + new String(headers.lastHeader("topic").value(), UTF_8);
+                    }
+                });
+        publishRecords(KafkaSink.create(cluster, topic, String::length, Serdes.Integer(), serde), "a");
+
+        assertThat(readRecords(source.decodeValues(serde), 1)).containsExactly("a in " + topic);
+    }
+
+    @Test
+    void locatesARecordThatCannotBeDecoded() {
+        publishRecords(
+                KafkaSink.create(cluster, topic, text -> text, Serializers.STRING, Serializers.STRING),
+                "12345678",
+                "1");
+        String location = "topic='%s', partition=0, offset=1".formatted(topic);
+
+        assertThatThrownBy(() -> readRecords(source.decodeValues(Serializers.LONG), 2))
+                .isInstanceOf(ConnectorException.class)
+                .hasMessageContaining(location);
+        assertThatThrownBy(() -> readRecords(source.decodeValues(Serdes.Long()), 2))
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageContaining(location);
+    }
+
+    @Test
+    void adaptsASerdeForKeysAndState() {
+        SerdeFormat<Long> format = SerdeFormat.forSerde("totals", Serdes.Long());
+
+        assertThat(format.toBytes(5L)).isEqualTo(Serializers.LONG.toBytes(5L));
+        assertThat(format.fromBytes(format.toBytes(5L))).isEqualTo(5L);
+        assertThat(format.getFormat()).isEqualTo("serde:totals");
+    }
+
+    @SafeVarargs
+    private <T> void publishRecords(KafkaSink<T> sink, T... records) {
+        sink.open();
+        List<byte[]> encodedRecords = new ArrayList<>();
+        for (T record : records) {
+            ByteWriter bytes = new ByteWriter();
+            sink.encodeRecord(record, bytes);
+            encodedRecords.add(bytes.toByteArray());
+        }
+        try (StreamWriter writer = sink.getDestination().openStream(topic, 0)) {
+            writer.readProgress();
+            writer.publishRecords(
+                    consumer -> encodedRecords.stream().map(ByteReader::new).forEach(consumer), new byte[1]);
+        }
+    }
+
+    private static <T> List<T> readRecords(Source<T> typedSource, int recordCount) throws InterruptedException {
+        List<T> records = new ArrayList<>();
+        SourceOutput<T> output = new SourceOutput<>() {
+            @Override
+            public void emitRecord(int partition, long offset, T record) {
+                records.add(record);
+            }
+
+            @Override
+            public void advanceOffset(int partition, long nextOffset) {}
+
+            @Override
+            public void advanceWatermark(int partition, long watermarkMillis) {}
+
+            @Override
+            public void endPartition(int partition) {}
+        };
+        Semaphore wakeUps = new Semaphore(0);
+        try (SourceReader<T> reader = typedSource.openReader(typedSource.discoverPartitions(), wakeUps::release)) {
+            while (records.size() < recordCount) {
+                if (reader.pollRecords(output, 1) == 0) {
+                    wakeUps.acquire();
+                }
+            }
+        }
+        return records;
+    }
+}

@@ -1,0 +1,43 @@
+package io.keylane.testing;
+
+import io.keylane.engine.keyed.OperatorException;
+import io.keylane.protocol.Failure;
+import org.jspecify.annotations.Nullable;
+
+/** Carries what goes wrong inside the simulated cluster to the test. */
+final class JobErrors {
+    private final long seed;
+    private @Nullable Throwable lastException;
+    private @Nullable AssertionError error;
+
+    JobErrors(long seed) {
+        this.seed = seed;
+    }
+
+    /** Keeps an exception of the job's code, because the engine reports only its text. */
+    void recordException(Throwable exception) {
+        lastException = exception instanceof OperatorException ? exception.getCause() : exception;
+    }
+
+    void recordFailure(Failure failure) {
+        String location = failure.operator().isEmpty() ? "" : " in '%s'".formatted(failure.operator());
+        if (failure.offset() >= 0) {
+            location += " at partition=%d, offset=%d".formatted(failure.partition(), failure.offset());
+        }
+        boolean isCause = lastException != null && failure.message().equals(lastException.toString());
+        recordError("The job failed%s: %s".formatted(location, failure.message()), isCause ? lastException : null);
+    }
+
+    /** Only the first error counts. */
+    void recordError(String message, @Nullable Throwable cause) {
+        if (error == null) {
+            error = new AssertionError("%s (seed=%d)".formatted(message, seed), cause);
+        }
+    }
+
+    void throwIfFailed() {
+        if (error != null) {
+            throw error;
+        }
+    }
+}

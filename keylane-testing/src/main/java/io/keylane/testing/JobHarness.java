@@ -1,0 +1,157 @@
+package io.keylane.testing;
+
+import io.keylane.api.Job;
+import io.keylane.api.JobGraph;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Runs a job on a simulated cluster on the calling thread, with its sources and sinks replaced by memory. The workers,
+ * storage nodes and coordinator are the real ones. A seed determines the delay of each storage response and the
+ * interleaving of tasks, so a run replays exactly.
+ *
+ * <pre>{@code
+ * JobHarness harness = JobHarness.builder(new AlertJob(), "in", "out").setSeed(seed).start();
+ * harness.addRecords("payments", first, second);
+ * harness.crashAndRestore();
+ * harness.endInput();
+ * assertEquals(expected, harness.getOutput(Alert.class));
+ * }</pre>
+ *
+ * <p>A method that runs the job throws {@link AssertionError} if the job fails, or if the body of a keyed function is
+ * not a pure function of its arguments. The harness holds no resources. Not thread-safe.
+ */
+public final class JobHarness {
+    private final MemoryConnectors connectors;
+    private final HarnessCluster cluster;
+
+    private JobHarness(Builder builder) {
+        JobErrors errors = new JobErrors(builder.seed);
+        connectors = new MemoryConnectors(builder.partitionCount, errors);
+        cluster = new HarnessCluster(builder.seed, builder.processingTimeMillis, connectors, errors);
+        restartJob(builder.job, builder.arguments);
+    }
+
+    /** {@code arguments} go to {@link Job#defineGraph}. No source or sink that they name is opened. */
+    public static Builder builder(Job job, String... arguments) {
+        return new Builder(job, List.of(arguments));
+    }
+
+    /** Appends records, of the type that the source emits, to its first partition. It does not run the job. */
+    public void addRecords(String sourceName, Object... records) {
+        addRecords(sourceName, List.of(records));
+    }
+
+    public void addRecords(String sourceName, List<?> records) {
+        addPartitionRecords(sourceName, 0, records);
+    }
+
+    public void addPartitionRecords(String sourceName, int partition, List<?> records) {
+        connectors.getSource(sourceName).appendRecords(partition, records);
+    }
+
+    /** Processes the records so far, raises the watermark of all partitions, and fires the timers that become due. */
+    public void advanceEventTime(long watermarkMillis) {
+        runUntilIdle();
+        connectors.getSources().forEach(source -> source.appendWatermark(watermarkMillis));
+        runUntilIdle();
+    }
+
+    /** Processes the records so far, advances the job's clock, and fires the timers that become due. */
+    public void advanceProcessingTime(Duration duration) {
+        if (duration.isNegative()) {
+            throw new IllegalArgumentException("duration=%s must not be negative".formatted(duration));
+        }
+        runUntilIdle();
+        cluster.advanceClock(duration.toMillis());
+        runUntilIdle();
+    }
+
+    /** Ends all partitions, and runs until the job has finished: all timers have fired and all output is visible. */
+    public void endInput() {
+        connectors.getSources().forEach(MemorySource::endPartitions);
+        cluster.runUntilFinished();
+    }
+
+    /** Runs until a checkpoint covers all input and all due timers, and its output is visible. */
+    public void runUntilIdle() {
+        cluster.runUntilIdle();
+    }
+
+    /**
+     * Runs for a time that the seed chooses, so that recently added records may be unread, in flight, checkpointed or
+     * published. Then all workers and storage nodes lose power, and restart from the last completed checkpoint.
+     */
+    public void crashAndRestore() {
+        cluster.crashAndRestore();
+    }
+
+    /** Processes the records so far, and continues on the stored state with another version of the job. */
+    public void upgradeJob(Job job, String... arguments) {
+        runUntilIdle();
+        restartJob(job, List.of(arguments));
+    }
+
+    /**
+     * Runs until idle, and returns all records of {@code recordClass} that any sink has published since the start. The
+     * records of one key are in order. The order between keys depends on the seed.
+     */
+    public <T> List<T> getOutput(Class<T> recordClass) {
+        runUntilIdle();
+        return connectors.getDestination().selectRecords(sinkIndex -> true, recordClass);
+    }
+
+    /** Like {@link #getOutput(Class)} for one sink. The sink of the job's first {@code writeTo} call has index 0. */
+    public <T> List<T> getOutput(int sinkIndex, Class<T> recordClass) {
+        Objects.checkIndex(sinkIndex, connectors.getSinkCount());
+        runUntilIdle();
+        return connectors.getDestination().selectRecords(index -> index == sinkIndex, recordClass);
+    }
+
+    private void restartJob(Job job, List<String> arguments) {
+        // The replaced sinks would hide a graph that a cluster refuses.
+        JobGraph.buildGraph(job, arguments);
+        cluster.startWorkers(connectors.replaceConnectors(job), arguments);
+        runUntilIdle();
+    }
+
+    /** Collects the settings of a {@link JobHarness}. */
+    public static final class Builder {
+        private final Job job;
+        private final List<String> arguments;
+        private long seed;
+        private int partitionCount = 1;
+        private long processingTimeMillis;
+
+        private Builder(Job job, List<String> arguments) {
+            this.job = job;
+            this.arguments = arguments;
+        }
+
+        /** The default is 0. */
+        public Builder setSeed(long newSeed) {
+            seed = newSeed;
+            return this;
+        }
+
+        /** Sets the number of partitions of each source. The default is 1. */
+        public Builder setPartitionCount(int newPartitionCount) {
+            if (newPartitionCount < 1) {
+                throw new IllegalArgumentException("partitionCount=%d must be at least 1".formatted(newPartitionCount));
+            }
+            partitionCount = newPartitionCount;
+            return this;
+        }
+
+        /** Sets the job's clock at the start. The default is 0. Only {@link #advanceProcessingTime} changes it. */
+        public Builder setProcessingTime(long epochMillis) {
+            processingTimeMillis = epochMillis;
+            return this;
+        }
+
+        public JobHarness start() {
+            return new JobHarness(this);
+        }
+    }
+}

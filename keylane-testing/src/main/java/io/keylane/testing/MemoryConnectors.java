@@ -1,0 +1,95 @@
+package io.keylane.testing;
+
+import io.keylane.api.Job;
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.Sink;
+import io.keylane.api.connector.Source;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.graph.GraphInterceptor;
+import io.keylane.protocol.SourcePosition;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The input and output of a harness, which outlive its workers. */
+final class MemoryConnectors {
+    private final int partitionCount;
+    private final JobErrors errors;
+    private final MemoryDestination destination = new MemoryDestination();
+    private final Map<String, MemorySource> sources = new TreeMap<>();
+
+    /** The names of the sources of the job's current version. */
+    private final Set<String> sourceNames = new TreeSet<>();
+
+    private int sinkCount;
+
+    MemoryConnectors(int partitionCount, JobErrors errors) {
+        this.partitionCount = partitionCount;
+        this.errors = errors;
+    }
+
+    /** Returns {@code job} with these sources and sinks, and with checked keyed functions. */
+    Job replaceConnectors(Job job) {
+        return new Job() {
+            @Override
+            public String getName() {
+                return job.getName();
+            }
+
+            @Override
+            public void defineGraph(JobGraph graph, List<String> arguments) {
+                sourceNames.clear();
+                sinkCount = 0;
+                graph.setInterceptor(new Interceptor());
+                job.defineGraph(graph, arguments);
+            }
+        };
+    }
+
+    MemorySource getSource(String name) {
+        if (!sourceNames.contains(name)) {
+            throw new IllegalArgumentException(
+                    "sourceName='%s' is none of the job's sources %s".formatted(name, sourceNames));
+        }
+        return sources.computeIfAbsent(name, unused -> new MemorySource(partitionCount, errors));
+    }
+
+    List<MemorySource> getSources() {
+        return sourceNames.stream().map(this::getSource).toList();
+    }
+
+    MemoryDestination getDestination() {
+        return destination;
+    }
+
+    int getSinkCount() {
+        return sinkCount;
+    }
+
+    boolean isInputCovered(List<SourcePosition> positions) {
+        return positions.stream()
+                .filter(position -> sourceNames.contains(position.source()))
+                .allMatch(position -> getSource(position.source()).isCovered(position));
+    }
+
+    private final class Interceptor implements GraphInterceptor {
+        @Override
+        @SuppressWarnings("unchecked") // A record of another type fails in the job, with its offset.
+        public <T> Source<T> interceptSource(String name, Source<T> source) {
+            sourceNames.add(name);
+            return (Source<T>) getSource(name);
+        }
+
+        @Override
+        public <T> Sink<T> interceptSink(Sink<T> sink) {
+            return destination.createSink(sinkCount++);
+        }
+
+        @Override
+        public <K, I, O> KeyedFunction<K, I, O> interceptFunction(String name, KeyedFunction<K, I, O> function) {
+            return new PurityCheck<>(name, function, errors);
+        }
+    }
+}

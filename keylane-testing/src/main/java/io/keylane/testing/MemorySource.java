@@ -1,0 +1,111 @@
+package io.keylane.testing;
+
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceOutput;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.protocol.SourcePosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A source whose partitions are lists. Each record and each watermark takes one offset. */
+final class MemorySource implements Source<Object> {
+    private record Watermark(long timeMillis) {}
+
+    private final List<List<Object>> partitions = new ArrayList<>();
+    private final List<Runnable> wakeUps = new ArrayList<>();
+    private final JobErrors errors;
+    private boolean hasEnded;
+
+    MemorySource(int partitionCount, JobErrors errors) {
+        this.errors = errors;
+        for (int partition = 0; partition < partitionCount; partition++) {
+            partitions.add(new ArrayList<>());
+        }
+    }
+
+    void appendRecords(int partition, List<?> records) {
+        if (hasEnded) {
+            throw new IllegalStateException("The input has ended");
+        }
+        if (partition < 0 || partition >= partitions.size()) {
+            throw new IllegalArgumentException(
+                    "partition=%d must be from 0 to partitionCount-1=%d".formatted(partition, partitions.size() - 1));
+        }
+        partitions.get(partition).addAll(List.copyOf(records));
+        wakeReaders();
+    }
+
+    void appendWatermark(long timeMillis) {
+        for (int partition = 0; partition < partitions.size(); partition++) {
+            appendRecords(partition, List.of(new Watermark(timeMillis)));
+        }
+    }
+
+    void endPartitions() {
+        hasEnded = true;
+        wakeReaders();
+    }
+
+    boolean isCovered(SourcePosition position) {
+        return position.offset() == partitions.get(position.partition()).size();
+    }
+
+    @Override
+    public List<PartitionOffset> discoverPartitions() {
+        return IntStream.range(0, partitions.size())
+                .mapToObj(partition -> new PartitionOffset(partition, "memory", 0))
+                .toList();
+    }
+
+    @Override
+    public SourceReader<Object> openReader(List<PartitionOffset> startOffsets, Runnable wakeUp) {
+        wakeUps.add(wakeUp);
+        int[] offsets =
+                startOffsets.stream().mapToInt(start -> (int) start.offset()).toArray();
+        return new SourceReader<>() {
+            @Override
+            public int pollRecords(SourceOutput<Object> output, int maxRecordCount) {
+                int recordCount = 0;
+                for (int index = 0; index < offsets.length; index++) {
+                    int partition = startOffsets.get(index).partition();
+                    int endOffset = partitions.get(partition).size();
+                    while (recordCount < maxRecordCount && offsets[index] < endOffset) {
+                        recordCount += emitEntry(output, partition, offsets[index]++) ? 1 : 0;
+                    }
+                    if (hasEnded && offsets[index] == endOffset) {
+                        output.endPartition(partition);
+                    }
+                }
+                return recordCount;
+            }
+
+            @Override
+            public void close() {
+                wakeUps.remove(wakeUp);
+            }
+        };
+    }
+
+    /** Returns whether the entry is a record. */
+    private boolean emitEntry(SourceOutput<Object> output, int partition, int offset) {
+        Object entry = partitions.get(partition).get(offset);
+        if (entry instanceof Watermark watermark) {
+            output.advanceWatermark(partition, watermark.timeMillis());
+            output.advanceOffset(partition, offset + 1L);
+            return false;
+        }
+        try {
+            output.emitRecord(partition, offset, entry);
+        } catch (RuntimeException exception) {
+            errors.recordException(exception);
+            throw exception;
+        }
+        return true;
+    }
+
+    private void wakeReaders() {
+        wakeUps.forEach(Runnable::run);
+    }
+}
