@@ -7,6 +7,7 @@ import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.Serializer;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -50,15 +51,29 @@ public final class DataStream<T> {
      * time, minus {@code maxOutOfOrderness}, minus 1 ms. The job's watermark is the minimum over these partitions.
      */
     public DataStream<T> withEventTime(ToLongFunction<? super T> eventTimeMillis, Duration maxOutOfOrderness) {
-        if (maxOutOfOrderness.isNegative()) {
-            throw new IllegalArgumentException(
-                    "maxOutOfOrderness=%s must not be negative".formatted(maxOutOfOrderness));
+        return addEventTime(eventTimeMillis, maxOutOfOrderness, null);
+    }
+
+    /**
+     * Derives watermarks that ignore each partition without a record for {@code idleTimeout}, until its next record. That
+     * record may be late. Time under backpressure does not count. If all partitions are idle, the watermark is their maximum.
+     */
+    public DataStream<T> withEventTime(
+            ToLongFunction<? super T> eventTimeMillis, Duration maxOutOfOrderness, Duration idleTimeout) {
+        if (idleTimeout.toMillis() < 1) {
+            throw new IllegalArgumentException("idleTimeout=%s must be at least 1 ms".formatted(idleTimeout));
         }
-        requireNoKeyedInput("withEventTime");
-        if (graph.hasEventTime(node.getSource())) {
-            throw new IllegalArgumentException("withEventTime may be called only once per source");
+        return addEventTime(eventTimeMillis, maxOutOfOrderness, idleTimeout);
+    }
+
+    /** Returns the records of this stream and of {@code other}. */
+    public DataStream<T> union(DataStream<? extends T> other) {
+        if (other.graph != graph) {
+            throw new IllegalArgumentException("union needs two streams of the same JobGraph");
         }
-        return addOperation(new Operation.EventTime<T>(eventTimeMillis, maxOutOfOrderness.toMillis()));
+        List<GraphNode.Edge> inputs =
+                List.of(new GraphNode.Edge(node, sideOutput), new GraphNode.Edge(other.node, other.sideOutput));
+        return new DataStream<>(graph, graph.addNode(inputs, new Operation.Union()), null);
     }
 
     /** Partitions the stream by key. Two keys are equal if their serialized bytes are equal. */
@@ -80,15 +95,25 @@ public final class DataStream<T> {
     }
 
     <R> DataStream<R> addOperation(Operation operation) {
-        return new DataStream<>(graph, graph.addNode(node, sideOutput, operation), null);
+        return new DataStream<>(graph, graph.addNode(List.of(new GraphNode.Edge(node, sideOutput)), operation), null);
+    }
+
+    private DataStream<T> addEventTime(
+            ToLongFunction<? super T> eventTimeMillis, Duration maxOutOfOrderness, @Nullable Duration idleTimeout) {
+        if (maxOutOfOrderness.isNegative()) {
+            throw new IllegalArgumentException(
+                    "maxOutOfOrderness=%s must not be negative".formatted(maxOutOfOrderness));
+        }
+        requireNoKeyedInput("withEventTime");
+        if (node.findSourceIndexes().stream().anyMatch(sourceIndex -> graph.findEventTime(sourceIndex) != null)) {
+            throw new IllegalArgumentException("withEventTime may be called only once per source");
+        }
+        return addOperation(new Operation.EventTime<T>(eventTimeMillis, maxOutOfOrderness.toMillis(), idleTimeout));
     }
 
     private void requireNoKeyedInput(String methodName) {
-        for (GraphNode ancestor = node; ancestor != null; ancestor = ancestor.input()) {
-            if (ancestor.operation() instanceof Operation.Process<?, ?, ?> process) {
-                throw new IllegalArgumentException(
-                        "%s after the keyed operator '%s' is not supported".formatted(methodName, process.name()));
-            }
+        if (node.keyedDepth() > 0) {
+            throw new IllegalArgumentException(methodName + " after a keyed operator is not supported");
         }
     }
 }

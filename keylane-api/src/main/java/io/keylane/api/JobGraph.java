@@ -2,7 +2,6 @@ package io.keylane.api;
 
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.Source;
-import io.keylane.api.function.SideOutput;
 import io.keylane.api.graph.GraphInterceptor;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
@@ -33,7 +32,7 @@ public final class JobGraph {
     public <T> DataStream<T> readFrom(String name, Source<T> source) {
         reserveName(name);
         return new DataStream<>(
-                this, addNode(null, null, new Operation.Read<>(name, interceptor.interceptSource(name, source))), null);
+                this, addNode(List.of(), new Operation.Read<>(name, interceptor.interceptSource(name, source))), null);
     }
 
     /** Returns all nodes, each after its input. */
@@ -50,11 +49,22 @@ public final class JobGraph {
                 .toList();
     }
 
-    /** Returns whether the partitions of {@code source} have watermarks. */
-    public boolean hasEventTime(GraphNode source) {
+    /** Returns the nodes of the keyed operators with one {@link GraphNode#keyedDepth}, in order. */
+    public List<GraphNode> getKeyedOperators(int keyedDepth) {
         return nodes.stream()
-                .anyMatch(node -> node.operation() instanceof Operation.EventTime
-                        && node.getSource().index() == source.index());
+                .filter(node -> node.operation() instanceof Operation.Process && node.keyedDepth() == keyedDepth)
+                .toList();
+    }
+
+    /** Returns what derives the watermarks of the source node with {@code sourceIndex}, or null if it has none. */
+    public Operation.@Nullable EventTime<?> findEventTime(int sourceIndex) {
+        for (GraphNode node : nodes) {
+            if (node.operation() instanceof Operation.EventTime<?> eventTime
+                    && node.findSourceIndexes().contains(sourceIndex)) {
+                return eventTime;
+            }
+        }
+        return null;
     }
 
     /** Returns the destination that all sinks share, or null if the job has no sink. */
@@ -71,8 +81,13 @@ public final class JobGraph {
         return interceptor;
     }
 
-    GraphNode addNode(@Nullable GraphNode input, @Nullable SideOutput<?> sideOutput, Operation operation) {
-        GraphNode node = new GraphNode(nodes.size(), input, sideOutput, operation);
+    GraphNode addNode(List<GraphNode.Edge> inputs, Operation operation) {
+        int inputDepth = inputs.stream()
+                .mapToInt(input -> input.node().keyedDepth())
+                .max()
+                .orElse(0);
+        GraphNode node = new GraphNode(
+                nodes.size(), inputs, operation, operation instanceof Operation.Process ? inputDepth + 1 : inputDepth);
         nodes.add(node);
         return node;
     }

@@ -1,15 +1,20 @@
 package io.keylane.api;
 
 import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.Either;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.SideOutput;
+import io.keylane.api.function.TwoInputFunction;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.State;
+import io.keylane.api.window.WindowedStream;
+import io.keylane.api.window.Windows;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A stream that is partitioned by key. */
@@ -39,6 +44,32 @@ public final class KeyedStream<K, T> {
      */
     public KeyedStream<K, T> withDeadLetters(SideOutput<DeadLetter> tag) {
         return new KeyedStream<>(input, keySelector, keySerializer, recordSerializer, tag);
+    }
+
+    /**
+     * Returns the records of both streams, for a {@link TwoInputFunction}. Dead letters go to this stream's tag, or else to
+     * that of {@code other}.
+     */
+    public <B> KeyedStream<K, Either<T, B>> connect(KeyedStream<K, B> other) {
+        if (!keySerializer.getFormat().equals(other.keySerializer.getFormat())) {
+            throw new IllegalArgumentException("Connected streams need one key format, but have '%s' and '%s'"
+                    .formatted(keySerializer.getFormat(), other.keySerializer.getFormat()));
+        }
+        return new KeyedStream<>(
+                input.<Either<T, B>>map(Either.First::new).union(other.input.<Either<T, B>>map(Either.Second::new)),
+                record -> record.<K>map(keySelector, other.keySelector),
+                keySerializer,
+                new EitherSerializer<>(recordSerializer, other.recordSerializer),
+                deadLetters != null ? deadLetters : other.deadLetters);
+    }
+
+    /** Groups each key's records into windows. {@code eventTimeMillis} must follow the time of the job's watermark. */
+    public WindowedStream<K, T> window(Windows windows, ToLongFunction<? super T> eventTimeMillis) {
+        return new WindowedStream<>(this, windows, eventTimeMillis);
+    }
+
+    public Serializer<T> getRecordSerializer() {
+        return recordSerializer;
     }
 
     /** Adds a keyed operator. {@code name} identifies its state and timers in storage. */

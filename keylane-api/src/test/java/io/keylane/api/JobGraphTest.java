@@ -54,8 +54,12 @@ class JobGraphTest {
         mapped.filter(String::isEmpty);
         mapped.getSideOutput(tag).filter(String::isEmpty);
         List<GraphNode> consumers = graph.getNodes().subList(2, 4);
-        assertThat(consumers).extracting(node -> node.input().index()).containsExactly(1, 1);
-        assertThat(consumers).extracting(GraphNode::inputSideOutput).containsExactly(null, tag);
+        assertThat(consumers)
+                .extracting(node -> node.inputs().get(0).node().index())
+                .containsExactly(1, 1);
+        assertThat(consumers)
+                .<Object>extracting(node -> node.inputs().get(0).sideOutput())
+                .containsExactly(null, tag);
     }
 
     @Test
@@ -70,7 +74,7 @@ class JobGraphTest {
     void refusesKeyByAndEventTimeAfterKeyedOperator() {
         DataStream<String> output =
                 keyByValue(input).process("keyed", new Identity(List.of())).map(String::strip);
-        assertThatThrownBy(() -> keyByValue(output)).hasMessageContaining("keyBy after the keyed operator 'keyed'");
+        assertThatThrownBy(() -> keyByValue(output)).hasMessageContaining("keyBy after a keyed operator");
         assertThatThrownBy(() -> output.withEventTime(String::length, Duration.ZERO))
                 .hasMessageContaining("withEventTime after");
     }

@@ -1,6 +1,11 @@
 package io.keylane.api.function;
 
+import io.keylane.api.state.AggregatingState;
+import io.keylane.api.state.CollectionFuture;
+import io.keylane.api.state.CollectionState;
+import io.keylane.api.state.ListState;
 import io.keylane.api.state.MapState;
+import io.keylane.api.state.Page;
 import io.keylane.api.state.ValueState;
 
 /**
@@ -15,6 +20,45 @@ public interface KeyContext<O> extends StateReader, Output<O> {
     void remove(ValueState<?> state);
 
     <M> void remove(MapState<M, ?> state, M mapKey);
+
+    /** Adds {@code value} to the end of the list, without reading it. */
+    <V> void append(ListState<V> state, V value);
+
+    /**
+     * Adds {@code value} to the accumulator after this callback has returned; it must not change until then. Unless the
+     * function's body has read {@code state}, the key waits for a round trip if the accumulator is not cached.
+     */
+    <I, A, R> void add(AggregatingState<I, A, R> state, I value);
+
+    void remove(AggregatingState<?, ?, ?> state);
+
+    /** Removes all elements. It costs one delete per element, and a scan for those that are not cached. */
+    void clear(CollectionState<?, ?> state);
+
+    /**
+     * Passes the elements of {@code page} and of the following pages to {@code visitor} until that returns false, and then
+     * runs {@code next}. It counts as this callback's {@link #continueWith}.
+     */
+    default <E> void forEachElement(Page<E> page, ElementVisitor<E, O> visitor, Callback<O> next) {
+        for (E element : page.elements()) {
+            if (!visitor.visitElement(element, this)) {
+                continueWith(next);
+                return;
+            }
+        }
+        if (page.next() == null) {
+            continueWith(next);
+        } else {
+            CollectionFuture<Page<E>> nextPage = readPage(page.next());
+            continueWith(context -> context.forEachElement(nextPage.get(), visitor, next));
+        }
+    }
+
+    /**
+     * Calls an external service after this callback has returned; {@code request} must not change meanwhile. The record
+     * keeps its key until the call has ended, and the result is available in {@link #continueWith}.
+     */
+    <Q, R> CallFuture<R> callAsync(AsyncCall<Q, R> call, Q request);
 
     /**
      * Sets a timer that fires once the watermark is at least {@code timeMillis}. A key has at most one timer per time
@@ -32,6 +76,19 @@ public interface KeyContext<O> extends StateReader, Output<O> {
     default void deleteTimer(long timeMillis) {
         deleteTimer(timeMillis, "");
     }
+
+    /**
+     * Sets a timer that fires once {@link #getProcessingTime} is at least {@code timeMillis}, behind the records that the
+     * key has by then. A key has at most one such timer per time and tag. When bounded input has ended, these timers fire
+     * early, and cannot set further ones.
+     */
+    void setProcessingTimer(long timeMillis, String tag);
+
+    /** Deletes the processing-time timer if it exists. */
+    void deleteProcessingTimer(long timeMillis, String tag);
+
+    /** Returns the worker's wall-clock time in milliseconds since 1970. It differs when a record runs again after a recovery. */
+    long getProcessingTime();
 
     /**
      * Returns the watermark at this record's position in its key's order, or {@link Long#MIN_VALUE} before the first.

@@ -1,8 +1,15 @@
 package io.keylane.api.function;
 
+import io.keylane.api.state.AggregatingState;
+import io.keylane.api.state.CollectionFuture;
+import io.keylane.api.state.CollectionState;
 import io.keylane.api.state.MapState;
+import io.keylane.api.state.Page;
+import io.keylane.api.state.PageRequest;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Requests state of the current key. A result includes the writes of all earlier records and timers of the key, and
@@ -12,4 +19,30 @@ public interface StateReader {
     <V> StateFuture<V> read(ValueState<V> state);
 
     <M, V> StateFuture<V> read(MapState<M, V> state, M mapKey);
+
+    /** Requests the result of the accumulator; null if nothing was added. */
+    <I, A, R> StateFuture<R> read(AggregatingState<I, A, R> state);
+
+    /** Requests a page. {@link Page#next} of the previous page is the usual argument. */
+    <E> CollectionFuture<Page<E>> readPage(PageRequest<E> request);
+
+    /** Requests the first elements of a list, or the entries of a map with the lowest serialized keys. */
+    default <E> CollectionFuture<Page<E>> readPage(CollectionState<?, E> state, int maxElementCount) {
+        return readPage(new PageRequest<>(state, new byte[0], maxElementCount));
+    }
+
+    /** Requests the first entries whose serialized keys are at least that of {@code fromMapKey}. */
+    default <M, V> CollectionFuture<Page<Map.Entry<M, V>>> readPageFrom(
+            MapState<M, V> state, M fromMapKey, int maxElementCount) {
+        return readPage(new PageRequest<>(state, state.getKeySerializer().toBytes(fromMapKey), maxElementCount));
+    }
+
+    /** Requests all elements, which must fit into the heap. */
+    default <E> CollectionFuture<List<E>> readAll(CollectionState<?, E> state) {
+        return readPage(state, Integer.MAX_VALUE).map(Page::elements);
+    }
+
+    default CollectionFuture<Boolean> isEmpty(CollectionState<?, ?> state) {
+        return readPage(state, 1).map(page -> page.elements().isEmpty());
+    }
 }

@@ -1,18 +1,25 @@
 package io.keylane.api.graph;
 
 import io.keylane.api.function.SideOutput;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One operation of a job graph.
  *
- * @param input the node whose records this node consumes; null for a source
- * @param inputSideOutput the side output of {@code input} that this node consumes; null for its main output
+ * @param inputs none for a source, several for a union, and otherwise one
+ * @param keyedDepth the most keyed operators on a path from a source through this node
  */
-public record GraphNode(
-        int index, @Nullable GraphNode input, @Nullable SideOutput<?> inputSideOutput, Operation operation) {
-    /** Returns the source node from which this node's records derive. */
-    public GraphNode getSource() {
-        return input == null ? this : input.getSource();
+public record GraphNode(int index, List<Edge> inputs, Operation operation, int keyedDepth) {
+    /** The records that {@code node} emits to {@code sideOutput}, or to its main output if that is null. */
+    public record Edge(GraphNode node, @Nullable SideOutput<?> sideOutput) {}
+
+    /** Returns the indexes of the source nodes from which this node's records derive. */
+    public Set<Integer> findSourceIndexes() {
+        Set<Integer> indexes = new TreeSet<>();
+        inputs.forEach(input -> indexes.addAll(input.node().findSourceIndexes()));
+        return inputs.isEmpty() ? Set.of(index) : indexes;
     }
 }

@@ -8,6 +8,7 @@ import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.State;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -19,7 +20,14 @@ public sealed interface Operation {
 
     record FlatMap<T, R>(FlatMapFunction<T, R> function) implements Operation {}
 
-    record EventTime<T>(ToLongFunction<? super T> eventTimeMillis, long maxOutOfOrdernessMillis) implements Operation {}
+    /** Passes on the records of all its inputs. */
+    record Union() implements Operation {}
+
+    /** {@code idleTimeout} is null if a partition without records holds back the watermark for ever. */
+    record EventTime<T>(
+            ToLongFunction<? super T> eventTimeMillis,
+            long maxOutOfOrdernessMillis,
+            @Nullable Duration idleTimeout) implements Operation {}
 
     @SuppressWarnings("JavaLangClash") // Always qualified as Operation.Process.
     record Process<K, I, O>(

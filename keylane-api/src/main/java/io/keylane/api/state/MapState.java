@@ -1,11 +1,13 @@
 package io.keylane.api.state;
 
+import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.Serializer;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /** One map per key. Each entry is read, written and cached on its own, so a map may be of any size. */
-public final class MapState<M, V> extends State<V> {
+public final class MapState<M, V> extends CollectionState<V, Map.Entry<M, V>> {
     private final Serializer<M> keySerializer;
 
     private MapState(
@@ -28,7 +30,13 @@ public final class MapState<M, V> extends State<V> {
                 getName(), keySerializer, getValueSerializer(), createExpiryFunction(ttl, eventTimeMillis));
     }
 
+    @Override
     public Serializer<M> getKeySerializer() {
         return keySerializer;
+    }
+
+    @Override
+    public Map.Entry<M, V> createElement(ByteReader entryKey, V value) {
+        return Map.entry(keySerializer.read(entryKey), value);
     }
 }

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.function.ToLongFunction;
 
 /** Declares one state of a keyed operator. Instances are immutable and hold no data. */
-public abstract sealed class State<V> permits ValueState, MapState {
+public abstract sealed class State<V> permits ValueState, CollectionState, AggregatingState {
     /** The expiry time of a value without a time to live. */
     public static final long NO_EXPIRY = Long.MAX_VALUE;
 

@@ -47,6 +47,10 @@ final class PageLog {
         return pages.peekFirst();
     }
 
+    Iterable<CachePage> getPages() {
+        return pages;
+    }
+
     void removeOldestPage() {
         CachePage page = pages.removeFirst();
         pagesById.set(page.id, null);

@@ -26,6 +26,11 @@ import java.util.function.IntFunction;
 public final class StateCache {
     private static final int CACHE_LINE_BYTES = 64;
 
+    /** Receives an entry that {@code entry} has read from {@code bytes}. It must not change the cache. */
+    public interface EntryVisitor {
+        void visitEntry(int shard, long epoch, byte[] bytes, EntryCursor entry);
+    }
+
     private final long budgetBytes;
     private final int[] prefetchAddresses = new int[128];
     private final PageLog pages;
@@ -175,6 +180,20 @@ public final class StateCache {
             }
         }
         return entryCount;
+    }
+
+    /** Visits the newest version of each entry whose last write is in an epoch that has not completed. */
+    public void forEachUncommittedEntry(EntryVisitor visitor) {
+        for (CachePage page : pages.getPages()) {
+            for (int offset = 0;
+                    page.pinEpoch > completedEpoch && offset < page.size;
+                    offset = page.getNextOffset(offset)) {
+                if (page.getEpoch(offset) > completedEpoch && !page.hasFlag(offset, CachePage.UNINDEXED)) {
+                    readBody(page, offset);
+                    visitor.visitEntry(page.getShard(offset), page.getEpoch(offset), page.bytes, cursor);
+                }
+            }
+        }
     }
 
     /**

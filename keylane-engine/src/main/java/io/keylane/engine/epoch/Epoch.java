@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The effects and the pending work of one checkpoint epoch of a task. */
 public final class Epoch {
+    /** The low bits of a list position, which count the appends of one epoch. */
+    private static final int APPEND_BITS = 27;
+
     private final long number;
     private final DirtyEntries dirtyEntries;
     private final TimerChanges timerChanges;
@@ -19,6 +22,7 @@ public final class Epoch {
     private @Nullable TimerCursor endCursor;
     private List<SourcePosition> positions = List.of();
     private int pendingCount;
+    private int appendCount;
 
     Epoch(long number, TimerChanges timerChanges, ByteWriter outbox) {
         this.number = number;
@@ -41,6 +45,15 @@ public final class Epoch {
 
     public ByteWriter getOutbox() {
         return outbox;
+    }
+
+    /** Returns a position above all earlier ones of this epoch, and above all of earlier epochs in any attempt. */
+    public long allocateListPosition() {
+        if (appendCount == 1 << APPEND_BITS) {
+            throw new IllegalStateException(
+                    "epoch=%d exceeds the limit of %d appends per task".formatted(number, appendCount));
+        }
+        return (number << APPEND_BITS) | appendCount++;
     }
 
     public void addPendingWork() {

@@ -18,7 +18,7 @@ final class EpochAligner {
     interface Listener {
         default void handleChunks(int inputIndex, List<RecordChunk> chunks) {}
 
-        /** Receives each increase of the minimum. An epoch's final watermark precedes its barrier. */
+        /** Receives each change of the minimum, which decreases when an idle partition resumes. An epoch's final watermark precedes its barrier. */
         void handleWatermark(long watermark);
 
         void handleBarrier(long epoch);
@@ -113,7 +113,7 @@ final class EpochAligner {
         for (long watermark : watermarks) {
             minimum = Math.min(minimum, watermark);
         }
-        if (minimum > outputWatermark) {
+        if (minimum != outputWatermark) {
             outputWatermark = minimum;
             listener.handleWatermark(minimum);
         }

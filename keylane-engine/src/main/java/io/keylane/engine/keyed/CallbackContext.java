@@ -1,24 +1,28 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.function.AsyncCall;
+import io.keylane.api.function.CallFuture;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.SideOutput;
-import io.keylane.api.function.Timer;
+import io.keylane.api.function.TimeDomain;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializer;
+import io.keylane.api.state.AggregatingState;
+import io.keylane.api.state.CollectionState;
+import io.keylane.api.state.ListState;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
 import io.keylane.protocol.format.Entries;
-import io.keylane.protocol.format.StorageKeys;
 import java.util.Objects;
 
 /** The context that a callback receives. It collects the callback's effects in a {@link WriteSet}. */
 final class CallbackContext extends RequestReader implements KeyContext<Object> {
     private final ByteWriter valueWriter = new ByteWriter();
 
-    CallbackContext(StateLoader loader) {
-        super(loader);
+    CallbackContext(StateLoader loader, FunctionServices services) {
+        super(loader, services);
     }
 
     @Override
@@ -43,6 +47,74 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     public <M> void remove(MapState<M, ?> state, M mapKey) {
         writeMapKey(state, mapKey);
         Entries.writeAbsentCell(beginEntry());
+    }
+
+    @Override
+    public <V> void append(ListState<V> state, V value) {
+        writeStateKey(state);
+        keyWriter.writeLong(getInvocation().epoch.allocateListPosition());
+        putValue(state, value);
+    }
+
+    @Override
+    public <I, A, R> void add(AggregatingState<I, A, R> state, I value) {
+        Objects.requireNonNull(value, "value");
+        PendingAggregate<I, A, R> aggregate = findAggregate(state);
+        if (aggregate == null) {
+            Invocation invocation = getInvocation();
+            writeStateKey(state);
+            Serializer<A> serializer = invocation.key.operator.getValueSerializer(state);
+            aggregate = new PendingAggregate<>(
+                    invocation,
+                    state,
+                    loader.requestEntryOnce(invocation, getWriteSet(), keyWriter.toByteArray(), serializer));
+            getDeferredWork().addAggregate(aggregate);
+        }
+        aggregate.addValue(value);
+    }
+
+    @Override
+    public void remove(AggregatingState<?, ?, ?> state) {
+        writeStateKey(state);
+        Entries.writeAbsentCell(beginEntry());
+        getDeferredWork().discardAggregate(state);
+    }
+
+    @Override
+    public void clear(CollectionState<?, ?> state) {
+        writeStateKey(state);
+        byte[] prefix = keyWriter.toByteArray();
+        if (!getWriteSet().isCleared(prefix)) {
+            getDeferredWork().addClear(new PendingClear(services.collections, getInvocation().key.shard, prefix));
+        }
+        getWriteSet().clearCollection(prefix);
+    }
+
+    @Override
+    public <Q, R> CallFuture<R> callAsync(AsyncCall<Q, R> call, Q request) {
+        PendingCall<Q, R> pending = new PendingCall<>(call, Objects.requireNonNull(request, "request"));
+        getDeferredWork().addCall(pending);
+        return pending;
+    }
+
+    @Override
+    public void setProcessingTimer(long timeMillis, String tag) {
+        // Otherwise a periodic timer would keep bounded input from ending.
+        if (!services.isInputEnded() || getWatermark() < FunctionServices.FINAL_WATERMARK) {
+            writeTimerKey(timeMillis, tag, TimeDomain.PROCESSING_TIME);
+            Entries.writeCell(beginEntry(), valueWriter.getArray(), 0, 0, State.NO_EXPIRY);
+        }
+    }
+
+    @Override
+    public void deleteProcessingTimer(long timeMillis, String tag) {
+        writeTimerKey(timeMillis, tag, TimeDomain.PROCESSING_TIME);
+        Entries.writeAbsentCell(beginEntry());
+    }
+
+    @Override
+    public long getProcessingTime() {
+        return services.getProcessingTime();
     }
 
     @Override
@@ -83,6 +155,11 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         }
     }
 
+    <A> void putAccumulator(AggregatingState<?, A, ?> state, A accumulator) {
+        writeStateKey(state);
+        putValue(state, accumulator);
+    }
+
     private <V> void putValue(State<V> state, V value) {
         valueWriter.truncate(0);
         Serializer<V> serializer = getInvocation().key.operator.getValueSerializer(state);
@@ -99,13 +176,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     }
 
     private void changeTimer(long timeMillis, String tag, boolean isSet) {
-        OperatorKey key = getInvocation().key;
-        keyWriter.truncate(0);
-        StorageKeys.writeTimerPrefix(
-                keyWriter, Math.min(timeMillis, Timer.END_OF_INPUT_MILLIS), key.operator.id, key.bytes);
-        int prefixLength = keyWriter.getSize();
-        keyWriter.writeUtf8(tag);
-        SizeLimits.checkKeySize("timer tag", keyWriter.getSize() - prefixLength);
+        writeTimerKey(timeMillis, tag, TimeDomain.EVENT_TIME);
         getWriteSet().timerChanges.add(new WriteSet.TimerChange(keyWriter.toByteArray(), isSet));
     }
 }

@@ -2,6 +2,7 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.engine.cache.StateCache;
+import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.timer.TimerChanges;
 import io.keylane.engine.timer.TimerService;
@@ -20,6 +21,7 @@ final class EffectApplier {
     }
 
     private final StateCache cache;
+    private final CollectionCache collections;
     private final TimerService timers;
     private final DueTimerQueue dueTimers;
     private final ByteReader entryReader = new ByteReader(new byte[0]);
@@ -28,8 +30,9 @@ final class EffectApplier {
     private long firedTimerCount;
     private long timersSetByRecords;
 
-    EffectApplier(StateCache cache, TimerService timers, DueTimerQueue dueTimers) {
+    EffectApplier(StateCache cache, CollectionCache collections, TimerService timers, DueTimerQueue dueTimers) {
         this.cache = cache;
+        this.collections = collections;
         this.timers = timers;
         this.dueTimers = dueTimers;
     }
@@ -37,7 +40,9 @@ final class EffectApplier {
     void applyEffects(KeyQueue queue, Invocation invocation, WriteSet writeSet) {
         Epoch epoch = invocation.epoch;
         int shard = queue.key.shard;
-        if (invocation.timerKey == null) {
+        if (invocation.isProcessingTimer) {
+            firedTimerCount += invocation.isCancelled ? 0 : 1;
+        } else if (invocation.timerKey == null) {
             finishedRecordCount++;
         } else if (!invocation.isCancelled) {
             firedTimerCount++;
@@ -48,6 +53,7 @@ final class EffectApplier {
             int entryOffset = entryReader.getPosition();
             entry.readEntry(entryReader);
             cache.writeEntry(epoch.getDirtyEntries(), shard, entryReader.getArray(), entryOffset, entry);
+            collections.recordWrite(shard, epoch.getNumber(), entryReader.getArray(), entry);
         }
         epoch.getOutbox().writeBytes(writeSet.output.getArray(), 0, writeSet.output.getSize());
         for (int index = 0; index < writeSet.timerChanges.size(); index++) {

@@ -2,9 +2,11 @@ package io.keylane.engine.keyed;
 
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.Timer;
+import io.keylane.api.state.StateFuture;
 import java.util.Objects;
 
 /** Calls keyed functions, and applies their operator's policy for exceptions. */
@@ -14,20 +16,22 @@ final class FunctionRunner {
     private final RequestReader bodyReader;
     private final CallbackContext context;
 
-    FunctionRunner(StateLoader loader, OutboxTarget outboxTarget) {
+    FunctionRunner(StateLoader loader, FunctionServices services, OutboxTarget outboxTarget) {
         this.loader = loader;
         this.outboxTarget = outboxTarget;
-        bodyReader = new RequestReader(loader);
-        context = new CallbackContext(loader);
+        bodyReader = new RequestReader(loader, services);
+        context = new CallbackContext(loader, services);
     }
 
     /** Runs the body, which requests state. An exception takes effect at the invocation's position in its key's order. */
     void runBody(Invocation invocation, Object key) {
         KeyedFunction<Object, Object, Object> function = invocation.key.operator.operation.function();
         bodyReader.bind(invocation, null);
+        StateFuture<byte[]> timerEntry =
+                invocation.isProcessingTimer ? bodyReader.readProcessingTimer((Timer) invocation.input) : null;
         try {
             invocation.callback = Objects.requireNonNull(
-                    invocation.timerKey == null
+                    invocation.timerKey == null && timerEntry == null
                             ? function.processRecord(key, invocation.input, bodyReader)
                             : function.processTimer(key, (Timer) invocation.input, bodyReader),
                     "The keyed function returned no callback");
@@ -39,6 +43,12 @@ final class FunctionRunner {
             throw invocation.locateException(error);
         } finally {
             bodyReader.bind(null, null);
+        }
+        if (invocation.deferredWork != null) {
+            invocation.deferredWork.interceptCallback();
+        }
+        if (timerEntry != null) {
+            invocation.callback = guardProcessingTimer(invocation, timerEntry, invocation.callback);
         }
     }
 
@@ -53,6 +63,9 @@ final class FunctionRunner {
         try {
             try {
                 callback.run(context);
+                if (invocation.deferredWork != null) {
+                    invocation.deferredWork.interceptCallback();
+                }
             } catch (Exception exception) {
                 if (invocation.isShadow || !emitDeadLetter(invocation, writeSet, exception)) {
                     throw exception;
@@ -70,7 +83,26 @@ final class FunctionRunner {
         }
     }
 
-    private static boolean emitDeadLetter(Invocation invocation, WriteSet writeSet, Exception exception) {
+    /** Runs {@code callback} only if the timer is still set when it owns its key. */
+    private static Callback<Object> guardProcessingTimer(
+            Invocation invocation, StateFuture<byte[]> timerEntry, Callback<Object> callback) {
+        return context -> {
+            if (timerEntry.get() == null) {
+                invocation.isCancelled = true;
+                invocation.deferredWork = null;
+            } else {
+                deleteFiredTimer(invocation, context);
+                callback.run(context);
+            }
+        };
+    }
+
+    private static void deleteFiredTimer(Invocation invocation, KeyContext<Object> context) {
+        Timer timer = (Timer) invocation.input;
+        context.deleteProcessingTimer(timer.timeMillis(), timer.tag());
+    }
+
+    private boolean emitDeadLetter(Invocation invocation, WriteSet writeSet, Exception exception) {
         KeyedOperator operator = invocation.key.operator;
         SideOutput<DeadLetter> tag = operator.operation.deadLetters();
         if (tag == null) {
@@ -78,6 +110,10 @@ final class FunctionRunner {
         }
         writeSet.clear();
         invocation.callback = null;
+        invocation.deferredWork = null;
+        if (invocation.isProcessingTimer) {
+            deleteFiredTimer(invocation, context);
+        }
         Object key = operator.operation.keySerializer().fromBytes(invocation.key.bytes);
         operator.output.emit(
                 tag,

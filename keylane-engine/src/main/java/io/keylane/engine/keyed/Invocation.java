@@ -31,6 +31,9 @@ public final class Invocation {
     /** Whether this invocation only warms the cache; see {@link RunAhead}. */
     boolean isShadow;
 
+    /** Whether the input is a processing-time timer, which waits in its key's queue like a record. */
+    boolean isProcessingTimer;
+
     /** Whether the timer was deleted after it became due. */
     boolean isCancelled;
 
@@ -65,6 +68,9 @@ public final class Invocation {
     @Nullable
     WriteSet writeSet;
 
+    @Nullable
+    DeferredWork deferredWork;
+
     public Invocation(
             OperatorKey key, Epoch epoch, Object input, int partition, long offset, int senderIndex, int byteCount) {
         this.key = key;
@@ -83,6 +89,11 @@ public final class Invocation {
             }
         }
         return true;
+    }
+
+    /** Returns whether the latest callback read by key. Running ahead cannot shorten any other wait. */
+    boolean hasRecentRead() {
+        return lastRead != null && lastRead.isRecent();
     }
 
     /** Returns whether {@code dueTimerKey} precedes this record in the order of its key. */

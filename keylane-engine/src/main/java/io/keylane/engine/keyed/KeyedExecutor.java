@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
@@ -13,8 +14,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The in-flight tracker: it runs the records and timers of each key in order, and different keys independently.
@@ -58,6 +61,7 @@ public final class KeyedExecutor {
     private final RunAhead runAhead;
     private final EffectApplier effects;
     private final Map<Integer, KeyedOperator> operatorsById = new HashMap<>();
+    private final Set<Integer> foreignOperatorIds = new HashSet<>();
     private final Map<OperatorKey, KeyQueue> queues = new HashMap<>();
     private final ArrayDeque<KeyQueue> readyQueues = new ArrayDeque<>();
 
@@ -72,6 +76,7 @@ public final class KeyedExecutor {
             StateCache cache,
             TimerService timers,
             StateClient client,
+            FunctionServices services,
             OutboxTarget outboxTarget,
             long[] keyGroupWatermarks,
             Listener listener) {
@@ -81,9 +86,9 @@ public final class KeyedExecutor {
         this.keyGroupWatermarks = keyGroupWatermarks;
         this.listener = listener;
         loader = new StateLoader(cache, client, this::handleReadsComplete, listener::handleProgress);
-        runner = new FunctionRunner(loader, outboxTarget);
+        runner = new FunctionRunner(loader, services, outboxTarget);
         runAhead = new RunAhead(loader, runner);
-        effects = new EffectApplier(cache, timers, this::enqueueTimer);
+        effects = new EffectApplier(cache, services.collections, timers, this::enqueueTimer);
     }
 
     public void addOperator(KeyedOperator operator) {
@@ -121,23 +126,39 @@ public final class KeyedExecutor {
         submitRecords(records);
     }
 
-    /** Queues a timer that the cursor passes. The timer of an operator that the job no longer has is deleted. */
-    public void admitTimer(int shard, byte[] timerKey) {
+    /** Declares an operator of another stage of a chained job, whose timers this executor ignores. */
+    public void addForeignOperator(int operatorId) {
+        foreignOperatorIds.add(operatorId);
+    }
+
+    /**
+     * Queues a due timer, and returns false if it belongs to another stage. The timer of an operator that the job no longer
+     * has is deleted.
+     */
+    public boolean admitTimer(int shard, byte[] timerKey) {
         StorageKeys.DecodedKey decoded = StorageKeys.decodeKey(timerKey);
         KeyedOperator operator = operatorsById.get(decoded.stateId());
         Epoch epoch = epochs.getOpenEpoch();
         if (operator == null) {
+            if (foreignOperatorIds.contains(decoded.stateId())) {
+                return false;
+            }
             epoch.getTimerChanges().recordChange(shard, timerKey, false);
-            return;
+            return true;
         }
         int keyHash = KeyGroups.hashKey(decoded.key(), 0, decoded.key().length);
         OperatorKey key = new OperatorKey(operator, decoded.key(), keyHash, keyGroupWatermarks.length);
+        if (decoded.isProcessingTimer()) {
+            submitProcessingTimer(key, decoded, timerKey.length);
+            return true;
+        }
         KeyQueue queue = queues.get(key);
         if (queue == null) {
             queue = new KeyQueue(key);
             registerQueue(queue);
         }
         enqueueTimer(queue, timerKey, decoded, epoch, decoded.timeMillis() - 1);
+        return true;
     }
 
     /** Runs about {@code maxCallbackCount} callbacks at most, and returns whether keys are still ready. */
@@ -227,6 +248,15 @@ public final class KeyedExecutor {
         }
     }
 
+    private void submitProcessingTimer(OperatorKey key, StorageKeys.DecodedKey decoded, int byteCount) {
+        Timer input = new Timer(
+                decoded.timeMillis(), new String(decoded.suffix(), StandardCharsets.UTF_8), TimeDomain.PROCESSING_TIME);
+        Invocation timer = new Invocation(key, epochs.getOpenEpoch(), input, -1, -1, Invocation.NO_SENDER, byteCount);
+        timer.isProcessingTimer = true;
+        startInvocation(timer, key.operator.operation.keySerializer().fromBytes(key.bytes));
+        submitRecord(timer);
+    }
+
     private void enqueueTimer(
             KeyQueue queue, byte[] timerKey, StorageKeys.DecodedKey decoded, Epoch epoch, long watermark) {
         Timer input = new Timer(decoded.timeMillis(), new String(decoded.suffix(), StandardCharsets.UTF_8));
@@ -288,7 +318,7 @@ public final class KeyedExecutor {
                     invocation.writeSet = writeSet;
                     spareWriteSet = new WriteSet();
                 }
-                if (invocation.outstandingReadCount > 0 && !queue.isRunningAhead) {
+                if (invocation.outstandingReadCount > 0 && !queue.isRunningAhead && invocation.hasRecentRead()) {
                     queue.isRunningAhead = true;
                     queue.forEachBlockedRecord(runAhead::startShadow);
                 }

@@ -28,6 +28,9 @@ final class RunAhead {
     }
 
     void startShadow(Invocation record) {
+        if (record.isProcessingTimer) {
+            return;
+        }
         Operation.Process<Object, Object, Object> operation = record.key.operator.operation;
         Serializer<Object> serializer = operation.recordSerializer();
         Object input = serializer.isImmutable() ? record.input : serializer.fromBytes(serializer.toBytes(record.input));

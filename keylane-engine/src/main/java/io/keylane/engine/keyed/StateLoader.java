@@ -7,6 +7,7 @@ import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.format.EntryCursor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -110,9 +111,30 @@ final class StateLoader {
         scaledAverageCellBytes += read.cellLength - scaledAverageCellBytes / CELL_AVERAGE_WEIGHT;
         if (!read.isAwaited) {
             onUnawaitedCell.run();
-        } else if (--read.invocation.outstandingReadCount == 0) {
-            onReadsComplete.accept(read.invocation);
+        } else {
+            finishWait(read.invocation);
         }
+    }
+
+    /** Ends a wait for a scan or an external call, which the invocation counts as an outstanding read. */
+    void finishWait(Invocation invocation) {
+        if (--invocation.outstandingReadCount == 0) {
+            onReadsComplete.accept(invocation);
+        }
+    }
+
+    /** Like {@link #requestEntry}, but reuses an earlier read of the invocation, whose cell may not be cached yet. */
+    @SuppressWarnings("unchecked") // Equal keys belong to the same state.
+    <V> StateFuture<V> requestEntryOnce(
+            Invocation invocation, WriteSet writeSet, byte[] key, Serializer<V> serializer) {
+        if (writeSet.findCell(key) == null) {
+            for (StateRead<?> read = invocation.lastRead; read != null; read = read.previousRead) {
+                if (Arrays.equals(read.key, key)) {
+                    return (StateFuture<V>) read;
+                }
+            }
+        }
+        return requestEntry(invocation, writeSet, key, serializer);
     }
 
     /** Releases the cells of a finished invocation, after its writes. An entry that nobody wrote enters the cache. */

@@ -54,8 +54,7 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
     @Override
     public @Nullable V get() {
         if (!loader.isRunning(invocation) || invocation.callbackCount == callbackCountAtRequest) {
-            throw new IllegalStateException("StateFuture.get() is valid only in a later callback of the record or timer"
-                    + " that requested the read: return a callback, or use continueWith");
+            throw createEarlyAccessException();
         }
         return loader.resolveValue(this, serializer);
     }
@@ -86,5 +85,10 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
     /** Returns whether the invocation's latest body or callback requested this read. */
     boolean isRecent() {
         return callbackCountAtRequest == invocation.callbackCount;
+    }
+
+    static IllegalStateException createEarlyAccessException() {
+        return new IllegalStateException("StateFuture.get() is valid only in a later callback of the record or timer"
+                + " that requested the read: return a callback, or use continueWith");
     }
 }

@@ -24,6 +24,7 @@ final class Pipeline {
     private final SourceDriver sources;
     private final RecordRouter router;
     private final OutboxTarget outboxTarget;
+    private final Map<Integer, Consumer<Object>> consumersByNodeIndex = new HashMap<>();
 
     private Pipeline(
             JobGraph graph,
@@ -49,7 +50,8 @@ final class Pipeline {
         Pipeline pipeline = new Pipeline(graph, catalog, sources, router, outboxTarget);
         for (GraphNode node : graph.getNodes()) {
             if (node.operation() instanceof Operation.Read<?> read) {
-                sources.addSource((Operation.Read<Object>) read, graph.hasEventTime(node), pipeline.createOutput(node));
+                sources.addSource(
+                        (Operation.Read<Object>) read, graph.findEventTime(node.index()), pipeline.createOutput(node));
             }
         }
     }
@@ -58,13 +60,25 @@ final class Pipeline {
         List<Consumer<Object>> mainConsumers = new ArrayList<>();
         Map<SideOutput<?>, List<Consumer<Object>>> sideConsumers = new HashMap<>();
         for (GraphNode child : graph.getNodes()) {
-            if (child.input() != null && child.input().index() == node.index()) {
-                SideOutput<?> tag = child.inputSideOutput();
-                (tag == null ? mainConsumers : sideConsumers.computeIfAbsent(tag, unused -> new ArrayList<>()))
-                        .add(createConsumer(child));
+            for (GraphNode.Edge input : child.inputs()) {
+                if (input.node().index() == node.index()) {
+                    SideOutput<?> tag = input.sideOutput();
+                    (tag == null ? mainConsumers : sideConsumers.computeIfAbsent(tag, unused -> new ArrayList<>()))
+                            .add(getConsumer(child));
+                }
             }
         }
         return new FanOut(mainConsumers, sideConsumers);
+    }
+
+    /** The inputs of a union share what follows it. */
+    private Consumer<Object> getConsumer(GraphNode node) {
+        Consumer<Object> consumer = consumersByNodeIndex.get(node.index());
+        if (consumer == null) {
+            consumer = createConsumer(node);
+            consumersByNodeIndex.put(node.index(), consumer);
+        }
+        return consumer;
     }
 
     @SuppressWarnings("unchecked")
@@ -74,6 +88,9 @@ final class Pipeline {
         if (operation instanceof Operation.FlatMap) {
             FlatMapFunction<Object, Object> function = ((Operation.FlatMap<Object, Object>) operation).function();
             return record -> function.processRecord(record, output);
+        }
+        if (operation instanceof Operation.Union) {
+            return output::emit;
         }
         if (operation instanceof Operation.EventTime) {
             Operation.EventTime<Object> eventTime = (Operation.EventTime<Object>) operation;

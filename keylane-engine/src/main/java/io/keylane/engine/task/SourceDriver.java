@@ -11,6 +11,7 @@ import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +29,17 @@ final class SourceDriver {
         /** Whether the source has partitions that this attempt does not read, and whose records must not be late. */
         boolean isWatermarkHeld;
 
+        /** Null without an idle timeout. */
+        IdlePartitions.@Nullable Activity activity;
+
         Partition(SourcePosition start) {
             this.start = start;
             offset = start.offset();
             watermark = start.watermark();
+        }
+
+        boolean isIdle() {
+            return activity != null && activity.isIdle() && !isWatermarkHeld && watermark != Timer.END_OF_INPUT_MILLIS;
         }
 
         /** Only the end of the partition gives it the watermark that stands for that end. */
@@ -109,6 +117,7 @@ final class SourceDriver {
 
     private final int taskIndex;
     private final List<AssignedPartition> assignedPartitions;
+    private final IdlePartitions idlePartitions;
     private final OutboxTarget outboxTarget;
     private final List<Input> inputs = new ArrayList<>();
     private Epoch epoch;
@@ -116,24 +125,37 @@ final class SourceDriver {
     private int nextInputIndex;
     private long recordCount;
     private boolean hasAnyEventTime;
+    private boolean hasIdleTimeout;
 
     SourceDriver(
-            int taskIndex, List<AssignedPartition> assignedPartitions, Epoch firstEpoch, OutboxTarget outboxTarget) {
+            int taskIndex,
+            List<AssignedPartition> assignedPartitions,
+            IdlePartitions idlePartitions,
+            Epoch firstEpoch,
+            OutboxTarget outboxTarget) {
         this.taskIndex = taskIndex;
         this.assignedPartitions = assignedPartitions;
+        this.idlePartitions = idlePartitions;
         this.epoch = firstEpoch;
         this.outboxTarget = outboxTarget;
     }
 
-    void addSource(Operation.Read<Object> operation, boolean hasEventTime, Output<Object> output) {
-        hasAnyEventTime |= hasEventTime;
-        Input input = new Input(operation, hasEventTime, output);
+    void addSource(
+            Operation.Read<Object> operation, Operation.@Nullable EventTime<?> eventTime, Output<Object> output) {
+        hasAnyEventTime |= eventTime != null;
+        Duration idleTimeout = eventTime == null ? null : eventTime.idleTimeout();
+        hasIdleTimeout |= idleTimeout != null;
+        Input input = new Input(operation, eventTime != null, output);
         for (AssignedPartition assigned : assignedPartitions) {
             SourcePosition position = assigned.position();
             if (position.source().equals(operation.name())) {
                 input.assignedPartitionCount++;
                 if (assigned.task() == taskIndex) {
-                    input.partitions.put(position.partition(), new Partition(position));
+                    Partition partition = new Partition(position);
+                    partition.activity = idleTimeout == null
+                            ? null
+                            : idlePartitions.addPartition(() -> partition.offset, idleTimeout);
+                    input.partitions.put(position.partition(), partition);
                 }
             }
         }
@@ -181,11 +203,20 @@ final class SourceDriver {
             // In a job without event time, all partitions count, so that the end of its input fires its timers.
             if (input.hasEventTime || !hasAnyEventTime) {
                 for (Partition state : input.partitions.values()) {
-                    watermark = Math.min(watermark, state.watermark);
+                    watermark = Math.min(
+                            watermark,
+                            hasIdleTimeout
+                                    ? IdleWatermarks.encodeWatermark(state.watermark, state.isIdle())
+                                    : state.watermark);
                 }
             }
         }
         return watermark;
+    }
+
+    /** Returns the job's watermark, given the minimum of {@link #getWatermark} over all tasks. */
+    long decodeWatermark(long minimum) {
+        return hasIdleTimeout ? IdleWatermarks.decodeWatermark(minimum) : minimum;
     }
 
     /** Records the positions at the end of the current epoch. */

@@ -2,9 +2,12 @@ package io.keylane.engine.task;
 
 import io.keylane.api.JobGraph;
 import io.keylane.engine.cache.StateCache;
+import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.client.StateClient;
+import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
+import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OutboxTarget;
@@ -39,6 +42,7 @@ public final class Task implements TaskInput {
     private final StateCache cache;
     private final TimerService timers;
     private final EpochQueue epochs;
+    private final FunctionServices services;
     private final KeyedExecutor executor;
     private final PrefetchWindow window;
     private final RecordRouter router;
@@ -46,6 +50,8 @@ public final class Task implements TaskInput {
     private final SourceDriver sources;
     private final InputCredits inputCredits;
     private final TimerAdmission timerAdmission;
+    private final ProcessingTimers processingTimers;
+    private final IdlePartitions idlePartitions;
     private final ExchangeInput inputs;
     private final Runnable connectGraph;
     private boolean isRunning;
@@ -66,6 +72,7 @@ public final class Task implements TaskInput {
             EventLoop loop,
             StateClient client,
             TaskListener listener,
+            TaskEnvironment environment,
             MeterRegistry registry) {
         this.limits = limits;
         this.loop = loop;
@@ -91,16 +98,38 @@ public final class Task implements TaskInput {
                 limits.stateCacheBytes() / 4,
                 this::scheduleRound);
         epochs = new EpochQueue(completedEpoch, shards, cache, timers, client, this::acknowledgeEpoch);
+        services = new FunctionServices(
+                new CollectionCache(cache, client, assignment.parent(), limits.stateCacheBytes() / 4),
+                new CallScheduler(loop, !environment.isWarmUp()),
+                environment.wallClockMillis());
         executor = new KeyedExecutor(
-                epochs, cache, timers, client, outboxTarget, assignment.keyGroupWatermarks(), new ExecutorListener());
+                epochs,
+                cache,
+                timers,
+                client,
+                services,
+                outboxTarget,
+                assignment.keyGroupWatermarks(),
+                new ExecutorListener());
         window = new PrefetchWindow(loop, limits.prefetchWindowNanos(), executor, this::scheduleRound);
         budgets = new TaskBudgets(
-                limits, new CheckpointId(attempt, completedEpoch), cache, timers, epochs, executor, client);
+                limits,
+                new CheckpointId(attempt, completedEpoch),
+                cache,
+                services.getCollections(),
+                timers,
+                epochs,
+                executor,
+                client);
         router = new RecordRouter(taskIndex, owners, executor, window);
         inputs = new ExchangeInput(epochs, executor, router, window, limits.pendingRecordBytes());
         timerAdmission = new TimerAdmission(
                 executor, limits.timersPerEpoch(), MAX_ADMISSIONS_PER_ROUND, budgets::canAdmitNewWork);
-        sources = new SourceDriver(taskIndex, assignment.partitions(), epochs.getOpenEpoch(), outboxTarget);
+        processingTimers =
+                new ProcessingTimers(loop, shards, services, timers, executor, timerAdmission, this::scheduleRound);
+        idlePartitions = new IdlePartitions(loop);
+        sources = new SourceDriver(
+                taskIndex, assignment.partitions(), idlePartitions, epochs.getOpenEpoch(), outboxTarget);
         connectGraph = () -> Pipeline.connectGraph(graph, assignment.catalog(), sources, router, outboxTarget);
     }
 
@@ -112,6 +141,8 @@ public final class Task implements TaskInput {
             registerMeters();
             nextPollNanos = loop.getNanos();
             timers.startLoading();
+            processingTimers.startLoading(limits.stateCacheBytes() / 8);
+            idlePartitions.start(this::scheduleRound);
             sources.openReaders(() -> loop.execute(this::handleSourceWakeUp));
             scheduleRound();
         });
@@ -152,6 +183,7 @@ public final class Task implements TaskInput {
             client.completeCheckpoint(epoch);
             cache.completeCheckpoint(epoch);
             timers.completeCheckpoint(new CheckpointId(attempt, epoch));
+            services.getCollections().completeCheckpoint(new CheckpointId(attempt, epoch));
             epochs.completeCheckpoint(epoch);
             scheduleRound();
         }
@@ -180,6 +212,8 @@ public final class Task implements TaskInput {
             isClosed = true;
             isRunning = false;
             client.close();
+            services.getCalls().close();
+            idlePartitions.close();
             meters.removeMeters();
             try {
                 sources.closeReaders();
@@ -221,10 +255,13 @@ public final class Task implements TaskInput {
 
     private void runRound() {
         budgets.evictEntries();
+        long oldSourceCount = sources.getRecordCount();
         timerAdmission.beginRound();
         timers.advanceCursor(timerAdmission);
+        processingTimers.admitDueTimers();
         int admissionCount = inputs.admitInput(MAX_ADMISSIONS_PER_ROUND);
         admissionCount += inputs.isEmpty() ? pollSources() : 0;
+        idlePartitions.setBackpressured(mayHaveSourceRecords && sources.getRecordCount() == oldSourceCount);
         emitOutput(false);
         executor.startReads();
         client.flushReads();
@@ -246,14 +283,18 @@ public final class Task implements TaskInput {
         boolean hasProgress = admissionCount + releasedCount + timerAdmission.getRoundCount() > 0
                 || executor.getPendingCount() != oldPendingCount;
         boolean hasWaitingWork = !inputs.isEmpty() || mayHaveSourceRecords || timerAdmission.hasRefusedTimer();
+        boolean hasTimerWork = processingTimers.hasChanged() || processingTimers.finishInput();
         isRoundScheduled = false;
-        if (hasReadyKeys || releasedCount >= MAX_CALLBACKS_PER_ROUND || (hasProgress && hasWaitingWork)) {
+        if (hasReadyKeys
+                || hasTimerWork
+                || releasedCount >= MAX_CALLBACKS_PER_ROUND
+                || (hasProgress && hasWaitingWork)) {
             scheduleRound();
         }
     }
 
     private void applyWatermark(long watermark) {
-        timers.raiseInputWatermark(watermark);
+        processingTimers.raiseInputWatermark(sources.decodeWatermark(watermark));
         timers.advanceCursor(timerAdmission);
     }
 
@@ -306,7 +347,9 @@ public final class Task implements TaskInput {
         meters.addGauge("keylane.task.records.pending", executor::getPendingCount);
         meters.addGauge("keylane.task.keys.active", executor::getActiveKeyCount);
         meters.addGauge("keylane.task.records.blocked", executor::getBlockedCount);
-        meters.addGauge("keylane.task.cache.bytes", () -> cache.getByteCount() + timers.getLoadedBytes());
+        meters.addGauge("keylane.task.cache.bytes", () -> cache.getByteCount() + budgets.getReservedCacheBytes());
+        meters.addGauge("keylane.task.calls.in.flight", services.getCalls()::getRunningCount);
+        meters.addCounter("keylane.task.call.timeouts", services.getCalls()::getTimeoutCount);
         meters.addGauge("keylane.task.watermark", () -> timers.getCursor().watermark());
     }
 

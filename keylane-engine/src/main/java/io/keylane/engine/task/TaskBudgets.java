@@ -2,6 +2,7 @@ package io.keylane.engine.task;
 
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
+import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.timer.TimerService;
@@ -20,6 +21,7 @@ final class TaskBudgets {
 
     private final TaskLimits limits;
     private final StateCache cache;
+    private final CollectionCache collections;
     private final TimerService timers;
     private final EpochQueue epochs;
     private final KeyedExecutor executor;
@@ -34,6 +36,7 @@ final class TaskBudgets {
             TaskLimits limits,
             CheckpointId floor,
             StateCache cache,
+            CollectionCache collections,
             TimerService timers,
             EpochQueue epochs,
             KeyedExecutor executor,
@@ -41,6 +44,7 @@ final class TaskBudgets {
         this.limits = limits;
         this.floor = floor;
         this.cache = cache;
+        this.collections = collections;
         this.timers = timers;
         this.epochs = epochs;
         this.executor = executor;
@@ -51,9 +55,14 @@ final class TaskBudgets {
         isPaused = paused;
     }
 
+    /** Returns the part of the cache budget that loaded timers and collections use. */
+    long getReservedCacheBytes() {
+        return timers.getLoadedBytes() + collections.getLoadedBytes();
+    }
+
     /** Shrinks the cache to its budget. Later reads accept only a checkpoint that covers the evicted entries. */
     void evictEntries() {
-        isCacheFull = !cache.evictPages(timers.getLoadedBytes());
+        isCacheFull = !cache.evictPages(getReservedCacheBytes());
         if (cache.getEvictedEpoch() > floor.epoch()) {
             floor = new CheckpointId(floor.attempt(), cache.getEvictedEpoch());
             client.setReadFloor(floor);

@@ -50,8 +50,7 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
 
     @Override
     public void acceptTimer(int shard, byte[] timerKey) {
-        epochCount++;
         roundCount++;
-        executor.admitTimer(shard, timerKey);
+        epochCount += executor.admitTimer(shard, timerKey) ? 1 : 0;
     }
 }

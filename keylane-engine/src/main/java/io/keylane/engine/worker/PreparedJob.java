@@ -63,16 +63,17 @@ public record PreparedJob(
     String computeFingerprint() {
         StringBuilder description = new StringBuilder();
         for (GraphNode node : graphs.get(0).getNodes()) {
-            description
-                    .append(node.input() == null ? -1 : node.input().index())
-                    .append(' ')
-                    .append(
-                            node.inputSideOutput() == null
-                                    ? ""
-                                    : node.inputSideOutput().name())
-                    .append(' ')
-                    .append(describeOperation(node.operation()))
-                    .append('\n');
+            for (GraphNode.Edge input : node.inputs()) {
+                description
+                        .append(input.node().index())
+                        .append(' ')
+                        .append(
+                                input.sideOutput() == null
+                                        ? ""
+                                        : input.sideOutput().name())
+                        .append(' ');
+            }
+            description.append(describeOperation(node.operation())).append('\n');
         }
         for (StateSchema schema : describeSchemas()) {
             description.append(String.join(
@@ -90,7 +91,7 @@ public record PreparedJob(
             return "read " + read.name();
         }
         if (operation instanceof Operation.EventTime<?> eventTime) {
-            return "event-time " + eventTime.maxOutOfOrdernessMillis();
+            return "event-time " + eventTime.maxOutOfOrdernessMillis() + " " + eventTime.idleTimeout();
         }
         if (operation instanceof Operation.Process<?, ?, ?> process) {
             return String.join(

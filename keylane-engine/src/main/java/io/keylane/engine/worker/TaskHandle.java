@@ -4,6 +4,7 @@ import io.keylane.engine.client.ClientContext;
 import io.keylane.engine.client.RemoteStateClient;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.task.Task;
+import io.keylane.engine.task.TaskEnvironment;
 import io.keylane.engine.task.TaskInput;
 import io.keylane.engine.task.TaskListener;
 import io.keylane.protocol.Placement;
@@ -157,6 +158,7 @@ final class TaskHandle implements ExchangeReceiver {
                 loop,
                 client,
                 listener,
+                new TaskEnvironment(context.environment()::getEpochMillis, context.isWarmUp()),
                 context.registry());
         running = new RunningTask(task, client);
         task.start();

@@ -20,6 +20,10 @@ record WorkerContext(
         List<TimedLoop> taskLoops,
         WorkerSettings settings,
         MeterRegistry registry) {
+    boolean isWarmUp() {
+        return environment instanceof WarmUpEnvironment;
+    }
+
     /** Returns a context on the same task slots, whose messages, output and meters are separate. */
     WorkerContext isolate(Environment newEnvironment, Destination newDestination) {
         return new WorkerContext(

@@ -9,23 +9,31 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.format.KeyGroups;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Checks the completed checkpoints of a {@link ProgramJob} in order, and computes the state that each must hold. */
 public final class JobModel {
-    /** The entries of one shard at one checkpoint, without those that are expired at {@code watermark}. */
-    public record ShardState(long watermark, Set<StoredEntry> entries) {
+    /**
+     * The entries of one shard at one checkpoint, without those that are expired, and without those of windows.
+     *
+     * @param keyWatermarks the watermark of each key by operator and key, which is at least {@code watermark}
+     */
+    public record ShardState(long watermark, Map<List<String>, Long> keyWatermarks, Set<StoredEntry> entries) {
         /** Checks the entries that {@code holder} stores. It may or may not have reclaimed the expired ones. */
         public void checkEntries(List<StoredEntry> storedEntries, String holder) {
-            Set<StoredEntry> unexpected = storedEntries.stream()
-                    .filter(entry -> !entry.isExpired(watermark))
-                    .collect(Collectors.toCollection(HashSet::new));
+            Set<StoredEntry> unexpected = StoredEntry.renumberLists(storedEntries.stream()
+                    .filter(entry -> !entry.operator().equals(WindowProgram.OPERATOR))
+                    .filter(entry -> !entry.isExpired(
+                            keyWatermarks.getOrDefault(List.of(entry.operator(), entry.key()), watermark))));
             if (!unexpected.equals(entries)) {
                 Set<StoredEntry> missing = new HashSet<>(entries);
                 missing.removeAll(unexpected);
@@ -42,6 +50,7 @@ public final class JobModel {
     private final long[] offsets;
     private final long[] partitionWatermarks;
     private final Map<OperatorKey, KeyModel> keys = new LinkedHashMap<>();
+    private final Map<String, WindowModel> windowsByKey = new TreeMap<>();
     private long[] keyGroupWatermarks;
 
     public JobModel(
@@ -68,9 +77,7 @@ public final class JobModel {
         }
         positions.forEach(this::readInput);
         long inputWatermark = getInputWatermark();
-        for (Observation output : outputs) {
-            getKeyModel(output.operator(), output.key()).checkOutput(output, inputWatermark);
-        }
+        checkOutputs(outputs, inputWatermark);
         List<ShardState> shards = new ArrayList<>();
         for (int keyGroup = 0; keyGroup < keyGroupWatermarks.length; keyGroup++) {
             long watermark = newKeyGroupWatermarks[keyGroup];
@@ -83,16 +90,21 @@ public final class JobModel {
                         keyGroupWatermarks[keyGroup],
                         inputWatermark);
             }
-            shards.add(new ShardState(watermark, new HashSet<>()));
+            shards.add(new ShardState(watermark, new HashMap<>(), new HashSet<>()));
         }
         keyGroupWatermarks = newKeyGroupWatermarks.clone();
         keys.forEach((operatorKey, model) -> {
             ShardState shard = shards.get(getKeyGroup(operatorKey.key()));
-            model.checkCut(shard.watermark());
-            model.streamEntries()
-                    .filter(entry -> !entry.isExpired(shard.watermark()))
-                    .forEach(shard.entries()::add);
+            model.checkCut(
+                    shard.watermark(),
+                    program.features().hasChainedOperator()
+                            && !operatorKey.operator().equals(Program.CHAINED_OPERATOR));
+            shard.keyWatermarks().put(List.of(operatorKey.operator(), operatorKey.key()), model.getWatermark());
+            shard.entries()
+                    .addAll(StoredEntry.renumberLists(
+                            model.streamEntries().filter(entry -> !entry.isExpired(model.getWatermark()))));
         });
+        windowsByKey.forEach((key, model) -> model.checkCut(keyGroupWatermarks[getKeyGroup(key)]));
         return shards;
     }
 
@@ -101,7 +113,8 @@ public final class JobModel {
         long inputWatermark = getInputWatermark();
         return IntStream.range(0, offsets.length)
                         .allMatch(partition -> offsets[partition] == input.getEndOffset(partition))
-                && Arrays.stream(keyGroupWatermarks).allMatch(watermark -> watermark == inputWatermark);
+                && Arrays.stream(keyGroupWatermarks).allMatch(watermark -> watermark == inputWatermark)
+                && keys.values().stream().noneMatch(KeyModel::hasProcessingTimers);
     }
 
     /** Returns whether the last checkpoint covers the end of all partitions, and so leaves no timer. */
@@ -118,6 +131,35 @@ public final class JobModel {
                                 .toList(),
                         getInputWatermark(),
                         Arrays.toString(keyGroupWatermarks));
+    }
+
+    private void checkOutputs(List<Observation> outputs, long inputWatermark) {
+        List<Observation> forwardedOutputs = new ArrayList<>();
+        List<Observation> chainedOutputs = new ArrayList<>();
+        for (Observation output : outputs) {
+            if (output.operator().equals(WindowProgram.OPERATOR)) {
+                getWindowModel(output.key()).checkOutput(output, inputWatermark);
+            } else if (output.operator().equals(Program.CHAINED_OPERATOR)) {
+                chainedOutputs.add(output);
+            } else {
+                getKeyModel(output.operator(), output.key()).checkOutput(output, inputWatermark);
+                if (program.features().hasChainedOperator()
+                        && output.operator().equals(Program.FIRST_OPERATOR)
+                        && output.isMainOutput()) {
+                    forwardedOutputs.add(output);
+                }
+            }
+        }
+        // The sort is stable, so the outputs of one record, and those of one key's timers, keep their order.
+        forwardedOutputs.sort(Comparator.comparingLong(
+                output -> output.cause() instanceof InputRecord record ? record.offset() : -1));
+        for (Observation output : forwardedOutputs) {
+            InputRecord record = Program.deriveRecord(output);
+            getKeyModel(Program.CHAINED_OPERATOR, Program.formatKey(record.keyIndex()))
+                    .addRecord(record, output.watermark());
+        }
+        chainedOutputs.forEach(
+                output -> getKeyModel(output.operator(), output.key()).checkOutput(output, inputWatermark));
     }
 
     private void readInput(SourcePosition position) {
@@ -138,9 +180,14 @@ public final class JobModel {
 
     private void addRecord(InputRecord record) {
         long priorWatermark = partitionWatermarks[record.partition()];
+        // The watermark may pass a partition while that is idle.
+        long maxWatermark = hasIdleTimeout() ? Long.MAX_VALUE : priorWatermark;
+        if (program.features().window() != null) {
+            getWindowModel(WindowProgram.selectKey(record)).addRecord(record, maxWatermark);
+        }
         for (String operator : program.operators()) {
             program.selectKey(operator, record)
-                    .ifPresent(key -> getKeyModel(operator, key).addRecord(record, priorWatermark));
+                    .ifPresent(key -> getKeyModel(operator, key).addRecord(record, maxWatermark));
         }
         partitionWatermarks[record.partition()] =
                 Math.max(priorWatermark, record.eventTimeMillis() - program.maxOutOfOrdernessMillis() - 1);
@@ -149,10 +196,8 @@ public final class JobModel {
     private KeyModel getKeyModel(String operator, String key) {
         return keys.computeIfAbsent(
                 new OperatorKey(operator, key),
-                unused -> new KeyModel(
-                        new KeyInterpreter(program, operator, key),
-                        offsets.length,
-                        keyGroupWatermarks[getKeyGroup(key)]));
+                unused ->
+                        new KeyModel(new KeyInterpreter(program, operator, key), keyGroupWatermarks[getKeyGroup(key)]));
     }
 
     private int getKeyGroup(String key) {
@@ -160,6 +205,16 @@ public final class JobModel {
     }
 
     private long getInputWatermark() {
-        return Arrays.stream(partitionWatermarks).min().orElseThrow();
+        LongStream watermarks = Arrays.stream(partitionWatermarks);
+        return (hasIdleTimeout() ? watermarks.max() : watermarks.min()).orElseThrow();
+    }
+
+    private boolean hasIdleTimeout() {
+        return program.features().idleTimeoutMillis() > 0;
+    }
+
+    private WindowModel getWindowModel(String key) {
+        return windowsByKey.computeIfAbsent(
+                key, unused -> new WindowModel(program.features().window()));
     }
 }

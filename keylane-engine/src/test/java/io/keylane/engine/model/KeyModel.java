@@ -4,11 +4,12 @@ import static io.keylane.engine.model.PromiseViolation.Promise.P1;
 import static io.keylane.engine.model.PromiseViolation.Promise.P2;
 import static io.keylane.engine.model.PromiseViolation.Promise.P4;
 
+import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -17,30 +18,29 @@ import java.util.stream.Stream;
  * else to equal the interpreter's result.
  */
 final class KeyModel {
-    /** {@code priorWatermark} is the watermark of the record's partition just before the record. */
+    /** {@code priorWatermark} is the highest watermark that may precede the record. */
     private record PendingRecord(InputRecord record, long priorWatermark) {}
 
     private final KeyInterpreter interpreter;
-    private final List<Queue<PendingRecord>> pendingRecords = new ArrayList<>();
+    private final Map<Integer, Queue<PendingRecord>> pendingRecords = new TreeMap<>();
     private final Queue<Observation> expectedOutputs = new ArrayDeque<>();
     private long watermark;
 
-    KeyModel(KeyInterpreter interpreter, int partitionCount, long watermark) {
+    KeyModel(KeyInterpreter interpreter, long watermark) {
         this.interpreter = interpreter;
         this.watermark = watermark;
-        for (int partition = 0; partition < partitionCount; partition++) {
-            pendingRecords.add(new ArrayDeque<>());
-        }
     }
 
     void addRecord(InputRecord record, long priorWatermark) {
-        pendingRecords.get(record.partition()).add(new PendingRecord(record, priorWatermark));
+        getPendingRecords(record.partition()).add(new PendingRecord(record, priorWatermark));
     }
 
     /** {@code inputWatermark} is the job's watermark at the offsets of the output's checkpoint. */
     void checkOutput(Observation actual, long inputWatermark) {
         if (expectedOutputs.isEmpty()) {
-            if (actual.cause() instanceof Timer timer) {
+            if (actual.cause() instanceof Timer timer && timer.domain() == TimeDomain.PROCESSING_TIME) {
+                acceptProcessingTimer(actual, timer, inputWatermark);
+            } else if (actual.cause() instanceof Timer timer) {
                 acceptTimer(actual, timer, inputWatermark);
             } else {
                 acceptRecord(actual, (InputRecord) actual.cause(), inputWatermark);
@@ -53,21 +53,32 @@ final class KeyModel {
         }
     }
 
-    /** Checks that the checkpoint is an exact cut, with {@code checkpointWatermark} for the key's key group. */
-    void checkCut(long checkpointWatermark) {
+    /**
+     * Checks that the checkpoint is an exact cut, with {@code checkpointWatermark} for the key's key group. Only an operator
+     * that precedes the last stage of a chained job may be ahead of that watermark.
+     */
+    void checkCut(long checkpointWatermark, boolean mayBeAhead) {
         if (!expectedOutputs.isEmpty()) {
             throw new PromiseViolation(P2, "The checkpoint lacks the output %s", expectedOutputs.peek());
         }
-        for (Queue<PendingRecord> records : pendingRecords) {
+        for (Queue<PendingRecord> records : pendingRecords.values()) {
             if (!records.isEmpty()) {
                 throw new PromiseViolation(P2, "The offsets cover %s, which has no output", records.peek());
             }
         }
-        if (checkpointWatermark < watermark) {
+        if (checkpointWatermark < watermark && !mayBeAhead) {
             throw new PromiseViolation(
                     P4, "checkpointWatermark=%d is below a callback's watermark=%d", checkpointWatermark, watermark);
         }
-        advanceWatermark(checkpointWatermark, "the checkpoint");
+        advanceWatermark(Math.max(watermark, checkpointWatermark), "the checkpoint");
+    }
+
+    long getWatermark() {
+        return watermark;
+    }
+
+    boolean hasProcessingTimers() {
+        return !interpreter.getProcessingTimers().isEmpty();
     }
 
     Stream<StoredEntry> streamEntries() {
@@ -83,23 +94,38 @@ final class KeyModel {
     }
 
     private void acceptRecord(Observation actual, InputRecord record, long inputWatermark) {
-        Queue<PendingRecord> records = pendingRecords.get(record.partition());
+        Queue<PendingRecord> records = getPendingRecords(record.partition());
         if (records.isEmpty() || !records.peek().record().equals(record)) {
             throw new PromiseViolation(P1, "%s ran, but the key's next record is %s", actual, records.peek());
         }
+        acceptWatermark(actual, inputWatermark);
+        records.remove();
+    }
+
+    private void acceptProcessingTimer(Observation actual, Timer timer, long inputWatermark) {
+        if (!interpreter.getProcessingTimers().contains(timer)) {
+            throw new PromiseViolation(P4, "%s fired, but is not set", actual);
+        }
+        acceptWatermark(actual, inputWatermark);
+    }
+
+    private Queue<PendingRecord> getPendingRecords(int partition) {
+        return pendingRecords.computeIfAbsent(partition, unused -> new ArrayDeque<>());
+    }
+
+    private void acceptWatermark(Observation actual, long inputWatermark) {
         long recordWatermark = actual.watermark() == Observation.UNKNOWN_WATERMARK ? watermark : actual.watermark();
         if (recordWatermark < watermark) {
             throw new PromiseViolation(P4, "%s ran after watermark=%d", actual, watermark);
         }
         requireAppliedInput(actual, recordWatermark, inputWatermark);
         advanceWatermark(recordWatermark, actual);
-        records.remove();
     }
 
     /** Requires that the input reaches {@code timeMillis} without any record that this key has yet to apply. */
     private void requireAppliedInput(Observation actual, long timeMillis, long inputWatermark) {
         long appliedWatermark = inputWatermark;
-        for (Queue<PendingRecord> records : pendingRecords) {
+        for (Queue<PendingRecord> records : pendingRecords.values()) {
             if (!records.isEmpty()) {
                 appliedWatermark = Math.min(appliedWatermark, records.peek().priorWatermark());
             }

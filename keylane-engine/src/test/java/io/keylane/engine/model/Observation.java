@@ -1,5 +1,6 @@
 package io.keylane.engine.model;
 
+import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
@@ -18,7 +19,7 @@ public record Observation(String operator, String key, Object cause, long waterm
         String key = reader.readString();
         Object cause = reader.readByte() == 0
                 ? InputRecord.SERIALIZER.read(reader)
-                : new Timer(reader.readLong(), reader.readString());
+                : new Timer(reader.readLong(), reader.readString(), TimeDomain.values()[reader.readByte()]);
         return new Observation(operator, key, cause, reader.readLong(), reader.readString());
     }
 
@@ -29,12 +30,18 @@ public record Observation(String operator, String key, Object cause, long waterm
             writer.writeByte(1);
             writer.writeLong(timer.timeMillis());
             writer.writeString(timer.tag());
+            writer.writeByte(timer.domain() == TimeDomain.EVENT_TIME ? 0 : 1);
         } else {
             writer.writeByte(0);
             InputRecord.SERIALIZER.write((InputRecord) cause, writer);
         }
         writer.writeLong(watermark);
         writer.writeString(text);
+    }
+
+    /** Returns whether this is neither a side output nor a dead letter. */
+    boolean isMainOutput() {
+        return text.startsWith("[");
     }
 
     /** Marks the observation as one that has passed the side output named {@code name}. */

@@ -2,8 +2,11 @@ package io.keylane.engine.model;
 
 import static io.keylane.engine.model.Choices.chooseOne;
 
+import io.keylane.api.function.TimeDomain;
+import io.keylane.api.function.Timer;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
@@ -24,12 +27,17 @@ public record Program(
         int timerStepMillis,
         int timerHorizonMillis,
         double continueProbability,
-        double throwProbability) {
-    private static final String FIRST_OPERATOR = "first";
+        double throwProbability,
+        Features features) {
+    static final String CHAINED_OPERATOR = "chained";
+
+    static final int FIRST_TIMER_PARTITION = 100;
+    static final String FIRST_OPERATOR = "first";
 
     public static Program createRandom(RandomGenerator random) {
+        long seed = random.nextLong();
         return new Program(
-                random.nextLong(),
+                seed,
                 chooseOne(random, List.of(FIRST_OPERATOR), List.of(FIRST_OPERATOR, "second")),
                 chooseOne(random, 0, 10, 100),
                 chooseOne(random, 1, 3, 6),
@@ -40,15 +48,32 @@ public record Program(
                 chooseOne(random, 1, 10, 100),
                 chooseOne(random, 20, 200, 2000),
                 chooseOne(random, 0.0, 0.2, 0.5),
-                chooseOne(random, 0.0, 0.0, 0.05));
+                chooseOne(random, 0.0, 0.0, 0.05),
+                Features.createRandom(new SplittableRandom(seed)));
     }
 
     /** Returns the key of {@code record} in {@code operator}, or nothing if the operator's filter drops it. */
     Optional<String> selectKey(String operator, InputRecord record) {
-        if (operator.equals(FIRST_OPERATOR)) {
+        if (operator.equals(FIRST_OPERATOR) || operator.equals(CHAINED_OPERATOR)) {
             return Optional.of(formatKey(record.keyIndex()));
         }
         return record.offset() % 3 == 0 ? Optional.empty() : Optional.of(formatKey(record.keyIndex() / 2));
+    }
+
+    /**
+     * Returns the input of {@link #CHAINED_OPERATOR} that derives from an output of the first operator. The output of a
+     * timer has a partition that stands for its key.
+     */
+    static InputRecord deriveRecord(Observation output) {
+        int hash = output.text().hashCode() & Integer.MAX_VALUE;
+        if (output.cause() instanceof InputRecord record) {
+            return new InputRecord(record.partition(), record.offset(), record.eventTimeMillis() + hash % 7, (int)
+                    ((hash + record.offset()) % 3));
+        }
+        int partition = FIRST_TIMER_PARTITION + (output.key().isEmpty() ? 0 : Integer.parseInt(output.key(), 2));
+        Timer timer = (Timer) output.cause();
+        return new InputRecord(
+                partition, hash, timer.domain() == TimeDomain.EVENT_TIME ? timer.timeMillis() : 0, hash % 3);
     }
 
     /** Keys and map keys are prefixes of each other, and one is empty. */

@@ -1,23 +1,34 @@
 package io.keylane.engine.model;
 
 import static io.keylane.engine.model.Choices.chooseOne;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.api.function.AsyncCall;
+import io.keylane.api.function.AsyncCallException;
+import io.keylane.api.function.CallFuture;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.StateReader;
+import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
+import io.keylane.api.state.PageRequest;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
+import io.keylane.engine.keyed.FunctionServices;
+import io.keylane.protocol.testing.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A keyed function whose operations are a pseudorandom function of its input and of the values that it has read. Each
@@ -35,6 +46,9 @@ final class ProgramFunction implements KeyedFunction<String, InputRecord, Observ
 
     private static final int MAX_CALLBACK_COUNT = 4;
 
+    /** Processing-time timers are set within this time from the start of the simulation. */
+    private static final int PROCESSING_HORIZON_MILLIS = 4000;
+
     static final class ProgramException extends RuntimeException {
         private static final long serialVersionUID = 1;
 
@@ -50,8 +64,14 @@ final class ProgramFunction implements KeyedFunction<String, InputRecord, Observ
     private final String operator;
     private final Runnable beforeCallback;
     private final List<State<String>> states;
+    private final CollectionProgram collections;
+    private final AsyncCall<Integer, String> call;
 
-    ProgramFunction(Program program, String operator, Runnable beforeCallback) {
+    ProgramFunction(
+            Program program,
+            String operator,
+            Runnable beforeCallback,
+            Function<Integer, CompletionStage<String>> service) {
         this.program = program;
         this.operator = operator;
         this.beforeCallback = beforeCallback;
@@ -62,11 +82,14 @@ final class ProgramFunction implements KeyedFunction<String, InputRecord, Observ
                 MapState.declare("map", Serializers.STRING, Serializers.STRING),
                 MapState.declare("expiring-map", Serializers.STRING, Serializers.STRING)
                         .withTtl(ttl, ProgramFunction::parseTime));
+        this.collections = new CollectionProgram(program, List.of(castToMap(states.get(2)), castToMap(states.get(3))));
+        this.call = new AsyncCall<>("service", service, SimulatedService.TIMEOUT, 1 + Math.floorMod(program.seed(), 4));
     }
 
     @Override
     public List<State<?>> getStates() {
-        return List.copyOf(states);
+        return Stream.<State<?>>concat(states.stream(), collections.streamStates())
+                .toList();
     }
 
     @Override
@@ -82,10 +105,12 @@ final class ProgramFunction implements KeyedFunction<String, InputRecord, Observ
             generation++;
         }
         long seed = Objects.hash(key, timer.timeMillis(), timer.tag());
-        return new Invocation(key, timer, timer.timeMillis(), generation + 1, seed).runBody(reader);
+        // A processing time may be far from all event times, and a timer near it would be due at once or never.
+        long timeMillis = timer.domain() == TimeDomain.EVENT_TIME ? timer.timeMillis() : timer.timeMillis() % 1000;
+        return new Invocation(key, timer, timeMillis, generation + 1, seed).runBody(reader);
     }
 
-    private static long parseTime(String value) {
+    static long parseTime(String value) {
         return value.isEmpty() ? 0 : Long.parseLong(value, 0, value.indexOf(' '), 10);
     }
 
@@ -95,6 +120,7 @@ final class ProgramFunction implements KeyedFunction<String, InputRecord, Observ
         private final long timeMillis;
         private final int tagGeneration;
         private final List<StateFuture<String>> futures = new ArrayList<>();
+        private final List<PageRequest<?>> nextPages = new ArrayList<>();
         private SplittableRandom random;
         private int callbackCount;
 
@@ -117,6 +143,13 @@ final class ProgramFunction implements KeyedFunction<String, InputRecord, Observ
         @Override
         public void run(KeyContext<Observation> context) {
             beforeCallback.run();
+            if (cause instanceof Timer timer
+                    && timer.domain() == TimeDomain.PROCESSING_TIME
+                    && context.getWatermark() < FunctionServices.FINAL_WATERMARK) {
+                assertThat(context.getProcessingTime())
+                        .as("P4: processing time")
+                        .isGreaterThanOrEqualTo(timer.timeMillis());
+            }
             String values = futures.stream().map(StateFuture::get).toList().toString();
             random = new SplittableRandom(random.nextLong() + values.hashCode());
             context.emit(new Observation(operator, key, cause, context.getWatermark(), values));
@@ -136,13 +169,35 @@ final class ProgramFunction implements KeyedFunction<String, InputRecord, Observ
                 context.emit(SIDE_OUTPUT, new Observation(operator, key, cause, context.getWatermark(), "extra"));
             }
             if (continues) {
+                if (isDrawn(program.features().callProbability())) {
+                    requestCall(context);
+                }
                 requestRead(context);
                 context.continueWith(this);
             }
             throwRandomly(program.throwProbability(), values, context.getWatermark());
         }
 
+        private boolean isDrawn(double probability) {
+            return probability > 0 && random.nextDouble() < probability;
+        }
+
+        private void requestCall(KeyContext<Observation> context) {
+            CallFuture<String> response = context.callAsync(call, random.nextInt(1000));
+            futures.add(() -> {
+                try {
+                    return response.get();
+                } catch (AsyncCallException exception) {
+                    return exception.getCause().getClass().getSimpleName();
+                }
+            });
+        }
+
         private void requestRead(StateReader reader) {
+            if (isDrawn(program.features().collectionProbability())) {
+                futures.add(collections.requestRead(reader, random, nextPages));
+                return;
+            }
             State<String> state = chooseState();
             futures.add(
                     state instanceof ValueState<String> value
@@ -151,6 +206,10 @@ final class ProgramFunction implements KeyedFunction<String, InputRecord, Observ
         }
 
         private void writeState(KeyContext<Observation> context) {
+            if (isDrawn(program.features().collectionProbability())) {
+                collections.writeState(context, random, createValue());
+                return;
+            }
             State<String> state = chooseState();
             boolean removes = random.nextInt(4) == 0;
             if (state instanceof ValueState<String> value) {
@@ -166,7 +225,20 @@ final class ProgramFunction implements KeyedFunction<String, InputRecord, Observ
             }
         }
 
+        private void changeProcessingTimer(KeyContext<Observation> context) {
+            long time = SimulatedNode.START_EPOCH_MILLIS + random.nextInt(PROCESSING_HORIZON_MILLIS) / 500 * 500L;
+            if (tagGeneration < TAG_GENERATIONS.size() && random.nextBoolean()) {
+                context.setProcessingTimer(time, chooseTag(tagGeneration));
+            } else {
+                context.deleteProcessingTimer(time, chooseTag(chooseOne(random, 0, 0, 1, 2)));
+            }
+        }
+
         private void changeTimer(KeyContext<Observation> context) {
+            if (isDrawn(program.features().processingTimerProbability())) {
+                changeProcessingTimer(context);
+                return;
+            }
             int horizonMillis = program.timerHorizonMillis();
             long time = timeMillis + chooseOne(random, 0, random.nextInt(-horizonMillis / 4, horizonMillis));
             time -= Math.floorMod(time, program.timerStepMillis());

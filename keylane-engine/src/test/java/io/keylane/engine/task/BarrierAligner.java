@@ -50,7 +50,7 @@ final class BarrierAligner {
             }
         }
         long minimum = Arrays.stream(senderWatermarks).min().orElseThrow();
-        if (minimum > watermark && minimum != TaskListener.NO_WATERMARK_INPUT) {
+        if (minimum != watermark && minimum != TaskListener.NO_WATERMARK_INPUT) {
             watermark = minimum;
             task.receiveWatermark(minimum);
         }

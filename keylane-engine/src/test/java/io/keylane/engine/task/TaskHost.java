@@ -7,6 +7,7 @@ import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.ControlMessage.Assignment;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.protocol.testing.SimulatedNode;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +35,17 @@ final class TaskHost implements TaskListener {
         this.taskIndex = taskIndex;
         this.cluster = cluster;
         this.client = new FakeStateClient(cluster.storage, cluster::getCompletedEpoch, loop, random, cluster.timing);
-        this.task = new Task(taskIndex, assignment, graph, cluster.limits, loop, client, this, registry);
+        this.task = new Task(
+                taskIndex,
+                assignment,
+                graph,
+                cluster.limits,
+                loop,
+                client,
+                this,
+                new TaskEnvironment(
+                        () -> SimulatedNode.START_EPOCH_MILLIS + cluster.simulation.getNanos() / 1_000_000, false),
+                registry);
         this.acknowledgedEpoch = assignment.parent().epoch();
         this.aligner = new BarrierAligner(task, assignment.workers().size(), acknowledgedEpoch + 1);
         this.controlChannel = new OrderedChannel(loop, random, cluster.timing.commitNanos());

@@ -13,6 +13,7 @@ import io.keylane.engine.model.Program;
 import io.keylane.engine.model.ProgramJob;
 import io.keylane.engine.model.PromiseViolation;
 import io.keylane.engine.model.Seeds;
+import io.keylane.engine.model.SimulatedService;
 import io.keylane.engine.model.StoredEntry;
 import io.keylane.protocol.testing.SimulatedCluster;
 import java.time.Duration;
@@ -37,7 +38,8 @@ class TaskPropertyTest {
         Program program = Program.createRandom(random);
         InputLog<InputRecord> input = new InputLog<>(chooseOne(random, 1, 2, 4));
         InputGenerator generator = new InputGenerator(input, random);
-        ProgramJob job = new ProgramJob(program, input, EncodingSink.NO_DESTINATION, () -> {});
+        ProgramJob job =
+                new ProgramJob(program, input, EncodingSink.NO_DESTINATION, () -> {}, new SimulatedService(simulation));
         int keyGroupCount = chooseOne(random, 1, 4, 9);
         int maxTaskCount = Math.min(keyGroupCount, MAX_TASK_COUNT);
         TaskCluster cluster = new TaskCluster(

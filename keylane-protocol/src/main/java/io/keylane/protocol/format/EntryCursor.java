@@ -36,7 +36,11 @@ public final class EntryCursor {
 
     /** Returns whether the cell has a value that is not expired at {@code watermark}. */
     public boolean isLive(long watermark) {
-        return isPresent && (expiry > watermark || expiry == State.NO_EXPIRY);
+        return isPresent && isUnexpired(expiry, watermark);
+    }
+
+    public static boolean isUnexpired(long expiry, long watermark) {
+        return expiry > watermark || expiry == State.NO_EXPIRY;
     }
 
     public long getExpiry() {

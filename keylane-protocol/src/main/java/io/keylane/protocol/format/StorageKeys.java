@@ -2,6 +2,7 @@ package io.keylane.protocol.format;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import java.util.Arrays;
 
 /**
  * The keys of a shard's entries. Storage nodes treat them as opaque bytes in unsigned lexicographic order.
@@ -9,15 +10,29 @@ import io.keylane.api.serialization.ByteWriter;
  * <pre>
  * timer: 0x00, time (8 bytes, big-endian, sign bit inverted), state id, key length, key, tag (UTF-8)
  * state: 1 + state id, key length, key, map key (empty for a value state)
+ * processing-time timer: 2^31 - 1, 0x00, time, state id, key length, key, tag
+ * stage watermarks: 2^31 - 1, 0x01, 0x00
  * </pre>
  *
- * Ids and lengths are variable-width numbers. A timer's value is empty. Timers sort first, by time.
+ * Ids and lengths are variable-width numbers. A timer's value is empty. Event-time timers sort first, by time.
  */
 public final class StorageKeys {
     private static final int TIMER_PREFIX = 0;
 
+    /** No state has the id that this prefix stands for, so the engine uses that state's keys for its own entries. */
+    private static final int RESERVED_PREFIX = Integer.MAX_VALUE;
+
+    private static final byte[] PROCESSING_TIMER_PREFIX = createReservedPrefix(new byte[0]);
+    private static final byte[] STAGE_WATERMARK_KEY = createReservedPrefix(new byte[1]);
+
     /** A decoded key. {@code suffix} is the tag of a timer or the map key of a state; only a timer has a time. */
-    public record DecodedKey(boolean isTimer, long timeMillis, int stateId, byte[] key, byte[] suffix) {}
+    public record DecodedKey(
+            boolean isTimer, long timeMillis, int stateId, byte[] key, byte[] suffix, boolean isProcessingTimer) {
+        /** Creates the key of a state or an event-time timer. */
+        public DecodedKey(boolean isTimer, long timeMillis, int stateId, byte[] key, byte[] suffix) {
+            this(isTimer, timeMillis, stateId, key, suffix, false);
+        }
+    }
 
     private StorageKeys() {}
 
@@ -32,6 +47,52 @@ public final class StorageKeys {
         writeTimerTime(writer, timeMillis);
         writer.writeVarLong(stateId);
         writer.writeSizedBytes(key, 0, key.length);
+    }
+
+    /** Writes a processing-time timer's key up to its tag. */
+    public static void writeProcessingTimerPrefix(ByteWriter writer, long timeMillis, int stateId, byte[] key) {
+        writer.writeBytes(PROCESSING_TIMER_PREFIX);
+        writer.writeLong(timeMillis ^ Long.MIN_VALUE);
+        writer.writeVarLong(stateId);
+        writer.writeSizedBytes(key, 0, key.length);
+    }
+
+    /** Returns the common prefix of all processing-time timers. It has the form of a state's prefix. */
+    public static byte[] getProcessingTimerPrefix() {
+        return PROCESSING_TIMER_PREFIX.clone();
+    }
+
+    /** Returns the key of the entry in which a job with chained keyed operators keeps their watermarks. */
+    public static byte[] getStageWatermarkKey() {
+        return STAGE_WATERMARK_KEY.clone();
+    }
+
+    /** Returns whether an entry belongs to its shard rather than to a key. {@link #decodeKey} does not accept it. */
+    public static boolean isInternal(byte[] storageKey) {
+        return Arrays.equals(storageKey, STAGE_WATERMARK_KEY);
+    }
+
+    /** Consumes what {@link #writeStatePrefix} wrote. */
+    public static void skipStatePrefix(ByteReader reader) {
+        reader.readVarInt();
+        reader.skipBytes(reader.readVarInt());
+    }
+
+    /** Returns the lowest key above all that start with a state's {@code prefix}. */
+    public static byte[] getPrefixEnd(byte[] prefix) {
+        int length = prefix.length;
+        while (prefix[length - 1] == (byte) 0xff) {
+            length--;
+        }
+        byte[] end = Arrays.copyOf(prefix, length);
+        end[length - 1]++;
+        return end;
+    }
+
+    public static byte[] concatenate(byte[] prefix, byte[] suffix) {
+        byte[] key = Arrays.copyOf(prefix, prefix.length + suffix.length);
+        System.arraycopy(suffix, 0, key, prefix.length, suffix.length);
+        return key;
     }
 
     /** Returns a key that is above all timers at or before {@code timeMillis}, and below all other entries. */
@@ -52,15 +113,23 @@ public final class StorageKeys {
     public static DecodedKey decodeKey(byte[] storageKey) {
         ByteReader reader = new ByteReader(storageKey);
         int prefix = reader.readVarInt();
-        boolean isTimer = prefix == TIMER_PREFIX;
+        boolean isProcessingTimer = prefix == RESERVED_PREFIX && reader.readByte() == 0;
+        boolean isTimer = prefix == TIMER_PREFIX || isProcessingTimer;
         long timeMillis = isTimer ? reader.readLong() ^ Long.MIN_VALUE : 0;
         int stateId = isTimer ? reader.readVarInt() : prefix - 1;
         byte[] key = reader.readSizedBytes();
-        return new DecodedKey(isTimer, timeMillis, stateId, key, reader.readBytes(reader.getRemainingBytes()));
+        return new DecodedKey(
+                isTimer, timeMillis, stateId, key, reader.readBytes(reader.getRemainingBytes()), isProcessingTimer);
     }
 
     private static void writeTimerTime(ByteWriter writer, long timeMillis) {
         writer.writeByte(TIMER_PREFIX);
         writer.writeLong(timeMillis ^ Long.MIN_VALUE);
+    }
+
+    private static byte[] createReservedPrefix(byte[] key) {
+        ByteWriter writer = new ByteWriter();
+        writeStatePrefix(writer, RESERVED_PREFIX - 1, key);
+        return writer.toByteArray();
     }
 }

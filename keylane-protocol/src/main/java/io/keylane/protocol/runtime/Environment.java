@@ -18,6 +18,6 @@ public interface Environment {
     /** Returns a new generator, for one thread. */
     RandomGenerator createRandom();
 
-    /** Returns the wall-clock time, for display only. */
+    /** Returns the wall-clock time, for display and processing-time timers. It may jump. */
     long getEpochMillis();
 }

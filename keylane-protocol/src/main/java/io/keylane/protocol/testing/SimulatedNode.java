@@ -24,7 +24,7 @@ public final class SimulatedNode implements Environment {
         private static final long serialVersionUID = 1;
     }
 
-    private static final long START_EPOCH_MILLIS = 1_700_000_000_000L;
+    public static final long START_EPOCH_MILLIS = 1_700_000_000_000L;
 
     private final SimulatedCluster cluster;
     private final String name;

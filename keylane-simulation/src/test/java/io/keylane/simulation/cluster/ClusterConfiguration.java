@@ -5,6 +5,7 @@ import static io.keylane.engine.model.Choices.chooseOne;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.exchange.ExchangeSettings;
+import io.keylane.engine.model.Features;
 import io.keylane.engine.model.Program;
 import io.keylane.engine.output.PublisherSettings;
 import io.keylane.engine.task.RandomLimits;
@@ -42,7 +43,7 @@ public record ClusterConfiguration(
     /** Returns two workers with two tasks each and three storage nodes, with the default settings of the product. */
     public static ClusterConfiguration createDefault() {
         return new ClusterConfiguration(
-                new Program(1, List.of("first", "second"), 10, 3, 3, 10, 500, 0.3, 10, 200, 0.2, 0),
+                new Program(1, List.of("first", "second"), 10, 3, 3, 10, 500, 0.3, 10, 200, 0.2, 0, Features.NONE),
                 4,
                 3,
                 2,

@@ -11,6 +11,7 @@ import io.keylane.engine.model.InputLog;
 import io.keylane.engine.model.InputRecord;
 import io.keylane.engine.model.ProgramJob;
 import io.keylane.engine.model.PromiseViolation;
+import io.keylane.engine.model.SimulatedService;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
@@ -258,7 +259,11 @@ public final class TestCluster {
 
     ProgramJob createJob(BooleanSupplier isWarmingUp) {
         return new ProgramJob(
-                configuration.program(), input.createView(isWarmingUp), destination, this::failIfRequested);
+                configuration.program(),
+                input.createView(isWarmingUp),
+                destination,
+                this::failIfRequested,
+                new SimulatedService(simulation));
     }
 
     private Message logMessage(String senderName, String receiverName, Message message) {

@@ -1,5 +1,10 @@
 package io.keylane.benchmarks.engine;
 
+import io.keylane.engine.call.CallScheduler;
+import io.keylane.engine.collection.CollectionCache;
+import io.keylane.engine.keyed.FunctionServices;
+import io.keylane.protocol.testing.SimulatedCluster;
+
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.Output;
@@ -54,8 +59,10 @@ public class TrackerBenchmark extends EngineBenchmark {
     private final TimerService timers = new TimerService(client, shards, watermarks, CheckpointId.INITIAL, 0, () -> {});
     private final EpochQueue epochs = new EpochQueue(0, shards, cache, timers, client, (epoch, outbox, version) -> {});
     private final CountFunction function = new CountFunction();
-    private final KeyedExecutor executor =
-            new KeyedExecutor(epochs, cache, timers, client, new OutboxTarget(), watermarks, function);
+    private final FunctionServices services = new FunctionServices(
+new CollectionCache(cache, client, CheckpointId.INITIAL, 0), new CallScheduler(new SimulatedCluster(0).startNode("task").getMainLoop(), false), System::currentTimeMillis);
+private final KeyedExecutor executor =
+            new KeyedExecutor(epochs, cache, timers, client, services, new OutboxTarget(), watermarks, function);
     private final KeyedOperator operator = createOperator(function);
 
     @Benchmark

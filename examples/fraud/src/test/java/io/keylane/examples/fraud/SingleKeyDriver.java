@@ -1,11 +1,19 @@
 package io.keylane.examples.fraud;
 
+import io.keylane.api.function.AsyncCall;
+import io.keylane.api.function.CallFuture;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.Timer;
+import io.keylane.api.state.AggregatingState;
+import io.keylane.api.state.CollectionFuture;
+import io.keylane.api.state.CollectionState;
+import io.keylane.api.state.ListState;
 import io.keylane.api.state.MapState;
+import io.keylane.api.state.Page;
+import io.keylane.api.state.PageRequest;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
@@ -112,5 +120,59 @@ final class SingleKeyDriver<I, O> implements KeyContext<O> {
     @Override
     public <S> void emit(SideOutput<S> tag, S record) {
         outputs.add(record);
+    }
+
+    @Override
+    public <T, A, R> StateFuture<R> read(AggregatingState<T, A, R> state) {
+        throw createUnusedError();
+    }
+
+    @Override
+    public <E> CollectionFuture<Page<E>> readPage(PageRequest<E> request) {
+        throw createUnusedError();
+    }
+
+    @Override
+    public <V> void append(ListState<V> state, V value) {
+        throw createUnusedError();
+    }
+
+    @Override
+    public <T, A, R> void add(AggregatingState<T, A, R> state, T value) {
+        throw createUnusedError();
+    }
+
+    @Override
+    public void remove(AggregatingState<?, ?, ?> state) {
+        throw createUnusedError();
+    }
+
+    @Override
+    public void clear(CollectionState<?, ?> state) {
+        throw createUnusedError();
+    }
+
+    @Override
+    public <Q, R> CallFuture<R> callAsync(AsyncCall<Q, R> call, Q request) {
+        throw createUnusedError();
+    }
+
+    @Override
+    public void setProcessingTimer(long timeMillis, String tag) {
+        throw createUnusedError();
+    }
+
+    @Override
+    public void deleteProcessingTimer(long timeMillis, String tag) {
+        throw createUnusedError();
+    }
+
+    @Override
+    public long getProcessingTime() {
+        throw createUnusedError();
+    }
+
+    private static AssertionError createUnusedError() {
+        return new AssertionError("The fraud job must use only values, map entries and event-time timers");
     }
 }

@@ -1,0 +1,83 @@
+package io.keylane.api.window;
+
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyContext;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.state.MapState;
+import io.keylane.api.state.StateFuture;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Adds each record to its tumbling or sliding windows. A record alone determines them, so no read is dependent. */
+final class SlidingWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S, C, O> {
+    private final Windows.Sliding windows;
+    private final MapState<Long, S> summaries;
+
+    SlidingWindowOperator(
+            Windows.Sliding windows,
+            WindowOptions<T> options,
+            WindowContents<T, S, C> contents,
+            WindowFunction<K, C, O> function) {
+        super(options, contents, function);
+        this.windows = windows;
+        String parameters = "size=" + windows.sizeMillis() + ",slide=" + windows.slideMillis() + ",offset="
+                + windows.offsetMillis();
+        summaries = MapState.declare("windows", new WindowStartSerializer(parameters), contents.getSummarySerializer());
+    }
+
+    @Override
+    public Callback<O> processRecord(K key, T record, StateReader reader) {
+        long timeMillis = options.eventTimeMillis().applyAsLong(record);
+        List<Window> assigned = windows.assignWindows(timeMillis);
+        List<StateFuture<S>> stored = new ArrayList<>(assigned.size());
+        for (Window window : assigned) {
+            stored.add(reader.read(summaries, window.startMillis()));
+        }
+        return first -> runWithKeyWatermark(assigned, first, (context, watermark) -> {
+            List<OpenWindow<S>> dueWindows = new ArrayList<>(0);
+            boolean isAdded = false;
+            for (int index = 0; index < assigned.size(); index++) {
+                Window window = assigned.get(index);
+                if (!options.isClosed(window, watermark)) {
+                    isAdded = true;
+                    S summary = addRecord(window, stored.get(index).get(), record, watermark, context);
+                    if (window.getMaxTimeMillis() <= watermark) {
+                        dueWindows.add(new OpenWindow<>(window, summary));
+                    }
+                }
+            }
+            if (!dueWindows.isEmpty()) {
+                fireWindows(key, dueWindows, context);
+            } else if (!isAdded && options.getCleanupTime(timeMillis) <= watermark) {
+                options.emitLateRecord(record, context);
+            }
+        });
+    }
+
+    @Override
+    MapState<Long, ?> getWindowState() {
+        return summaries;
+    }
+
+    @Override
+    StateFuture<OpenWindow<S>> readWindow(long maxTimeMillis, StateReader reader) {
+        Window window = windows.createWindow(maxTimeMillis + 1 - windows.sizeMillis());
+        StateFuture<S> stored = reader.read(summaries, window.startMillis());
+        return () -> {
+            S summary = stored.get();
+            return summary == null ? null : new OpenWindow<>(window, summary);
+        };
+    }
+
+    private S addRecord(Window window, @Nullable S oldSummary, T record, long watermark, KeyContext<O> context) {
+        if (oldSummary == null && window.getMaxTimeMillis() > watermark) {
+            context.setTimer(window.getMaxTimeMillis());
+        } else if (oldSummary == null) {
+            setCleanupTimer(window, context);
+        }
+        S summary = contents.addRecord(oldSummary, window.startMillis(), record, context);
+        context.put(summaries, window.startMillis(), summary);
+        return summary;
+    }
+}

@@ -1,0 +1,121 @@
+package io.keylane.api.window;
+
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyContext;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.function.Timer;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.MapState;
+import io.keylane.api.state.State;
+import io.keylane.api.state.StateFuture;
+import io.keylane.api.state.ValueState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Fires and cleans up windows. A firing timer has no tag. The tag of a cleanup timer is its window's latest time, so
+ * the allowed lateness may change between versions of a job.
+ *
+ * <p>The timers of one time may fire over several checkpoints, while records see a watermark 1 ms below that time. A
+ * record then reads {@code TIMER_TIME} to learn whether its own key's timers have fired.
+ */
+abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, T, O>
+        permits SlidingWindowOperator, SessionWindowOperator {
+    /** A window with its summary. */
+    record OpenWindow<S>(Window window, S summary) {}
+
+    /** Adds a record, given the watermark of its key. */
+    interface RecordCallback<O> {
+        void run(KeyContext<O> context, long watermark);
+    }
+
+    /** The time of the key's last timer, until the watermark reaches it. */
+    private static final ValueState<Long> TIMER_TIME =
+            ValueState.declare("timer-time", Serializers.LONG).withTtl(Duration.ofMillis(1), time -> time);
+
+    final WindowOptions<T> options;
+    final WindowContents<T, S, C> contents;
+    private final WindowFunction<K, C, O> function;
+
+    WindowOperator(WindowOptions<T> options, WindowContents<T, S, C> contents, WindowFunction<K, C, O> function) {
+        this.options = options;
+        this.contents = contents;
+        this.function = function;
+    }
+
+    /** Returns the state that maps the start of each window to its summary. */
+    abstract MapState<Long, ?> getWindowState();
+
+    /** Requests the window that a timer for {@code maxTimeMillis} belongs to. A session may have grown since. */
+    abstract StateFuture<OpenWindow<S>> readWindow(long maxTimeMillis, StateReader reader);
+
+    @Override
+    public final List<State<?>> getStates() {
+        List<State<?>> states = new ArrayList<>(contents.getStates());
+        states.add(getWindowState());
+        states.add(TIMER_TIME);
+        return states;
+    }
+
+    @Override
+    public final Callback<O> processTimer(K key, Timer timer, StateReader reader) {
+        boolean isFiring = timer.tag().isEmpty();
+        long maxTimeMillis = isFiring ? timer.timeMillis() : Long.parseLong(timer.tag());
+        StateFuture<OpenWindow<S>> stored = readWindow(maxTimeMillis, reader);
+        return context -> {
+            OpenWindow<S> open = stored.get();
+            if (open == null) {
+                return;
+            }
+            if (open.window().getMaxTimeMillis() > maxTimeMillis) {
+                if (isFiring) {
+                    context.setTimer(open.window().getMaxTimeMillis());
+                }
+                return;
+            }
+            context.put(TIMER_TIME, timer.timeMillis());
+            if (isFiring) {
+                fireWindows(key, List.of(open), context);
+            }
+            if (options.getCleanupTime(maxTimeMillis) <= timer.timeMillis()) {
+                contents.removeRecords(open.summary(), context);
+                context.remove(getWindowState(), open.window().startMillis());
+            } else {
+                setCleanupTimer(open.window(), context);
+            }
+        };
+    }
+
+    /** Runs {@code callback} with a watermark that includes the timers that have fired for {@code windows}. */
+    final void runWithKeyWatermark(List<Window> windows, KeyContext<O> context, RecordCallback<O> callback) {
+        long watermark = context.getWatermark();
+        for (Window window : windows) {
+            long maxTimeMillis = window.getMaxTimeMillis();
+            if (maxTimeMillis - 1 == watermark || options.getCleanupTime(maxTimeMillis) - 1 == watermark) {
+                StateFuture<Long> timerTime = context.read(TIMER_TIME);
+                context.continueWith(next -> callback.run(next, timerTime.getOrDefault(watermark)));
+                return;
+            }
+        }
+        callback.run(context, watermark);
+    }
+
+    final void setCleanupTimer(Window window, KeyContext<O> context) {
+        context.setTimer(options.getCleanupTime(window.getMaxTimeMillis()), Long.toString(window.getMaxTimeMillis()));
+    }
+
+    /** Calls the window function in a continuation, with the contents that the windows have now. */
+    final void fireWindows(K key, List<OpenWindow<S>> windows, KeyContext<O> context) {
+        List<Supplier<C>> results = new ArrayList<>(windows.size());
+        windows.forEach(open -> results.add(contents.requestContents(open.summary(), context)));
+        context.continueWith(next -> {
+            for (int index = 0; index < windows.size(); index++) {
+                function.processWindow(
+                        key, windows.get(index).window(), results.get(index).get(), next);
+            }
+        });
+    }
+}

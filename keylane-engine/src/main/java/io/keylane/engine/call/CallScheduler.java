@@ -1,0 +1,147 @@
+package io.keylane.engine.call;
+
+import io.keylane.api.function.AsyncCall;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the external calls of one task, each within its timeout and its concurrency limit. The budget for pending
+ * records bounds the calls that wait.
+ *
+ * <p>Thread ownership: the task's loop. Each listener runs once, on that loop, and never within {@link #submitCall}.
+ */
+public final class CallScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(CallScheduler.class);
+
+    /** Receives either a response or a failure. */
+    public interface ResultListener<R> {
+        void handleResult(@Nullable R response, @Nullable Throwable failure);
+    }
+
+    /** The calls of one name. */
+    private static final class CallQueue {
+        final Set<Call<?, ?>> runningCalls = new LinkedHashSet<>();
+        final ArrayDeque<Call<?, ?>> waitingCalls = new ArrayDeque<>();
+    }
+
+    private final EventLoop loop;
+    private final boolean isEnabled;
+    private final Map<String, CallQueue> queuesByName = new TreeMap<>();
+    private long runningCount;
+    private long timeoutCount;
+
+    /** Unless {@code isEnabled}, each call fails without being made. */
+    public CallScheduler(EventLoop loop, boolean isEnabled) {
+        this.isEnabled = isEnabled;
+        this.loop = loop;
+    }
+
+    public <Q, R> void submitCall(AsyncCall<Q, R> declaration, Q request, ResultListener<R> listener) {
+        if (!isEnabled) {
+            loop.execute(() -> listener.handleResult(null, new CancellationException("A warm-up makes no calls")));
+            return;
+        }
+        CallQueue queue = queuesByName.computeIfAbsent(declaration.name(), unused -> new CallQueue());
+        queue.waitingCalls.addLast(new Call<>(queue, declaration, request, listener));
+        startWaitingCalls(queue);
+    }
+
+    public long getRunningCount() {
+        return runningCount;
+    }
+
+    public long getTimeoutCount() {
+        return timeoutCount;
+    }
+
+    /** Cancels all calls. No listener runs afterwards. */
+    public void close() {
+        for (CallQueue queue : queuesByName.values()) {
+            queue.runningCalls.forEach(Call::cancelCall);
+            queue.runningCalls.clear();
+            queue.waitingCalls.clear();
+        }
+    }
+
+    private void startWaitingCalls(CallQueue queue) {
+        while (!queue.waitingCalls.isEmpty()
+                && queue.runningCalls.size()
+                        < queue.waitingCalls.getFirst().declaration.maxConcurrency()) {
+            queue.waitingCalls.removeFirst().startCall();
+        }
+    }
+
+    private final class Call<Q, R> {
+        private final CallQueue queue;
+        private final AsyncCall<Q, R> declaration;
+        private final Q request;
+        private final ResultListener<R> listener;
+        private @Nullable CompletionStage<R> result;
+        private EventLoop.@Nullable ScheduledAction timeout;
+
+        Call(CallQueue queue, AsyncCall<Q, R> declaration, Q request, ResultListener<R> listener) {
+            this.queue = queue;
+            this.declaration = declaration;
+            this.request = request;
+            this.listener = listener;
+        }
+
+        @SuppressWarnings("FutureReturnValueIgnored") // The action only passes the result on.
+        void startCall() {
+            queue.runningCalls.add(this);
+            runningCount++;
+            timeout = loop.schedule(declaration.timeout().toNanos(), this::handleTimeout);
+            try {
+                result = Objects.requireNonNull(
+                        declaration.function().apply(request), "The call's function returned null");
+                result.whenComplete((response, failure) -> loop.execute(() -> finishCall(response, failure)));
+            } catch (Throwable failure) {
+                loop.execute(() -> finishCall(null, failure));
+            }
+        }
+
+        void cancelCall() {
+            Objects.requireNonNull(timeout).cancel();
+            if (result instanceof Future<?> future) {
+                try {
+                    future.cancel(true);
+                } catch (RuntimeException exception) {
+                    // A minimal CompletionStage refuses cancellation. Its result is ignored in any case.
+                    LOG.debug("Cannot cancel call '{}'", declaration.name(), exception);
+                }
+            }
+        }
+
+        private void handleTimeout() {
+            if (queue.runningCalls.contains(this)) {
+                timeoutCount++;
+                cancelCall();
+                finishCall(null, new TimeoutException("No response within timeout=" + declaration.timeout()));
+            }
+        }
+
+        private void finishCall(@Nullable R response, @Nullable Throwable failure) {
+            if (queue.runningCalls.remove(this)) {
+                runningCount--;
+                Objects.requireNonNull(timeout).cancel();
+                boolean isWrapped = failure instanceof CompletionException && failure.getCause() != null;
+                listener.handleResult(
+                        response, isWrapped ? Objects.requireNonNull(failure).getCause() : failure);
+                startWaitingCalls(queue);
+            }
+        }
+    }
+}

@@ -1,0 +1,200 @@
+package io.keylane.engine.collection;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.engine.cache.StateCache;
+import io.keylane.engine.client.StateClient;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.StorageKeys;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The {@link CollectionView}s of a task, with their loaded ranges in LRU order.
+ *
+ * <p>The state cache has no key order, so the writes to a state are also recorded here, from the first time that the
+ * task reads it in order. A state that is only read by key costs one array lookup per write.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+public final class CollectionCache {
+    private static final int MIN_SCAN_ENTRY_COUNT = 128;
+    private static final int MAX_SCAN_ENTRY_COUNT = 16_384;
+
+    private record ViewId(int shard, ByteBuffer prefix) {}
+
+    private final StateCache stateCache;
+    private final StateClient client;
+    private final long budgetBytes;
+    private final Map<ViewId, CollectionView> views = new HashMap<>();
+
+    /** The views that may be unloaded, the least recently read first. */
+    private final Set<CollectionView> loadedViews = Collections.newSetFromMap(new LinkedHashMap<>(16, 0.75f, true));
+
+    private final Set<CollectionView> writtenViews = new LinkedHashSet<>();
+
+    /** Indexed by the first byte of a storage key, which only state ids above 126 share. */
+    private final boolean[] isTracked = new boolean[256];
+
+    private final ByteReader keyReader = new ByteReader(CollectionView.FIRST_KEY);
+    private CheckpointId completed;
+
+    /** One checkpoint behind {@code completed}, so that a scan need not wait until a replica has applied that. */
+    private CheckpointId floor;
+
+    private long loadedBytes;
+
+    public CollectionCache(StateCache stateCache, StateClient client, CheckpointId parent, long budgetBytes) {
+        this.stateCache = stateCache;
+        this.client = client;
+        this.budgetBytes = budgetBytes;
+        completed = parent;
+        floor = parent;
+    }
+
+    /** Must receive each entry that the state cache receives. {@code entry} has read it from {@code bytes}. */
+    public void recordWrite(int shard, long epoch, byte[] bytes, EntryCursor entry) {
+        if (isTracked[bytes[entry.getKeyOffset()] & 0xff]) {
+            recordTrackedWrite(shard, epoch, bytes, entry);
+        }
+    }
+
+    /** Starts to load a collection of which nothing is known. */
+    public void prefetchEntries(int shard, byte[] prefix, int entryCount) {
+        CollectionView view = getView(shard, prefix);
+        if (!view.isLoaded()) {
+            startScan(view, CollectionView.FIRST_KEY, entryCount);
+        }
+    }
+
+    public void completeCheckpoint(CheckpointId checkpoint) {
+        floor = completed;
+        completed = checkpoint;
+        for (Iterator<CollectionView> iterator = writtenViews.iterator(); iterator.hasNext(); ) {
+            CollectionView view = iterator.next();
+            view.releaseWrites(floor.epoch());
+            if (!view.hasRecentWrites()) {
+                iterator.remove();
+                removeIfUnused(view);
+            }
+        }
+    }
+
+    /** Returns the size of the loaded ranges. The epochs' budgets bound the recent writes. */
+    public long getLoadedBytes() {
+        return loadedBytes;
+    }
+
+    /** The caller must load the view, or write to it, before the cache changes. */
+    CollectionView getView(int shard, byte[] prefix) {
+        int firstByte = prefix[0] & 0xff;
+        if (!isTracked[firstByte]) {
+            isTracked[firstByte] = true;
+            floor = completed;
+            stateCache.forEachUncommittedEntry((entryShard, epoch, bytes, entry) -> {
+                if (bytes[entry.getKeyOffset()] == prefix[0]) {
+                    recordTrackedWrite(entryShard, epoch, bytes, entry);
+                }
+            });
+        }
+        return views.computeIfAbsent(
+                new ViewId(shard, ByteBuffer.wrap(prefix)), unused -> new CollectionView(shard, prefix));
+    }
+
+    void markUsed(CollectionView view) {
+        if (view.changeListener == null) {
+            loadedViews.add(view);
+        }
+    }
+
+    /** Loads entries from {@code key} on, which is outside the loaded range. No scan may be outstanding. */
+    void startScan(CollectionView view, byte[] key, int entryCount) {
+        boolean isSequential = Arrays.equals(key, view.getToKey());
+        if (!isSequential || view.getByteCount() > getMaxViewBytes() / 2) {
+            loadedBytes -= view.getByteCount();
+            view.resetRange(key);
+            loadedBytes += view.getByteCount();
+        }
+        int grownCount = isSequential ? 2 * view.scanEntryCount : MIN_SCAN_ENTRY_COUNT;
+        view.scanEntryCount = Math.min(MAX_SCAN_ENTRY_COUNT, Math.max(grownCount, entryCount));
+        scanNextPage(view, view.scanEntryCount);
+    }
+
+    /** Extends the loaded range. No scan may be outstanding. */
+    void scanNextPage(CollectionView view, int entryCount) {
+        view.isScanning = true;
+        loadedViews.remove(view);
+        client.scanEntries(
+                view.shard,
+                floor,
+                StorageKeys.concatenate(view.prefix, Objects.requireNonNull(view.getToKey())),
+                StorageKeys.getPrefixEnd(view.prefix),
+                entryCount,
+                (page, isLast) -> handlePage(view, page, isLast));
+    }
+
+    /** Makes {@code change} to the loaded range of {@code view}, and counts its bytes. */
+    void changeView(CollectionView view, Runnable change) {
+        loadedBytes -= view.getByteCount();
+        change.run();
+        loadedBytes += view.getByteCount();
+    }
+
+    private void handlePage(CollectionView view, byte[] page, boolean isLast) {
+        view.isScanning = false;
+        changeView(view, () -> view.addPage(page, isLast));
+        markUsed(view);
+        Runnable listener = view.scanListener;
+        view.scanListener = null;
+        // The reader takes its entries before they can be unloaded, so it makes progress with any budget.
+        if (listener != null) {
+            listener.run();
+        }
+        finishChange(view);
+    }
+
+    private void recordTrackedWrite(int shard, long epoch, byte[] bytes, EntryCursor entry) {
+        StorageKeys.skipStatePrefix(keyReader.reset(bytes, entry.getKeyOffset(), entry.getKeyLength()));
+        int keyOffset = keyReader.getPosition();
+        CollectionView view = getView(shard, Arrays.copyOfRange(bytes, entry.getKeyOffset(), keyOffset));
+        if (!view.hasRecentWrites()) {
+            writtenViews.add(view);
+        }
+        loadedBytes -= view.getByteCount();
+        view.recordWrite(
+                Arrays.copyOfRange(bytes, keyOffset, entry.getCellOffset()), Cell.copyCell(bytes, entry), epoch);
+        view.trimEntries(getMaxViewBytes());
+        loadedBytes += view.getByteCount();
+        finishChange(view);
+    }
+
+    private void finishChange(CollectionView changedView) {
+        if (changedView.changeListener != null) {
+            changedView.changeListener.run();
+        }
+        while (loadedBytes > budgetBytes && !loadedViews.isEmpty()) {
+            CollectionView view = loadedViews.iterator().next();
+            loadedViews.remove(view);
+            changeView(view, () -> view.resetRange(null));
+            removeIfUnused(view);
+        }
+    }
+
+    private void removeIfUnused(CollectionView view) {
+        if (!view.isLoaded() && !view.hasRecentWrites()) {
+            views.remove(new ViewId(view.shard, ByteBuffer.wrap(view.prefix)));
+        }
+    }
+
+    private long getMaxViewBytes() {
+        return budgetBytes / 2;
+    }
+}

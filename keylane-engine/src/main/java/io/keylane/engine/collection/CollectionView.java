@@ -1,0 +1,143 @@
+package io.keylane.engine.collection;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.protocol.format.EntryCursor;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a task knows of one collection: the entries whose storage keys share a prefix. All keys here are without it.
+ *
+ * <p>Thread ownership: the task's loop.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>{@code entries} is the current content of the loaded range, apart from expired entries.
+ *   <li>{@code recentWrites} has each write after the floor of the outstanding scan and of any later scan.
+ *   <li>The loaded range does not change while a scan is outstanding, so its page is adjacent.
+ * </ul>
+ */
+public final class CollectionView {
+    static final byte[] FIRST_KEY = {};
+
+    /** The heap size of a view with its maps and its position in the cache. */
+    private static final int VIEW_OVERHEAD_BYTES = 320;
+
+    /** The heap size of a tree node, a cell and two array headers. */
+    private static final int ENTRY_OVERHEAD_BYTES = 104;
+
+    private record Write(@Nullable Cell cell, long epoch) {}
+
+    final int shard;
+    final byte[] prefix;
+    final TreeMap<byte[], Cell> entries = new TreeMap<>(Arrays::compareUnsigned);
+
+    boolean isScanning;
+
+    /** The size of the last scan. It doubles while a reader goes through the collection. */
+    int scanEntryCount;
+
+    /** Runs when the outstanding scan has returned. Only the invocation that owns the key waits. */
+    @Nullable
+    Runnable scanListener;
+
+    /** Runs after each change. A view that has one is never unloaded. */
+    @Nullable
+    Runnable changeListener;
+
+    private final TreeMap<byte[], Write> recentWrites = new TreeMap<>(Arrays::compareUnsigned);
+
+    /** Null if nothing is loaded. */
+    private byte @Nullable [] fromKey;
+
+    /** The key after the loaded range; null if the range reaches the end of the collection. */
+    private byte @Nullable [] toKey;
+
+    private long entryBytes;
+
+    CollectionView(int shard, byte[] prefix) {
+        this.shard = shard;
+        this.prefix = prefix;
+    }
+
+    boolean isLoaded() {
+        return fromKey != null;
+    }
+
+    /** Returns whether {@code key} is in the loaded range, or at its end. */
+    boolean reachesKey(byte[] key) {
+        return fromKey != null
+                && Arrays.compareUnsigned(fromKey, key) <= 0
+                && (toKey == null || Arrays.compareUnsigned(key, toKey) <= 0);
+    }
+
+    byte @Nullable [] getToKey() {
+        return toKey;
+    }
+
+    long getByteCount() {
+        return fromKey == null ? 0 : VIEW_OVERHEAD_BYTES + prefix.length + entryBytes;
+    }
+
+    /** Makes the loaded range empty at {@code key}, or unloads the view if it is null. */
+    void resetRange(byte @Nullable [] key) {
+        entries.clear();
+        entryBytes = 0;
+        fromKey = key;
+        toKey = key;
+    }
+
+    /** Extends the loaded range by a scan page. */
+    void addPage(byte[] page, boolean isLast) {
+        byte[] pageFromKey = Objects.requireNonNull(toKey);
+        byte[] key = pageFromKey;
+        EntryCursor cursor = new EntryCursor();
+        for (ByteReader reader = new ByteReader(page); reader.getRemainingBytes() > 0; ) {
+            cursor.readEntry(reader);
+            key = Arrays.copyOfRange(page, cursor.getKeyOffset() + prefix.length, cursor.getCellOffset());
+            setEntry(key, Cell.copyCell(page, cursor));
+        }
+        // Appending a zero byte gives the next possible key.
+        toKey = isLast ? null : Arrays.copyOf(key, key.length + 1);
+        (toKey == null ? recentWrites.tailMap(pageFromKey) : recentWrites.subMap(pageFromKey, toKey))
+                .forEach((writtenKey, write) -> setEntry(writtenKey, write.cell()));
+    }
+
+    void recordWrite(byte[] key, @Nullable Cell cell, long epoch) {
+        recentWrites.put(key, new Write(cell, epoch));
+        if (reachesKey(key) && !Arrays.equals(key, toKey)) {
+            setEntry(key, cell);
+        }
+    }
+
+    /** Forgets the writes that each later scan includes. */
+    void releaseWrites(long floorEpoch) {
+        if (!isScanning) {
+            recentWrites.values().removeIf(write -> write.epoch() <= floorEpoch);
+        }
+    }
+
+    boolean hasRecentWrites() {
+        return !recentWrites.isEmpty();
+    }
+
+    /** Unloads the last entries, except for the first one. */
+    void trimEntries(long maxBytes) {
+        while (!isScanning && entryBytes > maxBytes && entries.size() > 1) {
+            toKey = entries.lastKey();
+            setEntry(toKey, null);
+        }
+    }
+
+    void setEntry(byte[] key, @Nullable Cell cell) {
+        Cell oldCell = cell == null ? entries.remove(key) : entries.put(key, cell);
+        entryBytes += getByteCount(key, cell) - getByteCount(key, oldCell);
+    }
+
+    private static int getByteCount(byte[] key, @Nullable Cell cell) {
+        return cell == null ? 0 : ENTRY_OVERHEAD_BYTES + key.length + cell.value().length;
+    }
+}

@@ -1,0 +1,85 @@
+package io.keylane.engine.collection;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Visits the live entries of a collection in order, over as many scans as that takes. The collection must not change
+ * meanwhile, so the caller must own its key.
+ */
+public final class RangeReader {
+    /** Receives entries. */
+    public interface Visitor {
+        /** Returns how many more entries it needs. It must not call the {@link CollectionCache}. */
+        int visitEntry(byte[] key, Cell cell);
+    }
+
+    private final CollectionCache cache;
+    private final int shard;
+    private final byte[] prefix;
+    private final Visitor visitor;
+    private byte[] nextKey;
+    private int neededCount;
+
+    public RangeReader(
+            CollectionCache cache, int shard, byte[] prefix, byte[] fromKey, int neededCount, Visitor visitor) {
+        this.cache = cache;
+        this.shard = shard;
+        this.prefix = prefix;
+        this.nextKey = fromKey;
+        this.neededCount = neededCount;
+        this.visitor = visitor;
+    }
+
+    /** Returns true if the visit is complete. Otherwise {@code onComplete} runs later, once it is. */
+    public boolean readEntries(long watermark, Runnable onComplete) {
+        if (neededCount == 0) {
+            return true;
+        }
+        CollectionView view = cache.getView(shard, prefix);
+        if (view.reachesKey(nextKey)) {
+            visitLoadedEntries(view, watermark);
+        }
+        if (neededCount == 0) {
+            if (!view.isScanning) {
+                cache.markUsed(view);
+            }
+            return true;
+        }
+        view.scanListener = () -> {
+            if (readEntries(watermark, onComplete)) {
+                onComplete.run();
+            }
+        };
+        if (!view.isScanning) {
+            // Most collections fit into a first page, after which no read of them needs storage.
+            cache.startScan(view, view.isLoaded() ? nextKey : CollectionView.FIRST_KEY, neededCount);
+        }
+        return false;
+    }
+
+    private void visitLoadedEntries(CollectionView view, long watermark) {
+        List<byte[]> expiredKeys = new ArrayList<>();
+        for (Map.Entry<byte[], Cell> entry : view.entries.tailMap(nextKey).entrySet()) {
+            if (!entry.getValue().isLive(watermark)) {
+                expiredKeys.add(entry.getKey());
+                continue;
+            }
+            neededCount = visitor.visitEntry(entry.getKey(), entry.getValue());
+            if (neededCount == 0) {
+                break;
+            }
+        }
+        // The watermark of a key never decreases, so no later read needs these entries.
+        if (!expiredKeys.isEmpty()) {
+            cache.changeView(view, () -> expiredKeys.forEach(key -> view.setEntry(key, null)));
+        }
+        byte[] toKey = view.getToKey();
+        if (toKey == null) {
+            neededCount = 0;
+        } else {
+            nextKey = toKey;
+        }
+    }
+}

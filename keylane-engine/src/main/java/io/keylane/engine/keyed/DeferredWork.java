@@ -1,0 +1,133 @@
+package io.keylane.engine.keyed;
+
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyContext;
+import io.keylane.api.state.AggregatingState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests of one invocation that need its key: pages, external calls, additions to aggregates and clearing. It
+ * takes the position of the invocation's next callback, completes them, and then runs that callback. So the executor
+ * sees only callbacks and outstanding reads, and an invocation without such requests has no instance.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+final class DeferredWork implements Callback<Object> {
+    private final Invocation invocation;
+    private final StateLoader loader;
+    private final FunctionServices services;
+    private final List<PageRead<?, ?>> pageReads = new ArrayList<>(1);
+    private final List<PendingCall<?, ?>> unstartedCalls = new ArrayList<>(0);
+    private final List<PendingAggregate<?, ?, ?>> aggregates = new ArrayList<>(0);
+    private final List<PendingClear> clears = new ArrayList<>(0);
+    private int completePageCount;
+    private @Nullable Callback<Object> nextCallback;
+
+    DeferredWork(Invocation invocation, StateLoader loader, FunctionServices services) {
+        this.invocation = invocation;
+        this.loader = loader;
+        this.services = services;
+    }
+
+    void addPageRead(PageRead<?, ?> read) {
+        pageReads.add(read);
+    }
+
+    void addCall(PendingCall<?, ?> call) {
+        unstartedCalls.add(call);
+    }
+
+    void addClear(PendingClear clear) {
+        clears.add(clear);
+    }
+
+    void addAggregate(PendingAggregate<?, ?, ?> aggregate) {
+        aggregates.add(aggregate);
+    }
+
+    @SuppressWarnings("unchecked") // An aggregate has the type arguments of its state.
+    <I, A, R> @Nullable PendingAggregate<I, A, R> findAggregate(AggregatingState<I, A, R> state) {
+        for (PendingAggregate<?, ?, ?> aggregate : aggregates) {
+            if (aggregate.getState() == state) {
+                return (PendingAggregate<I, A, R>) aggregate;
+            }
+        }
+        return null;
+    }
+
+    void discardAggregate(AggregatingState<?, ?, ?> state) {
+        aggregates.remove(findAggregate(state));
+    }
+
+    /** Must be called after the body and after each callback. */
+    void interceptCallback() {
+        boolean hasWork = !pageReads.isEmpty()
+                || !unstartedCalls.isEmpty()
+                || !aggregates.isEmpty()
+                || (invocation.callback == null && !clears.isEmpty());
+        if (hasWork && invocation.callback != this) {
+            nextCallback = invocation.callback;
+            invocation.callback = this;
+        }
+    }
+
+    @Override
+    public void run(KeyContext<Object> keyContext) {
+        if (invocation.isShadow && (nextCallback == null || !pageReads.isEmpty() || !unstartedCalls.isEmpty())) {
+            // A shadow does not own its key, so it ends here.
+            invocation.deferredWork = null;
+            return;
+        }
+        CallbackContext context = (CallbackContext) keyContext;
+        startCalls();
+        if (completePageReads() && invocation.outstandingReadCount == 0) {
+            aggregates.forEach(aggregate -> aggregate.writeAccumulator(context));
+            aggregates.clear();
+            if (nextCallback != null) {
+                nextCallback.run(context);
+                return;
+            }
+            if (completeClears(context.getWriteSet())) {
+                return;
+            }
+        }
+        invocation.callback = this;
+    }
+
+    private void startCalls() {
+        for (PendingCall<?, ?> call : unstartedCalls) {
+            invocation.outstandingReadCount++;
+            call.startCall(services.calls, this::finishWait);
+        }
+        unstartedCalls.clear();
+    }
+
+    private boolean completePageReads() {
+        for (; completePageCount < pageReads.size(); completePageCount++) {
+            if (!pageReads.get(completePageCount).readEntries(invocation.watermark, this::finishWait)) {
+                invocation.outstandingReadCount++;
+                return false;
+            }
+        }
+        pageReads.clear();
+        completePageCount = 0;
+        return true;
+    }
+
+    private boolean completeClears(WriteSet writeSet) {
+        while (!clears.isEmpty()) {
+            if (!clears.get(clears.size() - 1).writeDeletes(writeSet, invocation.watermark, this::finishWait)) {
+                invocation.outstandingReadCount++;
+                return false;
+            }
+            clears.remove(clears.size() - 1);
+        }
+        return true;
+    }
+
+    private void finishWait() {
+        loader.finishWait(invocation);
+    }
+}

@@ -1,0 +1,124 @@
+package io.keylane.engine.keyed;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.Serializer;
+import io.keylane.api.state.CollectionFuture;
+import io.keylane.api.state.CollectionState;
+import io.keylane.api.state.Page;
+import io.keylane.api.state.PageRequest;
+import io.keylane.engine.collection.Cell;
+import io.keylane.engine.collection.CollectionCache;
+import io.keylane.engine.collection.RangeReader;
+import io.keylane.protocol.format.EntryCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A requested page. It is the stored entries once the invocation owns its key, under its writes before the request. */
+final class PageRead<V, E> implements CollectionFuture<Page<E>> {
+    private final Invocation invocation;
+    private final StateLoader loader;
+    private final CollectionState<V, E> state;
+    private final Serializer<V> serializer;
+    private final PageRequest<E> request;
+
+    /** One more than the page holds, which shows whether it is the last. */
+    private final int neededCount;
+
+    /** A null cell is a delete. */
+    private final TreeMap<byte[], @Nullable Cell> ownWrites = new TreeMap<>(Arrays::compareUnsigned);
+
+    private final List<Map.Entry<byte[], Cell>> entries = new ArrayList<>();
+    private final RangeReader storedEntries;
+    private boolean isComplete;
+
+    /** Starts to prefetch. {@code writeSet} is null in a function's body. */
+    PageRead(
+            Invocation invocation,
+            StateLoader loader,
+            CollectionCache collections,
+            CollectionState<V, E> state,
+            PageRequest<E> request,
+            byte[] prefix,
+            @Nullable WriteSet writeSet) {
+        this.invocation = invocation;
+        this.loader = loader;
+        this.state = state;
+        this.request = request;
+        serializer = invocation.key.operator.getValueSerializer(state);
+        neededCount = (int) Math.min(Integer.MAX_VALUE, request.maxElementCount() + 1L);
+        boolean isCleared = writeSet != null && writeSet.isCleared(prefix);
+        int shard = invocation.key.shard;
+        storedEntries = new RangeReader(
+                collections, shard, prefix, request.fromKey(), isCleared ? 0 : neededCount, this::addStoredEntry);
+        if (!isCleared) {
+            collections.prefetchEntries(shard, prefix, neededCount);
+        }
+        if (writeSet != null) {
+            copyOwnWrites(writeSet, prefix);
+        }
+    }
+
+    /** Continues as {@link RangeReader#readEntries} does. It must be called until it returns true. */
+    boolean readEntries(long watermark, Runnable onComplete) {
+        if (!storedEntries.readEntries(watermark, onComplete)) {
+            return false;
+        }
+        if (!ownWrites.isEmpty()) {
+            ownWrites.forEach((key, cell) -> {
+                if (cell != null) {
+                    entries.add(Map.entry(key, cell));
+                }
+            });
+            entries.sort(Map.Entry.comparingByKey(Arrays::compareUnsigned));
+        }
+        isComplete = true;
+        return true;
+    }
+
+    @Override
+    public Page<E> get() {
+        if (!isComplete || !loader.isRunning(invocation)) {
+            throw StateRead.createEarlyAccessException();
+        }
+        int elementCount = Math.min(entries.size(), request.maxElementCount());
+        List<E> elements = new ArrayList<>(elementCount);
+        for (Map.Entry<byte[], Cell> entry : entries.subList(0, elementCount)) {
+            elements.add(state.createElement(
+                    new ByteReader(entry.getKey()),
+                    serializer.fromBytes(entry.getValue().value())));
+        }
+        return new Page<>(
+                elements,
+                entries.size() > elementCount
+                        ? request.continueAfter(entries.get(elementCount - 1).getKey())
+                        : null);
+    }
+
+    private int addStoredEntry(byte[] key, Cell cell) {
+        if (!ownWrites.containsKey(key)) {
+            entries.add(Map.entry(key, cell));
+        }
+        return neededCount - entries.size();
+    }
+
+    /** Writes after the last needed entry cannot change the page. */
+    private void copyOwnWrites(WriteSet writeSet, byte[] prefix) {
+        int liveCount = 0;
+        EntryCursor cursor = new EntryCursor();
+        for (Map.Entry<byte[], byte[]> write :
+                writeSet.findCells(prefix, request.fromKey()).entrySet()) {
+            cursor.readCell(new ByteReader(write.getValue()));
+            boolean isLive = cursor.isLive(invocation.watermark);
+            ownWrites.put(
+                    Arrays.copyOfRange(write.getKey(), prefix.length, write.getKey().length),
+                    isLive ? Cell.copyCell(write.getValue(), cursor) : null);
+            if (isLive && ++liveCount == neededCount) {
+                return;
+            }
+        }
+    }
+}

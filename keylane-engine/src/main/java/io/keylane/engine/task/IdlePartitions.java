@@ -1,0 +1,102 @@
+package io.keylane.engine.task;
+
+import io.keylane.protocol.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the source partitions that have had no record for their idle timeout. Its clock stops while the task refuses to
+ * read, and a pause of the process counts as at most one check interval.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+final class IdlePartitions {
+    private static final int CHECKS_PER_TIMEOUT = 8;
+
+    /** The activity of one partition. */
+    static final class Activity {
+        private final LongSupplier offset;
+        private final long timeoutNanos;
+        private long checkedOffset;
+        private long activeNanos;
+        private boolean hasTimedOut;
+
+        private Activity(LongSupplier offset, long timeoutNanos) {
+            this.offset = offset;
+            this.timeoutNanos = timeoutNanos;
+            checkedOffset = offset.getAsLong();
+        }
+
+        /** A record ends the idleness at once, so the watermark that follows it never ignores its partition. */
+        boolean isIdle() {
+            return hasTimedOut && offset.getAsLong() == checkedOffset;
+        }
+    }
+
+    private final EventLoop loop;
+    private final List<Activity> partitions = new ArrayList<>();
+    private long intervalNanos = Long.MAX_VALUE;
+
+    /** The time for which the task was ready to read. */
+    private long readyNanos;
+
+    private long lastUpdateNanos;
+    private boolean isBackpressured;
+    private EventLoop.@Nullable ScheduledAction nextCheck;
+
+    IdlePartitions(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    Activity addPartition(LongSupplier offset, Duration timeout) {
+        Activity activity = new Activity(offset, timeout.toNanos());
+        partitions.add(activity);
+        intervalNanos = Math.min(intervalNanos, timeout.toNanos() / CHECKS_PER_TIMEOUT);
+        return activity;
+    }
+
+    /** {@code onIdle} runs when a partition has become idle. */
+    void start(Runnable onIdle) {
+        if (!partitions.isEmpty()) {
+            lastUpdateNanos = loop.getNanos();
+            nextCheck = loop.schedule(intervalNanos, () -> checkPartitions(onIdle));
+        }
+    }
+
+    void setBackpressured(boolean backpressured) {
+        if (backpressured != isBackpressured && !partitions.isEmpty()) {
+            updateClock();
+            isBackpressured = backpressured;
+        }
+    }
+
+    void close() {
+        if (nextCheck != null) {
+            nextCheck.cancel();
+        }
+    }
+
+    private void updateClock() {
+        long nowNanos = loop.getNanos();
+        readyNanos += isBackpressured ? 0 : Math.min(nowNanos - lastUpdateNanos, intervalNanos);
+        lastUpdateNanos = nowNanos;
+    }
+
+    private void checkPartitions(Runnable onIdle) {
+        updateClock();
+        for (Activity partition : partitions) {
+            if (partition.offset.getAsLong() != partition.checkedOffset) {
+                partition.checkedOffset = partition.offset.getAsLong();
+                partition.activeNanos = readyNanos;
+                partition.hasTimedOut = false;
+            } else if (!partition.hasTimedOut && readyNanos - partition.activeNanos >= partition.timeoutNanos) {
+                partition.hasTimedOut = true;
+                onIdle.run();
+            }
+        }
+        start(onIdle);
+    }
+}

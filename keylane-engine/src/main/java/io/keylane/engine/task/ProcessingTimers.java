@@ -1,0 +1,157 @@
+package io.keylane.engine.task;
+
+import io.keylane.api.function.Timer;
+import io.keylane.engine.collection.StoredQueue;
+import io.keylane.engine.keyed.FunctionServices;
+import io.keylane.engine.keyed.KeyedExecutor;
+import io.keylane.engine.timer.TimerService;
+import io.keylane.protocol.format.StorageKeys;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the processing-time timers that are due to the executor. Each joins its key's queue like a record of the open
+ * epoch, and fires only if its entry still exists when it owns the key. The entry is removed with the timer's other
+ * effects, so a checkpoint holds either the timer or those effects.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+final class ProcessingTimers {
+    /** Bounds the effect of a change of the wall clock. */
+    private static final long MAX_SLEEP_MILLIS = 1000;
+
+    private record ShardQueue(int shard, StoredQueue timers) {}
+
+    private final EventLoop loop;
+    private final int[] shards;
+    private final FunctionServices services;
+    private final TimerService eventTimers;
+    private final KeyedExecutor executor;
+    private final TimerAdmission admission;
+    private final Runnable onDue;
+    private final ArrayDeque<ShardQueue> queues = new ArrayDeque<>();
+
+    /** The earliest timer when the queues were last examined. */
+    private long nextTimeMillis = Long.MAX_VALUE;
+
+    private boolean hasChanged;
+    private boolean isFinished;
+    private long wakeUpTimeMillis = Long.MAX_VALUE;
+    private EventLoop.@Nullable ScheduledAction wakeUp;
+
+    ProcessingTimers(
+            EventLoop loop,
+            int[] shards,
+            FunctionServices services,
+            TimerService eventTimers,
+            KeyedExecutor executor,
+            TimerAdmission admission,
+            Runnable onDue) {
+        this.loop = loop;
+        this.shards = shards;
+        this.services = services;
+        this.eventTimers = eventTimers;
+        this.executor = executor;
+        this.admission = admission;
+        this.onDue = onDue;
+    }
+
+    void startLoading(long budgetBytes) {
+        for (int shard : shards) {
+            queues.add(new ShardQueue(
+                    shard,
+                    new StoredQueue(
+                            services.getCollections(),
+                            shard,
+                            StorageKeys.getProcessingTimerPrefix(),
+                            budgetBytes / shards.length,
+                            () -> {
+                                hasChanged = true;
+                                onDue.run();
+                            })));
+        }
+    }
+
+    /** Returns whether {@link #admitDueTimers} has yet to see a change. */
+    boolean hasChanged() {
+        return hasChanged;
+    }
+
+    /**
+     * Raises the input watermark of the event-time timers. After the end of bounded input, it stays 1 ms lower until all
+     * processing-time timers have fired, because the final watermark tells the coordinators that the task has finished.
+     */
+    void raiseInputWatermark(long watermark) {
+        if (watermark >= Timer.END_OF_INPUT_MILLIS) {
+            services.endInput();
+        }
+        eventTimers.raiseInputWatermark(Math.min(watermark, FunctionServices.FINAL_WATERMARK));
+    }
+
+    /** Returns true once, when it has passed on the final watermark. */
+    boolean finishInput() {
+        if (isFinished
+                || !isFiringEarly()
+                || !executor.isDrained()
+                || !queues.stream().allMatch(queue -> queue.timers().isExhausted())) {
+            return false;
+        }
+        isFinished = true;
+        eventTimers.raiseInputWatermark(Timer.END_OF_INPUT_MILLIS);
+        return true;
+    }
+
+    void admitDueTimers() {
+        boolean isFiringEarly = isFiringEarly();
+        if (!hasChanged && nextTimeMillis == Long.MAX_VALUE && !isFiringEarly) {
+            return;
+        }
+        long nowMillis = isFiringEarly ? Long.MAX_VALUE : services.getProcessingTime();
+        if (hasChanged || nextTimeMillis <= nowMillis) {
+            hasChanged = false;
+            nextTimeMillis = Long.MAX_VALUE;
+            // Rotating shares the quota among the shards.
+            queues.addLast(queues.removeFirst());
+            for (ShardQueue queue : queues) {
+                nextTimeMillis = Math.min(nextTimeMillis, admitDueTimers(queue, nowMillis));
+            }
+        }
+        if (nextTimeMillis > nowMillis && nextTimeMillis < wakeUpTimeMillis) {
+            scheduleWakeUp(nowMillis);
+        }
+    }
+
+    private boolean isFiringEarly() {
+        return services.isInputEnded() && eventTimers.getCursor().watermark() >= FunctionServices.FINAL_WATERMARK;
+    }
+
+    /** Returns the time of the first loaded timer that remains. */
+    private long admitDueTimers(ShardQueue queue, long nowMillis) {
+        for (byte[] key = queue.timers().peekKey();
+                key != null;
+                key = queue.timers().peekKey()) {
+            byte[] timerKey = StorageKeys.concatenate(StorageKeys.getProcessingTimerPrefix(), key);
+            long timeMillis = StorageKeys.decodeKey(timerKey).timeMillis();
+            if (timeMillis > nowMillis || !admission.canAcceptTimer()) {
+                return timeMillis;
+            }
+            queue.timers().takeKey(key);
+            admission.acceptTimer(queue.shard(), timerKey);
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private void scheduleWakeUp(long nowMillis) {
+        if (wakeUp != null) {
+            wakeUp.cancel();
+        }
+        wakeUpTimeMillis = nextTimeMillis;
+        long delayMillis = Math.min(nextTimeMillis, nowMillis + MAX_SLEEP_MILLIS) - nowMillis;
+        wakeUp = loop.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), () -> {
+            wakeUpTimeMillis = Long.MAX_VALUE;
+            onDue.run();
+        });
+    }
+}

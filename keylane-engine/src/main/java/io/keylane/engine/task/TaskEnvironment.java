@@ -1,0 +1,11 @@
+package io.keylane.engine.task;
+
+import java.util.function.LongSupplier;
+
+/**
+ * What a task's functions use outside the cluster.
+ *
+ * @param wallClockMillis the source of processing time
+ * @param isWarmUp whether the task's effects are discarded, so that it must not call external services
+ */
+public record TaskEnvironment(LongSupplier wallClockMillis, boolean isWarmUp) {}
