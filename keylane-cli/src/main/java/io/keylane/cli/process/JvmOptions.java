@@ -16,6 +16,9 @@ final class JvmOptions {
     /** Eight local nodes then use at most a tenth of the memory for their young generations. */
     private static final int MEMORY_PER_YOUNG_GENERATION = 48;
 
+    private static final long STORAGE_YOUNG_MEBIBYTES = 256;
+    private static final long WORKER_YOUNG_MEBIBYTES = 1024;
+
     private JvmOptions() {}
 
     /** Returns the options that every process needs. */
@@ -24,6 +27,8 @@ final class JvmOptions {
                 "-XX:+ExitOnOutOfMemoryError",
                 // Avoids full collections while classes are loaded.
                 "-XX:MetaspaceSize=128m",
+                // Sampled buffers would record stack traces.
+                "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED"));
         if (Runtime.version().feature() >= FIRST_JDK_WITH_UNSAFE_WARNING) {
             options.add("--sun-misc-unsafe-memory-access=allow");
@@ -59,9 +64,10 @@ final class JvmOptions {
                 Math.min(MAX_COLLECTOR_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
         List<String> options = new ArrayList<>(
                 role == Role.STORAGE
-                        // Flushes keep replacing old objects, and a full collection takes 200 ms
-                        // (journal/storage-cpu.md).
-                        ? List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30")
+                        // Flushes keep replacing old objects, and a full collection takes 200 ms. What survives two
+                        // young
+                        // collections belongs to a memtable or a run (journal/storage-cpu.md).
+                        ? List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30", "-XX:MaxTenuringThreshold=1")
                         : List.of("-XX:+UseParallelGC"));
         options.addAll(List.of("-XX:ParallelGCThreads=" + threadCount, "-XX:+UseTransparentHugePages"));
         return options;
@@ -71,23 +77,25 @@ final class JvmOptions {
         return switch (role) {
             case COORDINATOR -> List.of("-Xms128m", "-Xmx1g", "-Xmn48m");
             // Beside the cache: staged segments, repair pages and responses.
-            // G1 needs free regions during its marking, and sizes the young generation for its pause target.
+            // G1 needs free regions during its marking. With a fixed young generation, it also keeps reusing the same
+            // regions: the first access to a page can take longer than the rest of a pause.
             case STORAGE ->
-                sizeHeap(configuration.get(StorageRole.CACHE) * 5 / 4 + 640 * MEBIBYTE).stream()
-                        .filter(option -> !option.startsWith("-Xmn"))
-                        .toList();
+                sizeHeap(configuration.get(StorageRole.CACHE) * 5 / 4 + 768 * MEBIBYTE, STORAGE_YOUNG_MEBIBYTES);
             // Beside the cache: evicted entries until a full collection, pending records, segments and outboxes.
             case WORKER ->
-                sizeHeap(3 * configuration.get(WorkerConfiguration.STATE_CACHE)
-                        + (2L + configuration.get(WorkerConfiguration.TASKS)) * 192 * MEBIBYTE);
+                sizeHeap(
+                        3 * configuration.get(WorkerConfiguration.STATE_CACHE)
+                                + (2L + configuration.get(WorkerConfiguration.TASKS)) * 192 * MEBIBYTE,
+                        WORKER_YOUNG_MEBIBYTES);
         };
     }
 
     /** A fixed size avoids a full collection at each expansion. Pages that are never used do not become resident. */
-    private static List<String> sizeHeap(long oldGenerationBytes) {
+    private static List<String> sizeHeap(long oldGenerationBytes, long maxYoungMebibytes) {
         long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        long youngMebibytes = Math.max(64, Math.min(1024, memoryBytes / MEMORY_PER_YOUNG_GENERATION / MEBIBYTE));
+        long youngMebibytes =
+                Math.max(64, Math.min(maxYoungMebibytes, memoryBytes / MEMORY_PER_YOUNG_GENERATION / MEBIBYTE));
         long heapMebibytes = youngMebibytes + Math.min(oldGenerationBytes, memoryBytes / 4 * 3) / MEBIBYTE;
         return List.of("-Xms" + heapMebibytes + "m", "-Xmx" + heapMebibytes + "m", "-Xmn" + youngMebibytes + "m");
     }
