@@ -22,6 +22,11 @@ public final class CoordinatorRole implements NodeRole {
     }
 
     @Override
+    public boolean isOnDataPath() {
+        return false;
+    }
+
+    @Override
     public List<Setting<?>> getSettings() {
         return CoordinatorConfiguration.ALL;
     }

@@ -4,6 +4,7 @@ import io.keylane.node.security.ClusterCredentials;
 import io.keylane.node.security.TlsContexts;
 import io.keylane.protocol.NodeEndpoint;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ public final class ClientEnvironment extends NetworkEnvironment {
             ClusterCredentials credentials,
             @Nullable TlsContexts tls,
             Consumer<Throwable> failureHandler) {
-        super(name, credentials, tls, failureHandler);
+        super(name, credentials, tls, Duration.ZERO, failureHandler);
         endpoint = new NodeEndpoint(name, "", 0);
     }
 

@@ -10,6 +10,7 @@ import io.keylane.protocol.message.MessageCodec;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -29,9 +30,10 @@ abstract class NetworkEnvironment implements Environment, AutoCloseable {
             String nodeName,
             ClusterCredentials credentials,
             @Nullable TlsContexts tls,
+            Duration pollInterval,
             Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
-        mainLoop = new SocketLoop("main-loop", failureHandler);
+        mainLoop = new SocketLoop("main-loop", pollInterval, failureHandler);
         transport = new TcpTransport(nodeName, credentials, tls, mainLoop, TransportSettings.DEFAULTS);
         // Builds the serializers now, rather than on the main loop at the first connection.
         MessageCodec.getFingerprint();

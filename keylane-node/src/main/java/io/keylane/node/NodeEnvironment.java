@@ -5,6 +5,7 @@ import io.keylane.node.security.TlsContexts;
 import io.keylane.protocol.NodeEndpoint;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,9 @@ final class NodeEnvironment extends NetworkEnvironment {
             InetAddress bindAddress,
             ClusterCredentials credentials,
             @Nullable TlsContexts tls,
+            Duration pollInterval,
             Consumer<Throwable> failureHandler) {
-        super(configuredEndpoint.name(), credentials, tls, failureHandler);
+        super(configuredEndpoint.name(), credentials, tls, pollInterval, failureHandler);
         try {
             int port = getTransport().listen(new InetSocketAddress(bindAddress, configuredEndpoint.port()));
             endpoint = new NodeEndpoint(configuredEndpoint.name(), configuredEndpoint.host(), port);

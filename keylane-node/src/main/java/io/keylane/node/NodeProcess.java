@@ -64,7 +64,8 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
 
         resources.push(
                 DataDirectory.open(getDataDirectory(), credentials.getClusterId(), role.getName(), endpoint.name()));
-        environment = new NodeEnvironment(endpoint, bindAddress, credentials, tls, failureHandler);
+        Duration pollInterval = role.isOnDataPath() ? configuration.get(CommonSettings.POLL_INTERVAL) : Duration.ZERO;
+        environment = new NodeEnvironment(endpoint, bindAddress, credentials, tls, pollInterval, failureHandler);
         resources.push(environment);
         InetSocketAddress adminAddress =
                 new InetSocketAddress(bindAddress, configuration.get(CommonSettings.ADMIN_PORT));

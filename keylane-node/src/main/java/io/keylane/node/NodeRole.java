@@ -12,6 +12,11 @@ public interface NodeRole {
     /** Returns the settings that this role adds to the common ones. */
     List<Setting<?>> getSettings();
 
+    /** Returns whether the role's message rate grows with the input, so that {@code node.poll-interval} applies. */
+    default boolean isOnDataPath() {
+        return true;
+    }
+
     /**
      * Starts the role and returns what stops it. May block.
      *

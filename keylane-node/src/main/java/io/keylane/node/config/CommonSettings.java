@@ -5,6 +5,7 @@ import io.keylane.protocol.NodeEndpoint;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -37,6 +38,11 @@ public final class CommonSettings {
             SettingParsers.createIntParser(0, 65535));
     public static final Setting<String> ZONE = new Setting<>(
             "node.zone", "", "The node's failure domain, for the placement of replicas.", Function.identity());
+    public static final Setting<Duration> POLL_INTERVAL = new Setting<>(
+            "node.poll-interval",
+            "2ms",
+            "Under load, a worker or storage node sends and receives at this interval, which saves CPU time; 0ms is at once.",
+            SettingParsers.createDurationParser("0ms", "10ms"));
     public static final Setting<List<NodeEndpoint>> COORDINATORS = new Setting<>(
             "cluster.coordinators",
             null,
@@ -66,6 +72,7 @@ public final class CommonSettings {
             PORT,
             ADMIN_PORT,
             ZONE,
+            POLL_INTERVAL,
             COORDINATORS,
             SECURITY_DIRECTORY,
             TLS,

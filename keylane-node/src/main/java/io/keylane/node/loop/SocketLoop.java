@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -20,6 +21,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -48,11 +50,19 @@ public final class SocketLoop implements EventLoop, AutoCloseable {
 
     /** If an action throws, the loop drops all later ones and calls {@code failureHandler}. */
     public SocketLoop(String name, Consumer<Throwable> failureHandler) {
+        this(name, Duration.ZERO, failureHandler);
+    }
+
+    /** Under load, sockets and actions of other threads wait for up to {@code pollInterval}, unless that is zero. */
+    public SocketLoop(String name, Duration pollInterval, Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
+        IoHandlerFactory factory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         group = new MultiThreadIoEventLoopGroup(
                 1,
                 new DefaultThreadFactory(name, true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                pollInterval.isZero()
+                        ? factory
+                        : thread -> new ModeratedIoHandler(factory.newHandler(thread), pollInterval.toNanos()));
         executor = group.next();
     }
 
