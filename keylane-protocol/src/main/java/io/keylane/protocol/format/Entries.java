@@ -1,10 +1,15 @@
 package io.keylane.protocol.format;
 
+import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.state.State;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
- * Writes the entries of segments, scan pages and read results. {@link EntryCursor} reads them.
+ * Writes the entries of segments, scan pages and read results. {@link EntryCursor} reads them; the methods here that read
+ * are for loops over all entries of a node, and decode the common sizes without a branch.
  *
  * <pre>
  * entry: key length, key, cell
@@ -14,6 +19,10 @@ import io.keylane.api.state.State;
  * All numbers are variable-width. A list of entries is their concatenation; of two equal keys, the later one holds.
  */
 public final class Entries {
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
     private Entries() {}
 
     public static void writeKey(ByteWriter writer, byte[] key, int offset, int length) {
@@ -33,5 +42,70 @@ public final class Entries {
             writer.writeSignedVarLong(expiry);
         }
         writer.writeBytes(value, offset, length);
+    }
+
+    /** Returns the end of the entry at {@code offset}. Throws {@code MalformedBytesException} unless it is well-formed. */
+    public static int findEntryEnd(byte[] entries, int offset) {
+        int keyLength = entries[offset];
+        int cellOffset = offset + 1 + keyLength;
+        if (keyLength >= 0 && cellOffset < entries.length - Long.BYTES) {
+            int header = entries[cellOffset];
+            int expiryMask = ((header & 1) - 1) & (-header >> 31);
+            int expiryBytes = countVarLongBytes((long) LONG_VIEW.get(entries, cellOffset + 1)) & expiryMask;
+            int end = cellOffset + 1 + expiryBytes + (header - 1) / 2;
+            if ((header | (Long.BYTES - expiryBytes) | (entries.length - end)) >= 0) {
+                return end;
+            }
+        }
+        ByteReader reader = createReader(entries, offset);
+        new EntryCursor().readEntry(reader);
+        return reader.getPosition();
+    }
+
+    /** Requires a well-formed entry at {@code offset}. */
+    public static int getKeyLength(byte[] entries, int offset) {
+        return entries[offset] >= 0
+                ? entries[offset]
+                : createReader(entries, offset).readVarInt();
+    }
+
+    /** Requires a well-formed entry at {@code offset}. */
+    public static int getKeyOffset(byte[] entries, int offset) {
+        int position = offset;
+        while (entries[position] < 0) {
+            position++;
+        }
+        return position + 1;
+    }
+
+    /** Returns the expiry time of the well-formed cell at {@code offset}, or {@link State#NO_EXPIRY}. */
+    public static long readExpiry(byte[] cells, int offset) {
+        int header = cells[offset];
+        if (header == 0 || (header & 1) != 0) {
+            return State.NO_EXPIRY;
+        }
+        if (header > 0 && offset < cells.length - Long.BYTES) {
+            long word = (long) LONG_VIEW.get(cells, offset + 1);
+            long stopBits = ~word & CONTINUATION_BITS;
+            if (stopBits != 0) {
+                long bits = word & (stopBits ^ (stopBits - 1));
+                bits = (bits & 0x007f007f007f007fL) | (bits & 0x7f007f007f007f00L) >>> 1;
+                bits = (bits & 0x00003fff00003fffL) | (bits & 0x3fff00003fff0000L) >>> 2;
+                bits = (bits & 0x000000000fffffffL) | (bits & 0x0fffffff00000000L) >>> 4;
+                return (bits >>> 1) ^ -(bits & 1);
+            }
+        }
+        EntryCursor cursor = new EntryCursor();
+        cursor.readCell(createReader(cells, offset));
+        return cursor.getExpiry();
+    }
+
+    /** Returns the length of the number that starts {@code word}, or 9 if it is longer than the word. */
+    private static int countVarLongBytes(long word) {
+        return (Long.numberOfTrailingZeros(~word & CONTINUATION_BITS) >>> 3) + 1;
+    }
+
+    private static ByteReader createReader(byte[] bytes, int offset) {
+        return new ByteReader(bytes, offset, bytes.length - offset);
     }
 }

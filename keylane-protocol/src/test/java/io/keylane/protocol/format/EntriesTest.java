@@ -9,6 +9,7 @@ import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.state.State;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,5 +73,33 @@ class EntriesTest {
 
     private static byte[] copyRange(byte[] bytes, int offset, int length) {
         return Arrays.copyOfRange(bytes, offset, offset + length);
+    }
+
+    @Test
+    void findsEndAndExpiryOfEntriesOfAllWidths() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 5000; round++) {
+            int keyLength = random.nextInt(150);
+            int valueLength = random.nextInt(80);
+            long expiry = round % 3 == 0 ? State.NO_EXPIRY : random.nextLong() >> random.nextInt(Long.SIZE);
+            ByteWriter writer = new ByteWriter();
+            Entries.writeKey(writer, new byte[keyLength], 0, keyLength);
+            int cellOffset = writer.getSize();
+            if (round % 6 == 0) {
+                Entries.writeAbsentCell(writer);
+            } else {
+                Entries.writeCell(writer, new byte[valueLength], 0, valueLength, expiry);
+            }
+            int end = writer.getSize();
+            byte[] entries = Arrays.copyOf(writer.toByteArray(), end + random.nextInt(12));
+            Arrays.fill(entries, end, entries.length, (byte) -1);
+
+            assertThat(Entries.findEntryEnd(entries, 0)).isEqualTo(end);
+            assertThat(Entries.getKeyLength(entries, 0)).isEqualTo(keyLength);
+            assertThat(Entries.getKeyOffset(entries, 0)).isEqualTo(cellOffset - keyLength);
+            assertThat(Entries.readExpiry(entries, cellOffset)).isEqualTo(expiry);
+            assertThatThrownBy(() -> Entries.findEntryEnd(Arrays.copyOf(entries, end - 1), 0))
+                    .isInstanceOf(MalformedBytesException.class);
+        }
     }
 }

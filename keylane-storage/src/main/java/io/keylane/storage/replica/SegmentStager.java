@@ -1,9 +1,8 @@
 package io.keylane.storage.replica;
 
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.message.RepairMessage.SegmentBatch;
 import io.keylane.protocol.message.StorageMessage.Client;
 import io.keylane.protocol.message.StorageMessage.Segment;
@@ -237,14 +236,14 @@ public final class SegmentStager {
                     .formatted(checkpoint, request.client().attempt(), parent));
         }
         long entryCount = 0;
-        EntryCursor cursor = new EntryCursor();
+
         for (Segment segment : request.segments()) {
             if (segment.entries().length > Segment.MAX_ENTRIES_BYTES) {
                 throw new MalformedBytesException("entryBytes=%d of shard=%d must not exceed %d"
                         .formatted(segment.entries().length, segment.shard(), Segment.MAX_ENTRIES_BYTES));
             }
-            for (ByteReader reader = new ByteReader(segment.entries()); reader.getRemainingBytes() > 0; entryCount++) {
-                cursor.readEntry(reader);
+            for (int offset = 0; offset < segment.entries().length; entryCount++) {
+                offset = Entries.findEntryEnd(segment.entries(), offset);
             }
         }
         return entryCount;

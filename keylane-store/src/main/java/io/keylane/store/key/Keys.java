@@ -14,6 +14,10 @@ public final class Keys {
 
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+    private static final int OVERRUN_COPY_BYTES = 64;
+
+    private static final int CACHE_LINE_BYTES = 64;
+
     private Keys() {}
 
     /**
@@ -47,6 +51,31 @@ public final class Keys {
 
     static long readLong(byte[] array, int offset) {
         return (long) LONG_VIEW.get(array, offset);
+    }
+
+    /**
+     * Copies {@code length} bytes, and may overwrite the rest of 64 bytes in {@code target}. A copy of a fixed length has no
+     * mispredicted branches, which would take longer than a short copy.
+     */
+    public static void copyWithOverrun(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
+        int slack = Math.min(source.length - sourceOffset, target.length - targetOffset) - OVERRUN_COPY_BYTES;
+        if ((slack | (OVERRUN_COPY_BYTES - length)) >= 0) {
+            System.arraycopy(source, sourceOffset, target, targetOffset, OVERRUN_COPY_BYTES);
+        } else {
+            System.arraycopy(source, sourceOffset, target, targetOffset, length);
+        }
+    }
+
+    /**
+     * Loads {@code [start, end)} into the CPU cache. The loads are independent, so their misses overlap, unlike those of a
+     * parser or of stores. The caller must consume the result.
+     */
+    public static int prefetchRange(byte[] array, int start, int end) {
+        int sum = 0;
+        for (int offset = start; offset < end; offset += CACHE_LINE_BYTES) {
+            sum += array[offset];
+        }
+        return sum;
     }
 
     /** Keys are short, so this loop is faster than {@link Arrays#mismatch}. */

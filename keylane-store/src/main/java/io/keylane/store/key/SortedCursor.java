@@ -1,5 +1,7 @@
 package io.keylane.store.key;
 
+import io.keylane.protocol.format.Entries;
+
 /**
  * Iterates over entries with distinct keys in ascending order. It starts before its first entry. The current key and
  * cell are valid until the next {@link #advance}.
@@ -22,7 +24,9 @@ public abstract class SortedCursor {
     public abstract boolean advance();
 
     /** Returns the expiry time of the current cell, or {@code State.NO_EXPIRY}. */
-    public abstract long getExpiry();
+    public final long getExpiry() {
+        return Entries.readExpiry(cellArray, cellOffset);
+    }
 
     public final int compareKeyTo(byte[] key, int offset, int length) {
         return Keys.compareKeys(keyArray, keyOffset, keyLength, key, offset, length);

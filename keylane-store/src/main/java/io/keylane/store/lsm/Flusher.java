@@ -51,7 +51,7 @@ final class Flusher {
         }
         Shard shard = sealed.shard();
         Memtable memtable = sealed.memtable();
-        memtable.prefetchAllEntries();
+
         List<SortedCursor> sources = List.of(memtable.openCursor(Keys.EMPTY, Keys.EMPTY));
         Run run = merger.mergeSources(
                 shard, sources, shard.view.runs(), sealed.position().watermark());

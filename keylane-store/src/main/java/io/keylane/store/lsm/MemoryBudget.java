@@ -47,7 +47,7 @@ record MemoryBudget(long totalBytes) {
     }
 
     ChunkPool createChunkPool() {
-        long chunkBytes = Math.max(256, Math.min(32 << 10, totalBytes >> 15));
+        long chunkBytes = Math.max(256, Math.min(32 << 10, totalBytes >> 16));
         return new ChunkPool(Integer.highestOneBit((int) chunkBytes));
     }
 

@@ -22,8 +22,8 @@ final class Shard {
     @Nullable
     Memtable activeMemtable;
 
-    /** The size of the last sealed memtable, as a forecast for the next. */
-    Memtable.Size previousMemtableSize = Memtable.Size.ZERO;
+    /** The entry count of the last sealed memtable, as a forecast for the next. */
+    int previousEntryCount;
 
     /** The inputs of running compactions. */
     final Set<Run> compactingRuns = new HashSet<>();

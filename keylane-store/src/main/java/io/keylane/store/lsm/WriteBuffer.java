@@ -58,10 +58,13 @@ final class WriteBuffer {
         }
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += memtables[index].getMemoryBytes();
+            sum += memtables[index].prefetchIndexHeader();
         }
         for (int index = 0; index < count; index++) {
-            sum += memtables[index].prefetchAppendPosition();
+            sum += memtables[index].prefetchTails();
+        }
+        for (int index = 0; index < count; index++) {
+            sum += memtables[index].prefetchChunkHeaders();
         }
         prefetchSink = sum;
     }
@@ -103,7 +106,7 @@ final class WriteBuffer {
         if (memtable == null) {
             // After all shards were sealed together, their new indexes would not fit beside the unflushed memtables.
             boolean isFlushBehind = sealedBytes > getMaxBytes() / 16;
-            memtable = new Memtable(chunks, isFlushBehind ? Memtable.Size.ZERO : shard.previousMemtableSize);
+            memtable = new Memtable(chunks, isFlushBehind ? 0 : shard.previousEntryCount);
             shard.activeMemtable = memtable;
             shard.view = shard.view.addMemtable(memtable);
             activeShards.add(shard);
@@ -123,8 +126,8 @@ final class WriteBuffer {
     void sealMemtable(Shard shard, List<RunSnapshot> snapshots) {
         Memtable memtable = getActiveMemtable(shard);
         shard.activeMemtable = null;
-        shard.previousMemtableSize = memtable.getSize();
-        shard.isRarelyRead = CompactionPolicy.isRarelyRead(shard.readCount, shard.previousMemtableSize.entryCount());
+        shard.previousEntryCount = memtable.getEntryCount();
+        shard.isRarelyRead = CompactionPolicy.isRarelyRead(shard.readCount, shard.previousEntryCount);
         shard.readCount = 0;
         activeShards.remove(shard);
         activeBytes -= memtable.getMemoryBytes();

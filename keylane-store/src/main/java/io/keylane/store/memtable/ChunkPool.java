@@ -1,24 +1,37 @@
 package io.keylane.store.memtable;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** Recycles the arrays of memtables, which live too long for the young generation of the heap. Thread-safe. */
 public final class ChunkPool {
+    /** Each flush frees one table, and the shard's next memtable soon takes one. */
+    private static final int MAX_FREE_TABLE_COUNT = 32;
+
     private final int chunkBytes;
     private final Deque<byte[]> freeChunks = new ArrayDeque<>();
+    private final Deque<long[]> freeTables = new ArrayDeque<>();
+    private long freeBytes;
     private long maxFreeBytes;
 
-    /** {@code chunkBytes} is a power of two. */
+    /** {@code chunkBytes} is a power of two, at most 32 KiB. */
     public ChunkPool(int chunkBytes) {
         this.chunkBytes = chunkBytes;
     }
 
-    /** Sets the memory that unused chunks may take, and drops those beyond it. */
+    /** Sets the memory that unused arrays may take, and drops those beyond it. */
     public synchronized void limitFreeBytes(long newMaxFreeBytes) {
         maxFreeBytes = Math.max(0, newMaxFreeBytes);
-        while ((long) freeChunks.size() * chunkBytes > maxFreeBytes) {
-            freeChunks.pop();
+        dropExcessArrays();
+    }
+
+    private void dropExcessArrays() {
+        while (freeBytes > maxFreeBytes || freeTables.size() > MAX_FREE_TABLE_COUNT) {
+            boolean isTableNext = freeChunks.isEmpty() || freeTables.size() > MAX_FREE_TABLE_COUNT;
+            freeBytes -= isTableNext ? (long) Long.BYTES * freeTables.removeLast().length : freeChunks.pop().length;
         }
     }
 
@@ -27,12 +40,48 @@ public final class ChunkPool {
     }
 
     synchronized byte[] takeChunk() {
-        return freeChunks.isEmpty() ? new byte[chunkBytes] : freeChunks.pop();
+        if (freeChunks.isEmpty()) {
+            return new byte[chunkBytes];
+        }
+        freeBytes -= chunkBytes;
+        return freeChunks.pop();
     }
 
-    synchronized void returnChunk(byte[] chunk) {
-        if (chunk.length == chunkBytes && (freeChunks.size() + 1L) * chunkBytes <= maxFreeBytes) {
-            freeChunks.push(chunk);
+    synchronized void returnChunks(byte[][] chunks, int count) {
+        for (int index = 0; index < count; index++) {
+            if (chunks[index].length == chunkBytes) {
+                freeChunks.push(chunks[index]);
+                freeBytes += chunkBytes;
+            }
         }
+        dropExcessArrays();
+    }
+
+    /** Returns an array of zeros. */
+    long[] takeTable(int length) {
+        long[] table = removeFreeTable(length);
+        if (table == null) {
+            return new long[length];
+        }
+        Arrays.fill(table, 0);
+        return table;
+    }
+
+    private synchronized long @Nullable [] removeFreeTable(int length) {
+        for (Iterator<long[]> tables = freeTables.iterator(); tables.hasNext(); ) {
+            long[] table = tables.next();
+            if (table.length == length) {
+                tables.remove();
+                freeBytes -= (long) Long.BYTES * length;
+                return table;
+            }
+        }
+        return null;
+    }
+
+    synchronized void returnTable(long[] table) {
+        freeTables.push(table);
+        freeBytes += (long) Long.BYTES * table.length;
+        dropExcessArrays();
     }
 }

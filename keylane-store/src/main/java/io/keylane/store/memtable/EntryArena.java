@@ -1,58 +1,130 @@
 package io.keylane.store.memtable;
 
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.store.key.Keys;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Append-only memory for entries. An entry's address is its chunk index and offset. A large entry has its own chunk.
- * One thread appends; another may read an entry once its address has been safely published.
+ * Append-only memory for entries. Each partition has its own chunks, so that a sort finds its entries close together.
+ * An entry's address is its chunk index and offset, and grows within a partition. One thread appends; another may read
+ * an entry once its address has been safely published.
+ *
+ * <pre>
+ * chunk: partition, offset of the end (4 bytes each), entries
+ * entry: link (4 bytes), key length, cell length (2 bytes each), key, cell
+ * </pre>
+ *
+ * An entry that exceeds a pooled chunk fills an array of its own, and has its inverted key length instead of the two
+ * lengths. The link belongs to the {@link HashIndex}.
  */
 final class EntryArena {
+    static final int PARTITION_COUNT = 8;
+
+    /** The address of no entry. */
+    static final int ABSENT = 0;
+
+    private static final VarHandle INT_VIEW =
+            MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+    private static final VarHandle ADDRESS = MethodHandles.arrayElementVarHandle(int[].class);
+    private static final int CHUNK_HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int ENTRY_HEADER_BYTES = 2 * Integer.BYTES;
     private static final int CACHE_LINE_BYTES = 64;
+
+    private static final int NEW_CHUNK_PREFETCH_BYTES = 1024;
 
     private final ChunkPool pool;
     private final int offsetBits;
+
+    /** For each partition, the address of its last entry, and then the offset at which that entry ends. */
+    private final int[] tails = new int[2 * PARTITION_COUNT];
+
     private volatile byte[][] chunks = new byte[8][];
     private int chunkCount;
-    private int nextAddress;
-    private int remainingBytes;
     private long allocatedBytes;
+
+    /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
 
     EntryArena(ChunkPool pool) {
         this.pool = pool;
         offsetBits = Integer.numberOfTrailingZeros(pool.getChunkBytes());
     }
 
-    /** Copies consecutive entries that end at {@code endOffsets}, and adds their addresses to {@code descriptors}. */
-    void appendEntries(byte[] source, int[] endOffsets, int count, long[] descriptors) {
-        for (int index = 0, offset = 0; index < count; ) {
-            int length = endOffsets[index] - offset;
-            if (length > remainingBytes && length > pool.getChunkBytes() / 4) {
-                descriptors[index] += addChunk(Arrays.copyOfRange(source, offset, offset + length));
-                offset = endOffsets[index++];
-                continue;
-            }
-            if (length > remainingBytes) {
-                nextAddress = addChunk(pool.takeChunk());
-                remainingBytes = pool.getChunkBytes();
-            }
-            int start = offset;
-            for (; index < count && endOffsets[index] - start <= remainingBytes; offset = endOffsets[index++]) {
-                descriptors[index] += nextAddress + offset - start;
-            }
-            System.arraycopy(source, start, getChunk(nextAddress), getOffset(nextAddress), offset - start);
-            nextAddress += offset - start;
-            remainingBytes -= offset - start;
-        }
+    static int getPartition(int firstKeyByte) {
+        return Math.min(firstKeyByte & 0xff, PARTITION_COUNT - 1);
     }
 
-    private int addChunk(byte[] chunk) {
+    /** Copies a key and the cell that follows it in {@code source}, and returns their address. */
+    int appendEntry(byte[] source, int keyOffset, int keyLength, int cellLength, int link) {
+        int partition = keyLength == 0 ? 0 : getPartition(source[keyOffset]);
+        int entryBytes = ENTRY_HEADER_BYTES + keyLength + cellLength;
+        int lengths = keyLength << Short.SIZE | cellLength;
+        int chunkIndex = tails[2 * partition] >>> offsetBits;
+        int offset = tails[2 * partition + 1];
+        if (offset == 0 || offset + entryBytes > 1 << offsetBits) {
+            chunkIndex = startChunk(partition, entryBytes);
+            offset = CHUNK_HEADER_BYTES;
+            lengths = offset + entryBytes > 1 << offsetBits ? ~keyLength : lengths;
+        }
+        byte[] chunk = chunks[chunkIndex];
+        INT_VIEW.set(chunk, offset, link);
+        INT_VIEW.set(chunk, offset + Integer.BYTES, lengths);
+        Keys.copyWithOverrun(source, keyOffset, chunk, offset + ENTRY_HEADER_BYTES, keyLength + cellLength);
+        int address = chunkIndex << offsetBits | offset;
+        tails[2 * partition + 1] = offset + entryBytes;
+        ADDRESS.setRelease(tails, 2 * partition, address);
+        return address;
+    }
+
+    /** Ends the partition's current chunk, and returns the index of a new one. */
+    private int startChunk(int partition, int entryBytes) {
+        if (chunkCount > Integer.MAX_VALUE >>> offsetBits) {
+            throw new IllegalStateException("A memtable with chunkCount=%d has no free address".formatted(chunkCount));
+        }
+        if (tails[2 * partition] != ABSENT) {
+            INT_VIEW.set(getChunk(tails[2 * partition]), Integer.BYTES, tails[2 * partition + 1]);
+        }
+        int requiredBytes = CHUNK_HEADER_BYTES + entryBytes;
+        byte[] chunk = requiredBytes > pool.getChunkBytes() ? new byte[requiredBytes] : pool.takeChunk();
+        prefetchSink = Keys.prefetchRange(chunk, 0, Math.min(chunk.length, NEW_CHUNK_PREFETCH_BYTES));
+        INT_VIEW.set(chunk, 0, partition);
         byte[][] newChunks = chunkCount < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * chunkCount);
         newChunks[chunkCount] = chunk;
         chunks = newChunks;
         allocatedBytes += chunk.length;
-        return Math.multiplyExact(chunkCount++, pool.getChunkBytes());
+        return chunkCount++;
+    }
+
+    /** Returns the published address of the partition's last entry, or {@link #ABSENT}. */
+    int getLastAddress(int partition) {
+        return (int) ADDRESS.getAcquire(tails, 2 * partition);
+    }
+
+    /**
+     * Adds the addresses of the partition's entries in {@code (afterAddress, lastAddress]} in ascending order, and loads
+     * those entries into the CPU cache. The caller must consume the result.
+     */
+    long listAddresses(int partition, int afterAddress, int lastAddress, IntArrayList addresses) {
+        long sum = 0;
+        int lastIndex = lastAddress >>> offsetBits;
+        for (int index = afterAddress >>> offsetBits; index <= lastIndex; index++) {
+            byte[] chunk = chunks[index];
+            if ((int) INT_VIEW.get(chunk, 0) != partition) {
+                continue;
+            }
+            int baseAddress = index << offsetBits;
+            int offset = afterAddress > baseAddress ? getEndOffset(chunk, getOffset(afterAddress)) : CHUNK_HEADER_BYTES;
+            int end = index == lastIndex ? getOffset(lastAddress) + 1 : (int) INT_VIEW.get(chunk, Integer.BYTES);
+            sum += Keys.prefetchRange(chunk, offset, Math.min(end, 1 << offsetBits));
+            for (; offset < end; offset = getEndOffset(chunk, offset)) {
+                addresses.add(baseAddress | offset);
+            }
+        }
+        return sum;
     }
 
     byte[] getChunk(int address) {
@@ -63,77 +135,80 @@ final class EntryArena {
         return address & ((1 << offsetBits) - 1);
     }
 
-    /** Points {@code reader} at the entry. */
-    ByteReader openEntry(int address, ByteReader reader) {
-        byte[] chunk = getChunk(address);
-        int offset = getOffset(address);
-        return reader.reset(chunk, offset, chunk.length - offset);
+    static int getLink(byte[] chunk, int entryOffset) {
+        return (int) INT_VIEW.get(chunk, entryOffset);
+    }
+
+    static int getKeyOffset(int entryOffset) {
+        return entryOffset + ENTRY_HEADER_BYTES;
+    }
+
+    static int getKeyLength(byte[] chunk, int entryOffset) {
+        int lengths = (int) INT_VIEW.get(chunk, entryOffset + Integer.BYTES);
+        return lengths < 0 ? ~lengths : lengths >>> Short.SIZE;
+    }
+
+    /** Returns the offset at which the entry's cell ends. */
+    static int getEndOffset(byte[] chunk, int entryOffset) {
+        int lengths = (int) INT_VIEW.get(chunk, entryOffset + Integer.BYTES);
+        return lengths < 0 ? chunk.length : getKeyOffset(entryOffset) + (lengths >>> Short.SIZE) + (char) lengths;
     }
 
     /** Compares the key of the entry with the given key. */
     int compareKey(int address, byte[] key, int offset, int length) {
         byte[] chunk = getChunk(address);
         int entryOffset = getOffset(address);
-        int keyLength = readKeyLength(chunk, entryOffset);
-        return Keys.compareKeys(chunk, getKeyOffset(chunk, entryOffset), keyLength, key, offset, length);
+        return Keys.compareKeys(
+                chunk, getKeyOffset(entryOffset), getKeyLength(chunk, entryOffset), key, offset, length);
     }
 
     int compareEntries(int leftAddress, int rightAddress) {
         byte[] chunk = getChunk(rightAddress);
         int entryOffset = getOffset(rightAddress);
-        return compareKey(leftAddress, chunk, getKeyOffset(chunk, entryOffset), readKeyLength(chunk, entryOffset));
+        return compareKey(leftAddress, chunk, getKeyOffset(entryOffset), getKeyLength(chunk, entryOffset));
     }
 
     /** Returns the {@link Keys#readWord word} of the entry's key that starts at byte {@code depth}. */
     long readKeyWord(int address, int depth) {
         byte[] chunk = getChunk(address);
         int entryOffset = getOffset(address);
-        int keyOffset = getKeyOffset(chunk, entryOffset);
-        return Keys.readWord(chunk, keyOffset + depth, keyOffset + readKeyLength(chunk, entryOffset));
-    }
-
-    private static int readKeyLength(byte[] chunk, int entryOffset) {
-        int firstByte = chunk[entryOffset];
-        return firstByte >= 0 ? firstByte : new ByteReader(chunk, entryOffset, chunk.length - entryOffset).readVarInt();
-    }
-
-    private static int getKeyOffset(byte[] chunk, int entryOffset) {
-        int position = entryOffset;
-        while (chunk[position] < 0) {
-            position++;
-        }
-        return position + 1;
+        int keyOffset = getKeyOffset(entryOffset);
+        return Keys.readWord(chunk, keyOffset + depth, keyOffset + getKeyLength(chunk, entryOffset));
     }
 
     /** Loads the start of the entry into the CPU cache. The caller must consume the result. */
     long prefetchEntry(int address) {
         byte[] chunk = getChunk(address);
-        return (long) chunk[getOffset(address)]
-                + chunk[Math.min(chunk.length - 1, getOffset(address) + CACHE_LINE_BYTES)];
+        int offset = getOffset(address);
+        return (long) chunk[offset] + chunk[Math.min(chunk.length - 1, offset + CACHE_LINE_BYTES - 1)];
     }
 
-    /** The caller must consume the result. */
-    long prefetchAppendPosition() {
-        return remainingBytes == 0 ? 0 : prefetchEntry(nextAddress);
+    /** For the appending thread, which must consume the result. */
+    long prefetchTails() {
+        return (long) tails[0] + tails[tails.length - 1] + chunks.length;
     }
 
-    /** Loads the entries at {@code addresses[start..end)}. The caller must consume the result. */
-    long prefetchEntries(int[] addresses, int start, int end) {
+    /** For the appending thread, which must consume the result. */
+    long prefetchAppendPositions(int[] partitionBytes) {
         long sum = 0;
-        for (int index = start; index < end; index++) {
-            sum += prefetchEntry(addresses[index]);
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            if (partitionBytes[partition] > 0 && tails[2 * partition] != ABSENT) {
+                byte[] chunk = getChunk(tails[2 * partition]);
+                int offset = tails[2 * partition + 1];
+                sum += Keys.prefetchRange(
+                        chunk,
+                        offset,
+                        Math.min(chunk.length, offset + partitionBytes[partition] + 2 * CACHE_LINE_BYTES));
+            }
         }
         return sum;
     }
 
-    /** The caller must consume the result. */
-    long prefetchChunks() {
+    /** For the appending thread, which must consume the result. */
+    long prefetchChunkHeaders() {
         long sum = 0;
-        for (int index = 0; index < chunkCount; index++) {
-            byte[] chunk = chunks[index];
-            for (int offset = 0; offset < Math.min(chunk.length, pool.getChunkBytes()); offset += CACHE_LINE_BYTES) {
-                sum += chunk[offset];
-            }
+        for (int index = 0; index < tails.length; index += 2) {
+            sum += tails[index] == ABSENT ? 0 : getChunk(tails[index]).length;
         }
         return sum;
     }
@@ -144,8 +219,6 @@ final class EntryArena {
 
     /** No thread may use the arena afterwards. */
     void recycleChunks() {
-        for (int index = 0; index < chunkCount; index++) {
-            pool.returnChunk(chunks[index]);
-        }
+        pool.returnChunks(chunks, chunkCount);
     }
 }

@@ -1,93 +1,71 @@
 package io.keylane.store.memtable;
 
-import static io.keylane.store.memtable.AppendOrder.HASH_MASK;
-
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 
 /**
- * Maps the hash bits of a descriptor to the address of the newest entry that has them, by linear probing. It never
- * reads a key, so the entry may belong to another key. A slot holds the hash bits and the address plus one. One thread
- * writes, and any thread reads without a lock.
+ * The buckets of a chained hash table, whose links are in the entries. An insertion therefore neither probes nor reads
+ * a key. Each bucket also has a Bloom filter of its chain, so most lookups of absent keys read no entry.
+ *
+ * <pre>
+ * bucket: filter (32 bits), address of the newest entry (32 bits)
+ * </pre>
+ *
+ * One thread writes, and any thread reads without a lock.
  */
 final class HashIndex {
-    static final int ABSENT = -1;
+    private static final VarHandle BUCKET = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final long FILTER_MASK = -1L << Integer.SIZE;
+    private static final int MIN_BUCKET_COUNT = 8;
+    private static final int PLANNED_CHAIN_LENGTH = 3;
+    private static final int MAX_CHAIN_LENGTH = 4;
+    private static final int GROWTH_FACTOR = 4;
 
-    private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
+    private HashIndex() {}
 
-    private volatile long[] slots = new long[4];
-    private int hashCount;
+    /** Returns a power of two. */
+    static int planBucketCount(int entryCount) {
+        return Integer.highestOneBit(Math.max(MIN_BUCKET_COUNT, 2 * (entryCount / PLANNED_CHAIN_LENGTH)));
+    }
 
-    /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
-
-    /** Makes room for {@code additionalCount} more hashes. */
-    void ensureCapacity(int additionalCount) {
-        long[] oldSlots = slots;
-        int requiredLength = (hashCount + additionalCount) / 3 * 4 + 4;
-        if (requiredLength <= oldSlots.length) {
-            return;
+    /**
+     * Returns {@code buckets}, or a larger table if {@code entryCount} entries need one. Readers may be following the
+     * links, so they do not change: the new buckets share the chain of the bucket that they replace.
+     */
+    static long[] ensureCapacity(long[] buckets, int entryCount) {
+        if (entryCount / MAX_CHAIN_LENGTH <= buckets.length) {
+            return buckets;
         }
-        long[] newSlots = new long[Math.max(requiredLength, 2 * oldSlots.length)];
-        for (long slot : oldSlots) {
-            if (slot != 0) {
-                newSlots[findIndex(slot, newSlots)] = slot;
-            }
+        long[] newBuckets = new long[Math.max(GROWTH_FACTOR * buckets.length, planBucketCount(entryCount))];
+        for (int start = 0; start < newBuckets.length; start += buckets.length) {
+            System.arraycopy(buckets, 0, newBuckets, start, buckets.length);
         }
-        slots = newSlots;
+        return newBuckets;
     }
 
-    /** Adds the first {@code count} descriptors, which are newer than all earlier ones. */
-    void addEntries(long[] descriptors, int count) {
-        ensureCapacity(count);
-        long[] table = slots;
-        // These independent loads overlap their cache misses, which the insertions would take one after another.
-        long sum = 0;
-        for (int number = 0; number < count; number++) {
-            sum += table[getHomeIndex(descriptors[number], table)];
-        }
-        prefetchSink = sum;
-        for (int number = 0; number < count; number++) {
-            long descriptor = descriptors[number];
-            int index = findIndex(descriptor, table);
-            hashCount += table[index] == 0 ? 1 : 0;
-            SLOT.setRelease(table, index, (descriptor & HASH_MASK) | ((int) descriptor + 1L));
-        }
+    /** Returns the link for a new entry with {@code hash}. */
+    static int getChainHead(long[] buckets, long hash) {
+        return (int) buckets[getBucketIndex(buckets, hash)];
     }
 
-    /** Loads the first slot of {@code hash} into the CPU cache. The caller must consume the result. */
-    long prefetchSlot(long hash) {
-        long[] table = slots;
-        return table[getHomeIndex(hash, table)];
+    /** Publishes an entry whose link is the {@link #getChainHead head} of its chain. */
+    static void addEntry(long[] buckets, long hash, int address) {
+        int index = getBucketIndex(buckets, hash);
+        BUCKET.setRelease(buckets, index, (buckets[index] & FILTER_MASK) | getFilterBits(hash) | address);
     }
 
-    int findAddress(long hash) {
-        long[] table = slots;
-        long slot = (long) SLOT.getAcquire(table, findIndex(hash, table));
-        // The writer may have given the free slot to another hash meanwhile.
-        return ((slot ^ hash) & HASH_MASK) == 0 ? (int) slot - 1 : ABSENT;
+    /** Returns the newest entry of the chain that may hold {@code hash}, or {@link EntryArena#ABSENT}. */
+    static int findChain(long[] buckets, long hash) {
+        long bucket = (long) BUCKET.getAcquire(buckets, getBucketIndex(buckets, hash));
+        return (getFilterBits(hash) & ~bucket) == 0 ? (int) bucket : EntryArena.ABSENT;
     }
 
-    int getHashCount() {
-        return hashCount;
+    private static int getBucketIndex(long[] buckets, long hash) {
+        return (int) (hash >>> Integer.SIZE) & (buckets.length - 1);
     }
 
-    long getMemoryBytes() {
-        return (long) Long.BYTES * slots.length;
-    }
-
-    /** Returns the index of the slot that has {@code hash}, or else of the free slot for it. */
-    private static int findIndex(long hash, long[] table) {
-        for (int index = getHomeIndex(hash, table); ; index = index + 1 == table.length ? 0 : index + 1) {
-            long slot = (long) SLOT.getOpaque(table, index);
-            if (slot == 0 || ((slot ^ hash) & HASH_MASK) == 0) {
-                return index;
-            }
-        }
-    }
-
-    private static int getHomeIndex(long hash, long[] table) {
-        return (int) ((((hash & HASH_MASK) >>> Integer.SIZE) * table.length) >>> Integer.SIZE);
+    private static long getFilterBits(long hash) {
+        int bits = (int) hash;
+        return (long) (1 << bits | 1 << (bits >>> 5) | 1 << (bits >>> 10)) << Integer.SIZE;
     }
 }

@@ -31,6 +31,12 @@ final class KeySorter {
     /** Triples (start, end, depth) of unsorted ranges. Recursion could be as deep as a key is long. */
     private final IntArrayList pendingRanges = new IntArrayList();
 
+    private final IntArrayList listedAddresses = new IntArrayList();
+
+    /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     private KeySorter(int capacity) {
         addresses = new int[capacity];
         words = new long[capacity];
@@ -40,12 +46,20 @@ final class KeySorter {
     }
 
     /**
-     * Returns the addresses of the entries {@code [start, end)} that are in {@code partition}, in key order, with only
-     * the last of equal keys.
+     * Returns the addresses of the partition's entries in {@code (afterAddress, lastAddress]}, in key order, with only the
+     * last of equal keys.
      */
-    static int[] sortDistinct(EntryArena arena, AppendOrder entries, int partition, int start, int end) {
-        KeySorter sorter = end - start <= RETAINED_CAPACITY ? RETAINED_SORTER.get() : new KeySorter(end - start);
-        return sorter.sortAddresses(arena, entries.selectAddresses(partition, start, end, sorter.addresses));
+    static int[] sortDistinct(EntryArena arena, int partition, int afterAddress, int lastAddress) {
+        KeySorter retained = RETAINED_SORTER.get();
+        IntArrayList listed = retained.listedAddresses;
+        listed.clear();
+        retained.prefetchSink = arena.listAddresses(partition, afterAddress, lastAddress, listed);
+        int count = listed.size();
+        KeySorter sorter = count <= RETAINED_CAPACITY ? retained : new KeySorter(count);
+        listed.toArray(sorter.addresses);
+        listed.clear();
+        listed.trim(RETAINED_CAPACITY);
+        return sorter.sortAddresses(arena, count);
     }
 
     private int[] sortAddresses(EntryArena arena, int count) {

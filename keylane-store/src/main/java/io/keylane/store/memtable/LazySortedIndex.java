@@ -10,25 +10,25 @@ import java.util.function.IntPredicate;
  */
 final class LazySortedIndex {
     private final EntryArena arena;
-    private final AppendOrder appendOrder;
+
     private final int partition;
     private int[] sorted = {};
-    private int consumedCount;
+    private int lastSortedAddress = EntryArena.ABSENT;
 
-    LazySortedIndex(EntryArena arena, AppendOrder appendOrder, int partition) {
+    LazySortedIndex(EntryArena arena, int partition) {
         this.arena = arena;
-        this.appendOrder = appendOrder;
+
         this.partition = partition;
     }
 
     /** Returns the address of the newest entry of each key, in key order. */
     synchronized int[] getSortedAddresses() {
-        int publishedCount = appendOrder.getPublishedCount();
-        int[] sortedAdditions = KeySorter.sortDistinct(arena, appendOrder, partition, consumedCount, publishedCount);
-        if (sortedAdditions.length > 0) {
-            sorted = sorted.length == 0 ? sortedAdditions : mergeAdditions(sortedAdditions);
+        int lastAddress = arena.getLastAddress(partition);
+        if (lastAddress != lastSortedAddress) {
+            int[] additions = KeySorter.sortDistinct(arena, partition, lastSortedAddress, lastAddress);
+            sorted = sorted.length == 0 ? additions : mergeAdditions(additions);
+            lastSortedAddress = lastAddress;
         }
-        consumedCount = publishedCount;
         return sorted;
     }
 

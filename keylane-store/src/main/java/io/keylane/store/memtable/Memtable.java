@@ -1,189 +1,137 @@
 package io.keylane.store.memtable;
 
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.Entries;
 import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The entries that one shard received since its last flush. Both indexes are built only on demand:
- *
- * <ul>
- *   <li>A lookup searches the hashes of all entries, until these searches have cost as much as a hash index would. A
- *       replica that gets only hedged reads thus builds none.
- *   <li>The key order is computed separately for each first key byte, so a scan of timers or of one state sorts nothing
- *       else.
- * </ul>
+ * The entries that one shard received since its last flush, with a hash index. The key order is computed only for a
+ * scan or the flush, and separately for each first key byte, so a scan of timers or of one state sorts nothing else.
  *
  * <p>One thread at a time appends. Any thread may read concurrently, until {@link #recycleMemory}.
  */
 public final class Memtable {
-    /** First key bytes from this number minus one on share the last partition. */
-    private static final int PARTITION_COUNT = AppendOrder.PARTITION_COUNT;
-
-    /** The number of hashes that a search compares in the time that indexing one entry takes. */
-    private static final int INDEXING_COST = 64;
-
-    /** Bounds the time of one search. */
-    private static final int MAX_UNINDEXED_ENTRY_COUNT = 1 << 15;
-
-    private static final int PREFETCH_ENTRY_COUNT = 64;
     private static final int FIXED_MEMORY_BYTES = 640;
 
+    private final ChunkPool pool;
     private final EntryArena arena;
-    private final AppendOrder appendOrder = new AppendOrder();
-    private final LazySortedIndex[] partitions = new LazySortedIndex[PARTITION_COUNT];
-    private final Size expectedSize;
-    private volatile @Nullable HashIndex hashIndex;
-
-    /** A hint for the appending thread, so races are harmless. */
-    private long searchedHashCount;
+    private volatile long[] buckets;
+    private final LazySortedIndex[] partitions = new LazySortedIndex[EntryArena.PARTITION_COUNT];
+    private int entryCount;
 
     /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    /** The number of hashes in the hash index, which is 0 without one, and of entries. */
-    public record Size(int hashCount, int entryCount) {
-        public static final Size ZERO = new Size(0, 0);
-    }
-
-    /** Arrays are allocated for somewhat more than {@code expectedSize}, because growing is costly. */
-    public Memtable(ChunkPool pool, Size expectedSize) {
-        this.expectedSize = expectedSize;
+    /** The hash index is sized for {@code expectedEntryCount}, because growing makes its chains longer. */
+    public Memtable(ChunkPool pool, int expectedEntryCount) {
+        this.pool = pool;
         arena = new EntryArena(pool);
-        Arrays.setAll(partitions, index -> new LazySortedIndex(arena, appendOrder, index));
+        buckets = pool.takeTable(HashIndex.planBucketCount(expectedEntryCount));
+        Arrays.setAll(partitions, index -> new LazySortedIndex(arena, index));
     }
 
     /** Copies {@code entries}, which {@code segment} has parsed. */
     public void appendSegment(byte[] entries, ParsedSegment segment) {
         int count = segment.entryCount;
-        if (count > 0 && appendOrder.getPublishedCount() == 0) {
-            appendOrder.ensureCapacity(expectedSize.entryCount() + expectedSize.entryCount() / 4);
+        long[] hashes = segment.hashes;
+        entryCount += count;
+        long[] table = HashIndex.ensureCapacity(buckets, entryCount);
+        if (table != buckets) {
+            buckets = table;
         }
-        appendOrder.ensureCapacity(count);
-        arena.appendEntries(entries, segment.endOffsets, count, segment.descriptors);
-        appendOrder.appendEntries(segment.descriptors, count);
-        HashIndex index = hashIndex;
-        int totalCount = appendOrder.getPublishedCount();
-        if (index != null) {
-            index.addEntries(segment.descriptors, count);
-        } else if (searchedHashCount > (long) INDEXING_COST * totalCount || totalCount > MAX_UNINDEXED_ENTRY_COUNT) {
-            index = new HashIndex();
-            index.ensureCapacity(expectedSize.hashCount() + expectedSize.hashCount() / 4);
-            index.addEntries(appendOrder.getDescriptors(), totalCount);
-            hashIndex = index;
+        // These independent loads overlap their cache misses, which the insertions would take one after another.
+        long sum = arena.prefetchAppendPositions(segment.partitionBytes);
+        for (int index = 0; index < count; index++) {
+            sum += HashIndex.getChainHead(table, hashes[index]);
+        }
+        segment.prefetchSink = sum;
+        for (int index = 0, offset = 0; index < count; offset = segment.endOffsets[index++]) {
+            int keyOffset = Entries.getKeyOffset(entries, offset);
+            int keyLength = Entries.getKeyLength(entries, offset);
+            int cellLength = segment.endOffsets[index] - keyOffset - keyLength;
+            int link = HashIndex.getChainHead(table, hashes[index]);
+            HashIndex.addEntry(
+                    table, hashes[index], arena.appendEntry(entries, keyOffset, keyLength, cellLength, link));
         }
     }
 
-    /** For the appending thread, which must consume the result. */
-    public long prefetchAppendPosition() {
-        return arena.prefetchAppendPosition();
+    /** The first of two steps that load what {@link #appendSegment} needs. The caller must consume the result. */
+    public long prefetchTails() {
+        return arena.prefetchTails() + buckets.length;
     }
 
-    /** Loads all entries into the CPU cache in address order, before a flush reads them in key order. */
-    public void prefetchAllEntries() {
-        prefetchSink = arena.prefetchChunks();
+    /** The second step. */
+    public long prefetchChunkHeaders() {
+        return arena.prefetchChunkHeaders();
     }
 
     /** The first of three steps that load what {@link #readCell} needs. The caller must consume the result. */
     public long prefetchIndexHeader() {
-        HashIndex index = hashIndex;
-        return index == null ? 0 : index.getMemoryBytes();
+        return buckets.length;
     }
 
     /** The second step. */
     public long prefetchSlot(long hash) {
-        HashIndex index = hashIndex;
-        return index == null ? 0 : index.prefetchSlot(hash);
+        return HashIndex.getChainHead(buckets, hash);
     }
 
     /** The third step. */
     public long prefetchEntry(long hash) {
-        HashIndex index = hashIndex;
-        int address = index == null ? HashIndex.ABSENT : index.findAddress(hash);
-        return address == HashIndex.ABSENT ? 0 : arena.prefetchEntry(address);
+        int address = HashIndex.findChain(buckets, hash);
+        return address == EntryArena.ABSENT ? 0 : arena.prefetchEntry(address);
     }
 
     /** Appends the key's cell, which may be a tombstone, and returns whether there is one. */
     public boolean readCell(long hash, byte[] key, int offset, int length, ByteWriter cells) {
-        int address = findAddress(hash, key, offset, length);
-        if (address == HashIndex.ABSENT) {
-            return false;
-        }
-        ByteReader reader = arena.openEntry(address, new ByteReader(Keys.EMPTY));
-        EntryCursor entry = new EntryCursor();
-        entry.readEntry(reader);
-        cells.writeBytes(reader.getArray(), entry.getCellOffset(), entry.getCellLength());
-        return true;
-    }
-
-    private int findAddress(long hash, byte[] key, int offset, int length) {
-        HashIndex index = hashIndex;
-        if (index != null) {
-            int address = index.findAddress(hash);
-            if (address == HashIndex.ABSENT || arena.compareKey(address, key, offset, length) == 0) {
-                return address;
+        for (int address = HashIndex.findChain(buckets, hash); address != EntryArena.ABSENT; ) {
+            byte[] chunk = arena.getChunk(address);
+            int entryOffset = arena.getOffset(address);
+            int keyOffset = EntryArena.getKeyOffset(entryOffset);
+            if (EntryArena.getKeyLength(chunk, entryOffset) == length
+                    && Keys.getCommonPrefixLength(chunk, keyOffset, length, key, offset, length) == length) {
+                int cellOffset = keyOffset + length;
+                cells.writeBytes(chunk, cellOffset, EntryArena.getEndOffset(chunk, entryOffset) - cellOffset);
+                return true;
             }
+            address = EntryArena.getLink(chunk, entryOffset);
         }
-        // There is no index, or another key has the same hash bits.
-        int entryCount = appendOrder.getPublishedCount();
-        long[] descriptors = appendOrder.getDescriptors();
-        int match = entryCount;
-        do {
-            match = AppendOrder.findLastMatch(descriptors, match, hash);
-        } while (match >= 0 && arena.compareKey((int) descriptors[match], key, offset, length) != 0);
-        searchedHashCount += entryCount - match;
-        return match < 0 ? HashIndex.ABSENT : (int) descriptors[match];
-    }
-
-    /** Sorts all entries, and returns the number of distinct keys. */
-    public int countKeys() {
-        return Arrays.stream(partitions)
-                .mapToInt(partition -> partition.getSortedAddresses().length)
-                .sum();
+        return false;
     }
 
     /** Returns the entries from {@code fromKey} on. Those from {@code toKey} on, unless it is empty, may be omitted. */
     public SortedCursor openCursor(byte[] fromKey, byte[] toKey) {
-        int lastPartition = PARTITION_COUNT - 1;
+        int lastPartition = EntryArena.PARTITION_COUNT - 1;
         if (toKey.length > 0) {
             boolean isPartitionStart = toKey.length == 1 && toKey[0] != 0;
-            lastPartition = getPartition(isPartitionStart ? toKey[0] - 1 : toKey[0]);
+            lastPartition = EntryArena.getPartition(isPartitionStart ? toKey[0] - 1 : toKey[0]);
         }
         return new Cursor(fromKey, lastPartition);
     }
 
-    /** For the appending thread, or after the last append. */
-    public Size getSize() {
-        HashIndex index = hashIndex;
-        return new Size(index == null ? 0 : index.getHashCount(), appendOrder.getPublishedCount());
+    /** Counts each version of a key. For the appending thread, or after the last append. */
+    public int getEntryCount() {
+        return entryCount;
     }
 
     /** Includes the key order, as if all partitions were sorted. For the appending thread, or after the last append. */
     public long getMemoryBytes() {
-        HashIndex index = hashIndex;
         return FIXED_MEMORY_BYTES
                 + arena.getAllocatedBytes()
-                + (index == null ? 0 : index.getMemoryBytes())
-                + appendOrder.getMemoryBytes()
-                + (long) Integer.BYTES * appendOrder.getPublishedCount();
+                + (long) Long.BYTES * buckets.length
+                + (long) Integer.BYTES * entryCount;
     }
 
     public void recycleMemory() {
         arena.recycleChunks();
-    }
-
-    static int getPartition(int firstKeyByte) {
-        return Math.min(firstKeyByte & 0xff, PARTITION_COUNT - 1);
+        pool.returnTable(buckets);
     }
 
     private final class Cursor extends SortedCursor {
-        private final ByteReader reader = new ByteReader(Keys.EMPTY);
-        private final EntryCursor entry = new EntryCursor();
+        private static final int PREFETCH_ENTRY_COUNT = 32;
+
         private final int lastPartition;
         private int partition;
         private int[] addresses;
@@ -191,18 +139,13 @@ public final class Memtable {
 
         Cursor(byte[] fromKey, int lastPartition) {
             this.lastPartition = lastPartition;
-            partition = fromKey.length == 0 ? 0 : getPartition(fromKey[0]);
+            partition = fromKey.length == 0 ? 0 : EntryArena.getPartition(fromKey[0]);
             addresses = partitions[partition].getSortedAddresses();
             nextIndex = LazySortedIndex.findFirstNotBelow(
                     addresses,
                     0,
                     addresses.length,
                     address -> arena.compareKey(address, fromKey, 0, fromKey.length) < 0);
-        }
-
-        @Override
-        public long getExpiry() {
-            return entry.getExpiry();
         }
 
         @Override
@@ -215,17 +158,26 @@ public final class Memtable {
                 nextIndex = 0;
             }
             if (nextIndex % PREFETCH_ENTRY_COUNT == 0) {
-                prefetchSink = arena.prefetchEntries(
-                        addresses, nextIndex, Math.min(addresses.length, nextIndex + PREFETCH_ENTRY_COUNT));
+                prefetchEntries();
             }
-            entry.readEntry(arena.openEntry(addresses[nextIndex++], reader));
-            keyArray = reader.getArray();
-            keyOffset = entry.getKeyOffset();
-            keyLength = entry.getKeyLength();
-            cellArray = keyArray;
-            cellOffset = entry.getCellOffset();
-            cellLength = entry.getCellLength();
+            int address = addresses[nextIndex++];
+            byte[] chunk = arena.getChunk(address);
+            int entryOffset = arena.getOffset(address);
+            keyArray = chunk;
+            keyOffset = EntryArena.getKeyOffset(entryOffset);
+            keyLength = EntryArena.getKeyLength(chunk, entryOffset);
+            cellArray = chunk;
+            cellOffset = keyOffset + keyLength;
+            cellLength = EntryArena.getEndOffset(chunk, entryOffset) - cellOffset;
             return true;
+        }
+
+        private void prefetchEntries() {
+            long sum = 0;
+            for (int index = nextIndex; index < Math.min(addresses.length, nextIndex + PREFETCH_ENTRY_COUNT); index++) {
+                sum += arena.prefetchEntry(addresses[index]);
+            }
+            prefetchSink = sum;
         }
     }
 }

@@ -1,8 +1,8 @@
 package io.keylane.store.memtable;
 
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.Entries;
 import io.keylane.store.key.KeyHasher;
+import io.keylane.store.key.Keys;
 import java.util.Arrays;
 
 /** The entry boundaries and key hashes of a segment. Parsing comes first, so a malformed segment changes nothing. */
@@ -10,14 +10,19 @@ public final class ParsedSegment {
     private static final int INITIAL_CAPACITY = 1024;
     private static final int MAX_RETAINED_CAPACITY = 1 << 16;
 
+    private static final int MAX_PREFETCH_BYTES = 64 << 10;
+
     private final KeyHasher hasher;
-    private final EntryCursor cursor = new EntryCursor();
+
+    /** The approximate space that the entries take in each partition. */
+    final int[] partitionBytes = new int[EntryArena.PARTITION_COUNT];
 
     int entryCount;
     int[] endOffsets = new int[INITIAL_CAPACITY];
+    long[] hashes = new long[INITIAL_CAPACITY];
 
-    /** {@link Memtable#appendSegment} adds the addresses. */
-    long[] descriptors = new long[INITIAL_CAPACITY];
+    /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
+    long prefetchSink;
 
     public ParsedSegment(KeyHasher hasher) {
         this.hasher = hasher;
@@ -25,25 +30,26 @@ public final class ParsedSegment {
 
     /** Replaces the contents with those of {@code entries}. */
     public void parseEntries(byte[] entries) {
-        if (descriptors.length > MAX_RETAINED_CAPACITY) {
+        if (hashes.length > MAX_RETAINED_CAPACITY) {
             resizeArrays(INITIAL_CAPACITY);
         }
+        prefetchSink = Keys.prefetchRange(entries, 0, Math.min(entries.length, MAX_PREFETCH_BYTES));
+        Arrays.fill(partitionBytes, 0);
         int count = 0;
-        for (ByteReader reader = new ByteReader(entries); reader.getRemainingBytes() > 0; count++) {
-            if (count == descriptors.length) {
+        for (int offset = 0; offset < entries.length; offset = endOffsets[count++]) {
+            if (count == hashes.length) {
                 resizeArrays(2 * count);
             }
-            cursor.readEntry(reader);
-            endOffsets[count] = reader.getPosition();
-            descriptors[count] = AppendOrder.createDescriptor(
-                    hasher.hashKey(entries, cursor.getKeyOffset(), cursor.getKeyLength()),
-                    cursor.getKeyLength() == 0 ? 0 : Memtable.getPartition(entries[cursor.getKeyOffset()]));
+            endOffsets[count] = Entries.findEntryEnd(entries, offset);
+            int keyOffset = Entries.getKeyOffset(entries, offset);
+            hashes[count] = hasher.hashKey(entries, keyOffset, Entries.getKeyLength(entries, offset));
+            partitionBytes[EntryArena.getPartition(entries[keyOffset])] += endOffsets[count] - offset + Long.BYTES;
         }
         entryCount = count;
     }
 
     private void resizeArrays(int capacity) {
         endOffsets = Arrays.copyOf(endOffsets, capacity);
-        descriptors = Arrays.copyOf(descriptors, capacity);
+        hashes = Arrays.copyOf(hashes, capacity);
     }
 }

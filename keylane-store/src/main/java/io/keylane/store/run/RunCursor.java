@@ -1,7 +1,5 @@
 package io.keylane.store.run;
 
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.protocol.format.EntryCursor;
 import io.keylane.store.key.SortedCursor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +10,7 @@ final class RunCursor extends SortedCursor {
 
     private final Run run;
     private final BlockReader blocks = new BlockReader();
-    private final EntryCursor cell = new EntryCursor();
+
     private byte @Nullable [] lowerBound;
     private int tableNumber;
     private byte[] index;
@@ -52,12 +50,6 @@ final class RunCursor extends SortedCursor {
             }
         }
         return false;
-    }
-
-    @Override
-    public long getExpiry() {
-        cell.readCell(new ByteReader(cellArray, cellOffset, cellLength));
-        return cell.getExpiry();
     }
 
     private boolean openNextBlock() {

@@ -10,7 +10,6 @@ import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -23,37 +22,35 @@ final class MemtableTest {
     private static final long EXPIRY = 1;
 
     private final KeyHasher hasher = new KeyHasher(1);
-    private final Memtable memtable = new Memtable(new ChunkPool(1024), Memtable.Size.ZERO);
+    private final Memtable memtable = new Memtable(new ChunkPool(1024), 0);
     private final ParsedSegment segment = new ParsedSegment(hasher);
 
     @Test
-    void buildsHashIndexOnlyAfterManyLookups() {
-        for (int number = 0; number < 100; number++) {
-            appendEntry(createKey(number), number);
+    void findsNewestCellsWhileHashIndexGrows() {
+        for (int number = 0; number < 5000; number++) {
+            appendEntry(createKey(number % 3000), number);
+            assertThat(readCell(createKey(number % 3000))).isEqualTo(createCell(number));
+            assertThat(readCell(createKey(-1 - number))).isEmpty();
         }
-        assertThat(readCell(createKey(7))).isEqualTo(createCell(7));
-        appendEntry(createKey(7), 100);
-        assertThat(memtable.getSize().hashCount()).isZero();
-
-        buildHashIndex();
-
-        assertThat(memtable.getSize().hashCount()).isEqualTo(101);
-        assertThat(readCell(createKey(7))).isEqualTo(createCell(100));
+        for (int number = 2000; number < 5000; number++) {
+            assertThat(readCell(createKey(number % 3000))).isEqualTo(createCell(number));
+        }
     }
 
     @Test
-    void distinguishesKeysWithEqualHashBits() {
-        List<byte[]> keys = findCollidingKeys();
-        appendEntry(keys.get(0), 1);
-        assertThat(readCell(keys.get(1))).isEmpty();
-        buildHashIndex();
-        assertThat(readCell(keys.get(1))).isEmpty();
-
-        appendEntry(keys.get(0), 2);
-        appendEntry(keys.get(1), 3);
-
-        assertThat(readCell(keys.get(0))).isEqualTo(createCell(2));
-        assertThat(readCell(keys.get(1))).isEqualTo(createCell(3));
+    void sortsEntriesOfAllSizesAroundChunkSizeBetweenAppends() {
+        for (int length = 990; length < 1040; length++) {
+            byte[] key = new byte[length];
+            appendEntry(key, 0);
+            appendEntry(createKey(0), length);
+            appendEntry(key, length);
+            SortedCursor cursor = memtable.openCursor(key, Keys.EMPTY);
+            assertThat(cursor.advance()).isTrue();
+            assertThat(copyCell(cursor)).isEqualTo(createCell(length)).isEqualTo(readCell(key));
+            assertThat(cursor.advance()).isTrue();
+            assertThat(copyCell(cursor)).isEqualTo(createCell(length));
+            assertThat(cursor.advance()).isFalse();
+        }
     }
 
     @ParameterizedTest(name = "entryCount={0}, byteValueCount={1}")
@@ -72,31 +69,16 @@ final class MemtableTest {
 
         List<byte[]> cells = new ArrayList<>();
         for (SortedCursor cursor = memtable.openCursor(Keys.EMPTY, Keys.EMPTY); cursor.advance(); ) {
-            int offset = cursor.getCellOffset();
-            cells.add(Arrays.copyOfRange(cursor.getCellArray(), offset, offset + cursor.getCellLength()));
+            cells.add(copyCell(cursor));
         }
 
         assertThat(cells.toArray()).isEqualTo(expectedCells.values().toArray());
-        assertThat(memtable.countKeys()).isEqualTo(expectedCells.size());
+        expectedCells.forEach((key, cell) -> assertThat(readCell(key)).isEqualTo(cell));
     }
 
-    private void buildHashIndex() {
-        for (int number = 0; number < 1000; number++) {
-            assertThat(readCell(createKey(-1))).isEmpty();
-        }
-        appendEntry(createKey(-2), 0);
-        assertThat(memtable.getSize().hashCount()).isPositive();
-    }
-
-    private List<byte[]> findCollidingKeys() {
-        Map<Long, byte[]> keysByHash = new HashMap<>();
-        for (int number = 0; ; number++) {
-            byte[] key = createKey(number);
-            byte[] otherKey = keysByHash.put(hasher.hashKey(key, 0, key.length) & AppendOrder.HASH_MASK, key);
-            if (otherKey != null) {
-                return List.of(otherKey, key);
-            }
-        }
+    private static byte[] copyCell(SortedCursor cursor) {
+        int offset = cursor.getCellOffset();
+        return Arrays.copyOfRange(cursor.getCellArray(), offset, offset + cursor.getCellLength());
     }
 
     private void appendEntry(byte[] key, int value) {
