@@ -44,9 +44,10 @@ public final class WorkerRole implements NodeRole {
         Job job = JobFinder.findJob(configuration.get(WorkerConfiguration.JOB));
         try {
             return PreparedJob.prepareJob(
-                    job,
-                    configuration.get(WorkerConfiguration.JOB_ARGUMENTS),
-                    configuration.get(WorkerConfiguration.TASKS));
+                            job,
+                            configuration.get(WorkerConfiguration.JOB_ARGUMENTS),
+                            configuration.get(WorkerConfiguration.TASKS))
+                    .withName(WorkerConfiguration.getJobName(configuration));
         } catch (RuntimeException exception) {
             // These two types carry messages for the user. Any other needs its class name.
             boolean hasUserMessage =

@@ -103,7 +103,7 @@ public final class ClusterResizer {
             String jobName, LocalNode template, int count, Map<String, String> settings, List<String> classPath) {
         return addNodes(Role.WORKER, template, count, settings, classPath, nodes -> new StartupMonitor(
                         cluster.createClient(jobName), nodes)
-                .waitForTasks());
+                .waitForJob());
     }
 
     /** Workers that do not start leave {@code cluster.json} again. A storage node stays, since it may hold shards. */

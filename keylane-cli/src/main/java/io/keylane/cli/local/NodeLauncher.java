@@ -1,5 +1,7 @@
 package io.keylane.cli.local;
 
+import io.keylane.cli.admin.ClusterAccess;
+import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.process.DetachedProcess;
 import io.keylane.cli.process.ExitAction;
 import io.keylane.cli.process.Installation;
@@ -18,6 +20,7 @@ import java.util.function.Consumer;
 final class NodeLauncher {
     static final Duration GRACEFUL_EXIT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration FORCED_EXIT_TIMEOUT = Duration.ofSeconds(60);
+    private static final int MAX_STARTING_NODE_COUNT = 12;
 
     private final Installation installation;
     private final ClusterDirectory directory;
@@ -41,6 +44,7 @@ final class NodeLauncher {
                         throw new StartupException("The start was interrupted");
                     }
                     launchedNodes.add(launchNode(node));
+                    waitForStartSlot(launchedNodes);
                 }
                 return launchedNodes;
             });
@@ -67,6 +71,19 @@ final class NodeLauncher {
             }
         }
         return nodes;
+    }
+
+    /** Bounds the JVMs that start at once. With many per core, their checks of the brokers would time out. */
+    private void waitForStartSlot(List<LocalNode> launchedNodes) {
+        int oldestIndex = launchedNodes.size() - MAX_STARTING_NODE_COUNT;
+        if (oldestIndex >= 0) {
+            LocalNode oldest = launchedNodes.get(oldestIndex);
+            ClusterClient client = new ClusterClient(
+                    ClusterAccess.fromConfiguration(
+                            directory.describeNode(oldest).loadConfiguration()),
+                    null);
+            new StartupMonitor(client, List.of(oldest)).waitForNodes();
+        }
     }
 
     private LocalNode launchNode(LocalNode node) throws IOException {

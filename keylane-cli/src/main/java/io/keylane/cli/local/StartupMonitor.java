@@ -23,7 +23,6 @@ final class StartupMonitor {
     private final List<LocalNode> nodes;
     private String waitReason = "the admin API does not answer";
     private long lastNonFailedNanos = System.nanoTime();
-    private int minTaskCount;
 
     StartupMonitor(ClusterClient client, List<LocalNode> nodes) {
         this.client = client;
@@ -38,12 +37,6 @@ final class StartupMonitor {
     /** Returns when the job has completed a checkpoint with the new workers. */
     void waitForJob() {
         waitUntil(() -> isJobRunning() && areNodesHealthy());
-    }
-
-    /** Returns when the job runs and each new worker has tasks. */
-    void waitForTasks() {
-        minTaskCount = 1;
-        waitForJob();
     }
 
     private void waitUntil(BooleanSupplier condition) {
@@ -98,7 +91,7 @@ final class StartupMonitor {
         }
         boolean haveTasks = status.workers().stream()
                 .filter(worker -> nodes.stream().anyMatch(node -> node.name().equals(worker.name())))
-                .allMatch(worker -> worker.taskCount() >= minTaskCount);
+                .allMatch(worker -> worker.taskCount() > 0);
         return hasAllWorkers && haveTasks && (status.jobState() == JobState.RUNNING || hasFinishedAgain(status));
     }
 }

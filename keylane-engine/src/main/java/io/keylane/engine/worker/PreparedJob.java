@@ -48,6 +48,10 @@ public record PreparedJob(
                 startPositions);
     }
 
+    public PreparedJob withName(String newName) {
+        return new PreparedJob(newName, sharedArguments, graphs, discoveryGraph, startPositions);
+    }
+
     List<StateSchema> describeSchemas() {
         return StateSchema.describeGraph(graphs.get(0));
     }
