@@ -50,10 +50,11 @@ public final class FraudJob implements Job {
         FraudOptions options = FraudOptions.parseArguments(arguments);
         KafkaCluster kafka = options.createKafkaCluster();
         String prefix = options.topicPrefix;
-        ResultEncoders encoders = new ResultEncoders();
+        PaymentParser parser = new PaymentParser();
+ResultEncoders encoders = new ResultEncoders();
 
         KafkaSource source = KafkaSource.builder(kafka, prefix + "payments").build();
-        DataStream<Payment> parsed = graph.readFrom("payments", source).flatMap(FraudJob::parseRecord);
+        DataStream<Payment> parsed = graph.readFrom("payments", source).flatMap((record, output) -> parseRecord(parser, record, output));
         parsed.getSideOutput(REJECTED_PAYMENTS)
                 .writeTo(KafkaSink.create(kafka, prefix + "rejected-payments", RejectedPayment::encodeRecord));
         DataStream<Payment> payments =
@@ -78,9 +79,9 @@ public final class FraudJob implements Job {
         return FraudOptions.parseArguments(arguments).listSharedValues();
     }
 
-    private static void parseRecord(ConsumerRecord<byte[], byte[]> record, Output<Payment> output) {
+    private static void parseRecord(PaymentParser parser, ConsumerRecord<byte[], byte[]> record, Output<Payment> output) {
         try {
-            output.emit(PaymentParser.parsePayment(record.key(), record.value()));
+            output.emit(parser.parsePayment(record.key(), record.value()));
         } catch (InvalidPaymentException exception) {
             output.emit(REJECTED_PAYMENTS, new RejectedPayment(record, exception.getReason()));
         }

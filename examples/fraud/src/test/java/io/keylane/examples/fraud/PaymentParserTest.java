@@ -31,7 +31,7 @@ class PaymentParserTest {
                   "reference_id": "r", "country": "DE", "merchant_id": "%s", "card_id": "\\u0063",
                   "type": "REFUND", "event_id": "e"}
                 """.formatted("y".repeat(2_000_000), merchantId);
-        assertThat(PaymentParser.parsePayment(KEY, json.getBytes(UTF_8)))
+        assertThat(new PaymentParser().parsePayment(KEY, json.getBytes(UTF_8)))
                 .isEqualTo(new Payment(
                         "e",
                         Payment.Type.REFUND,
@@ -46,7 +46,7 @@ class PaymentParserTest {
     @Test
     void ignoresReferenceOfPurchase() throws InvalidPaymentException {
         byte[] value = JSON.replace("{", "{\"reference_id\":[1],").getBytes(UTF_8);
-        assertThat(PaymentParser.parsePayment(KEY, value).referenceId()).isEmpty();
+        assertThat(new PaymentParser().parsePayment(KEY, value).referenceId()).isEmpty();
     }
 
     static Stream<Arguments> listInvalidValues() {
@@ -55,6 +55,7 @@ class PaymentParserTest {
                 arguments("[" + JSON + "]", "not a JSON object"),
                 arguments(JSON.replace("}", ""), "malformed JSON"),
                 arguments(JSON + " {}", "content after"),
+arguments(JSON + " ".repeat(20_000) + "x", "content after"),
                 arguments("\uFEFF" + JSON, "byte order mark"),
                 arguments(JSON.replace("{", "{\"x\":" + "[".repeat(2000)), "JSON limit"),
                 arguments(JSON.replace("{", "{\"amount\":-1,"), "amount occurs twice"),
@@ -92,22 +93,35 @@ class PaymentParserTest {
     }
 
     @Test
-    void throwsNoOtherExceptionForMutatedInput() {
-        Random random = new Random(1);
-        for (int iteration = 0; iteration < 50_000; iteration++) {
-            byte[] value = JSON.getBytes(UTF_8);
-            for (int mutationCount = random.nextInt(3); mutationCount >= 0; mutationCount--) {
-                value[random.nextInt(value.length)] = (byte) random.nextInt(140);
-            }
-            Throwable failure = catchThrowable(() -> PaymentParser.parsePayment(KEY, value));
-            if (failure != null) {
-                assertThat(failure).isInstanceOf(InvalidPaymentException.class);
-            }
-        }
-    }
+    void parsesMutatedInputIndependentlyOfEarlierRecords() {
+Random random = new Random(1);
+PaymentParser reusedParser = new PaymentParser();
+for (int iteration = 0; iteration < 50_000; iteration++) {
+byte[] value = (JSON + "  ").getBytes(UTF_8);
+for (int mutationCount = random.nextInt(4); mutationCount > 0; mutationCount--) {
+value[random.nextInt(value.length)] = (byte) random.nextInt(140);
+}
+assertThat(parseOrReject(reusedParser, value)).isEqualTo(parseOrReject(new PaymentParser(), value));
+}
+}
+
+@Test
+void doesNotCompleteValueWithTheNextOne() {
+PaymentParser parser = new PaymentParser();
+assertThat(parseOrReject(parser, JSON.substring(0, 16).getBytes(UTF_8))).isEqualTo("The value is malformed JSON");
+assertThat(parseOrReject(parser, JSON.substring(16).getBytes(UTF_8))).isEqualTo("The value is not a JSON object");
+}
+
+private static Object parseOrReject(PaymentParser parser, byte[] value) {
+try {
+return parser.parsePayment(KEY, value);
+} catch (InvalidPaymentException exception) {
+return exception.getReason();
+}
+}
 
     private static void assertRejected(byte[] key, byte[] value, String expectedReason) {
-        assertThatThrownBy(() -> PaymentParser.parsePayment(key, value))
+        assertThatThrownBy(() -> new PaymentParser().parsePayment(key, value))
                 .isInstanceOf(InvalidPaymentException.class)
                 .hasMessageContaining(expectedReason);
     }

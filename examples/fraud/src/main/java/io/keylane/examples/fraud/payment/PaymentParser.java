@@ -11,46 +11,35 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Parses and validates one input record. An instance holds the fields of that record. */
+/** Parses and validates input records. An instance holds the fields of the latest one. Not thread-safe. */
 public final class PaymentParser {
     private static final int MAX_STRING_BYTES = 256;
     private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
 
-    // Charset detection would accept UTF-16. The overflow check would make a result depend on earlier records.
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .disable(JsonFactory.Feature.CHARSET_DETECTION)
-            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-            .build();
+    
 
     // Null or -1 means absent. A value of the wrong JSON type is stored as "" or INVALID_NUMBER.
     private static final long ABSENT_NUMBER = -1;
     private static final long INVALID_NUMBER = -2;
 
-    private @Nullable String eventId;
+    private final JsonObjectReader reader = new JsonObjectReader();
+private final JsonObjectReader.FieldReader fieldReader = this::readFields;
+private @Nullable String eventId;
     private @Nullable String type;
     private @Nullable String cardId;
     private @Nullable String merchantId;
     private @Nullable String country;
     private @Nullable String referenceId;
-    private long amount = ABSENT_NUMBER;
-    private long eventTime = ABSENT_NUMBER;
+    private long amount;
+private long eventTime;
 
-    private PaymentParser() {}
-
-    public static Payment parsePayment(byte @Nullable [] key, byte @Nullable [] value) throws InvalidPaymentException {
+    public Payment parsePayment(byte @Nullable [] key, byte @Nullable [] value) throws InvalidPaymentException {
         if (key == null || value == null) {
             throw new InvalidPaymentException(key == null ? "The key is null" : "The value is null");
         }
         checkUtf8(value);
-        PaymentParser parser = new PaymentParser();
-        try (JsonParser json = FACTORY.createParser(value)) {
-            parser.readObject(json);
-        } catch (StreamConstraintsException exception) {
-            throw new InvalidPaymentException("The value exceeds a JSON limit: " + exception.getOriginalMessage());
-        } catch (IOException exception) {
-            throw new InvalidPaymentException("The value is malformed JSON");
-        }
-        Payment payment = parser.createPayment();
+        reader.readObject(value, fieldReader);
+Payment payment = createPayment();
         if (!Arrays.equals(key, payment.cardId().getBytes(StandardCharsets.UTF_8))) {
             throw new InvalidPaymentException("The key differs from card_id");
         }
@@ -79,10 +68,9 @@ public final class PaymentParser {
         }
     }
 
-    private void readObject(JsonParser json) throws IOException, InvalidPaymentException {
-        if (json.nextToken() != JsonToken.START_OBJECT) {
-            throw new InvalidPaymentException("The value is not a JSON object");
-        }
+    private void readFields(JsonParser json) throws IOException, InvalidPaymentException {
+eventId = type = cardId = merchantId = country = referenceId = null;
+amount = eventTime = ABSENT_NUMBER;
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             json.nextToken();
             switch (name) {
@@ -98,9 +86,7 @@ public final class PaymentParser {
             }
             json.skipChildren();
         }
-        if (json.nextToken() != null) {
-            throw new InvalidPaymentException("The value has content after the JSON object");
-        }
+        
     }
 
     private static String readString(JsonParser json, @Nullable String previousValue)
