@@ -92,6 +92,18 @@ public final class WorkerConfiguration {
             "The longest time for which a task batches records while their reads are in flight. Just above the usual read latency, it saves CPU and adds no latency.",
             SettingParsers.createDurationParser("0", "1s"));
 
+    public static final Setting<Duration> MAX_DRAIN_TIME = new Setting<>(
+            "worker.max-drain-time",
+            DEFAULT_LIMITS.drainTimeNanos() / 1_000_000 + "ms",
+            "The work that a task or a slow key may have queued, which a checkpoint waits for. Above it, input pauses.",
+            SettingParsers.createDurationParser("1ms", "60s"));
+
+    public static final Setting<Boolean> PREFETCH = new Setting<>(
+            "worker.prefetch",
+            "true",
+            "Whether a record requests state while earlier records of its key are pending. Turn it off only to measure what it gains.",
+            SettingParsers::parseBoolean);
+
     static final List<Setting<?>> ALL = List.of(
             JOB,
             JOB_NAME,
@@ -106,6 +118,8 @@ public final class WorkerConfiguration {
             MAX_READS_IN_FLIGHT,
             HEDGING,
             BATCH_DELAY,
+            MAX_DRAIN_TIME,
+            PREFETCH,
             PREFETCH_WINDOW);
 
     private WorkerConfiguration() {}
@@ -128,7 +142,9 @@ public final class WorkerConfiguration {
                 DEFAULT_LIMITS.outputCreditBytes(),
                 configuration.get(TIMERS_PER_EPOCH),
                 configuration.get(BATCH_DELAY).toNanos(),
-                configuration.get(PREFETCH_WINDOW).toNanos());
+                configuration.get(PREFETCH_WINDOW).toNanos(),
+                configuration.get(MAX_DRAIN_TIME).toNanos(),
+                configuration.get(PREFETCH));
         return new WorkerSettings(
                         taskLimits,
                         ClientSettings.DEFAULT.withReads(

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the main loop. A local index is a task's position among the tasks of its worker.
  */
 public final class Exchange {
+    /** The window of a task until it announces one. */
+    private static final long INITIAL_WINDOW_BYTES = 16 << 10;
+
     private final EventLoop loop;
     private final ExchangeSettings settings;
     private final List<ControlMessage.AssignedWorker> workers;
@@ -65,7 +68,8 @@ public final class Exchange {
                 workers.stream().mapToInt(worker -> worker.tasks().length).sum();
         workerIndexesByTask = new int[taskCount];
         localIndexesByTask = new int[taskCount];
-        credits = new OutputCredits(localTasks, taskCount, settings.windowBytes(), outputCreditBytes);
+        credits = new OutputCredits(localTasks, taskCount, getInitialWindowBytes(), outputCreditBytes);
+        credits.adjustCredits();
         long firstEpoch = assignment.parent().epoch() + 1;
         sendAligner = new EpochAligner(localTasks.size(), firstEpoch, new SendListener());
         receiveAligner = new EpochAligner(workers.size(), firstEpoch, new ReceiveListener());
@@ -82,9 +86,17 @@ public final class Exchange {
 
     /** Accepts the credit of a local task, as in {@link TaskListener#returnInputCredit}. */
     public void returnInputCredit(int localIndex, int senderIndex, long byteCount) {
-        long urgentBytes = Math.max(1, settings.windowBytes() / OutputCredits.BATCH_DIVISOR);
-        if (buffers.get(senderIndex).addFinishedBytes(localIndex, byteCount, urgentBytes)) {
+        if (buffers.get(senderIndex).addFinishedBytes(localIndex, byteCount)) {
             scheduleFlush();
+        }
+    }
+
+    /** Accepts the window of a local task, as in {@link TaskListener#setInputWindow}. */
+    public void setInputWindow(int localIndex, long byteCount) {
+        for (PeerBuffer buffer : buffers) {
+            if (buffer.setWindow(localIndex, Math.min(byteCount, settings.windowBytes()))) {
+                scheduleFlush();
+            }
         }
     }
 
@@ -119,6 +131,10 @@ public final class Exchange {
         streamsByWorkerIndex.values().forEach(ReliableStream::close);
     }
 
+    private long getInitialWindowBytes() {
+        return Math.min(INITIAL_WINDOW_BYTES, settings.windowBytes());
+    }
+
     private void addPeer(Environment environment, ExchangeMessage.Sender sender, int peerIndex) {
         ControlMessage.AssignedWorker peer = workers.get(peerIndex);
         for (int localIndex = 0; localIndex < peer.tasks().length; localIndex++) {
@@ -132,7 +148,7 @@ public final class Exchange {
             streamsByWorkerIndex.put(peerIndex, stream);
             destination = stream::sendElement;
         }
-        buffers.add(new PeerBuffer(localTasks.size(), destination));
+        buffers.add(new PeerBuffer(localTasks.size(), getInitialWindowBytes(), destination));
     }
 
     private void receiveElement(int senderIndex, StreamElement element) {
@@ -141,9 +157,10 @@ public final class Exchange {
         }
         int[] senderTasks = workers.get(senderIndex).tasks();
         for (int localIndex = 0; localIndex < senderTasks.length; localIndex++) {
-            credits.recordFinishedBytes(senderTasks[localIndex], element.finishedBytes()[localIndex]);
+            credits.updateReceiver(
+                    senderTasks[localIndex], element.finishedBytes()[localIndex], element.windowBytes()[localIndex]);
         }
-        credits.grantCredits();
+        credits.adjustCredits();
         receiveAligner.addInput(senderIndex, element.epoch(), List.of(), element.watermark(), element.closesEpoch());
     }
 
@@ -173,7 +190,7 @@ public final class Exchange {
                     buffer.flushElement(sendAligner.getOpenEpoch(), releasedWatermark, false);
                 }
             }
-            credits.grantCredits();
+            credits.adjustCredits();
             scheduleFlush();
         }
 

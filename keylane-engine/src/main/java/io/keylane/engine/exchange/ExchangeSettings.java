@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The budgets and delays of the exchange.
  *
- * @param windowBytes the unfinished bytes of one worker at one task, above which that worker's sources pause
+ * @param windowBytes the most unfinished bytes of one worker at one task, whatever window the task announces
  * @param maxFrameBytes the size at which a frame is sent without delay; also the most that one timeout resends
  * @param flushDelayNanos how long chunks and credits wait to be combined into one frame
  * @param watermarkIntervalNanos the shortest time between two watermarks within an epoch

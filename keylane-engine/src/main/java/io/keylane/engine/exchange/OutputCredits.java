@@ -1,59 +1,70 @@
 package io.keylane.engine.exchange;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * The sending side of flow control. It counts this worker's unfinished bytes at each task of the attempt. While any task
- * is over the window, the local tasks get no output credit back, so their sources pause.
+ * The sending side of flow control. It counts this worker's unfinished bytes at each task of the attempt, against the
+ * window that the task has announced. Any record may go to any task, so the local tasks share the smallest free window.
  */
 final class OutputCredits {
     /** Credit is passed on in steps of this fraction of its budget, so less than the whole budget is ever delayed. */
     static final int BATCH_DIVISOR = 4;
 
     private final List<? extends ExchangeReceiver> localTasks;
-    private final long windowBytes;
-    private final long minGrantBytes;
+    private final long maxCreditBytes;
     private final long[] sentBytes;
     private final long[] finishedBytes;
-    private final long[] ungrantedBytes;
-    private int exhaustedTaskCount;
+    private final long[] windowBytes;
 
+    /** The credit of each local task, including the chunks that it has emitted and that have not arrived here. */
+    private final long[] creditBytes;
+
+    /** Each of {@code localTasks} starts with {@code maxCreditBytes}. */
     OutputCredits(
-            List<? extends ExchangeReceiver> localTasks, int taskCount, long windowBytes, long outputCreditBytes) {
+            List<? extends ExchangeReceiver> localTasks, int taskCount, long initialWindowBytes, long maxCreditBytes) {
         this.localTasks = localTasks;
-        this.windowBytes = windowBytes;
-        minGrantBytes = Math.max(1, outputCreditBytes / BATCH_DIVISOR);
+        this.maxCreditBytes = maxCreditBytes;
         sentBytes = new long[taskCount];
         finishedBytes = new long[taskCount];
-        ungrantedBytes = new long[localTasks.size()];
+        windowBytes = new long[taskCount];
+        creditBytes = new long[localTasks.size()];
+        Arrays.fill(windowBytes, initialWindowBytes);
+        Arrays.fill(creditBytes, maxCreditBytes);
     }
 
     boolean isExhausted() {
-        return exhaustedTaskCount > 0;
+        return computeFreeBytes() < 0;
     }
 
     void recordSentBytes(int localIndex, int receivingTask, int byteCount) {
-        ungrantedBytes[localIndex] += byteCount;
-        updateTask(receivingTask, sentBytes[receivingTask] + byteCount, finishedBytes[receivingTask]);
+        creditBytes[localIndex] -= byteCount;
+        sentBytes[receivingTask] += byteCount;
     }
 
-    void recordFinishedBytes(int receivingTask, long totalBytes) {
-        updateTask(receivingTask, sentBytes[receivingTask], totalBytes);
+    void updateReceiver(int receivingTask, long totalFinishedBytes, long newWindowBytes) {
+        finishedBytes[receivingTask] = totalFinishedBytes;
+        windowBytes[receivingTask] = newWindowBytes;
     }
 
-    void grantCredits() {
-        for (int localIndex = 0; localIndex < ungrantedBytes.length && !isExhausted(); localIndex++) {
-            if (ungrantedBytes[localIndex] >= minGrantBytes) {
-                localTasks.get(localIndex).grantOutputCredit(ungrantedBytes[localIndex]);
-                ungrantedBytes[localIndex] = 0;
+    /** Grants or withdraws credit. A window without unfinished bytes always leaves credit for one record. */
+    void adjustCredits() {
+        long freeBytes = computeFreeBytes();
+        long targetBytes = freeBytes < 0 ? 0 : Math.max(1, Math.min(maxCreditBytes, freeBytes / creditBytes.length));
+        for (int localIndex = 0; localIndex < creditBytes.length; localIndex++) {
+            long changeBytes = targetBytes - creditBytes[localIndex];
+            if (changeBytes > targetBytes / BATCH_DIVISOR || changeBytes < -targetBytes) {
+                creditBytes[localIndex] = targetBytes;
+                localTasks.get(localIndex).grantOutputCredit(changeBytes);
             }
         }
     }
 
-    private void updateTask(int task, long newSentBytes, long newFinishedBytes) {
-        exhaustedTaskCount -= sentBytes[task] - finishedBytes[task] > windowBytes ? 1 : 0;
-        sentBytes[task] = newSentBytes;
-        finishedBytes[task] = newFinishedBytes;
-        exhaustedTaskCount += newSentBytes - newFinishedBytes > windowBytes ? 1 : 0;
+    private long computeFreeBytes() {
+        long freeBytes = Long.MAX_VALUE;
+        for (int task = 0; task < windowBytes.length; task++) {
+            freeBytes = Math.min(freeBytes, windowBytes[task] - (sentBytes[task] - finishedBytes[task]));
+        }
+        return freeBytes;
     }
 }

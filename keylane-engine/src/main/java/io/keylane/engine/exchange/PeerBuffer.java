@@ -3,6 +3,7 @@ package io.keylane.engine.exchange;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
 import io.keylane.protocol.message.ExchangeMessage.StreamElement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -10,16 +11,19 @@ import java.util.function.Consumer;
 final class PeerBuffer {
     private final Consumer<StreamElement> stream;
     private final long[] finishedBytes;
+    private final long[] windowBytes;
     private long[] reportedFinishedBytes;
     private List<RecordChunk> chunks = new ArrayList<>();
     private long chunkBytes;
     private long sentWatermark = Long.MIN_VALUE;
     private boolean hasUrgentCredit;
 
-    PeerBuffer(int localTaskCount, Consumer<StreamElement> stream) {
+    PeerBuffer(int localTaskCount, long initialWindowBytes, Consumer<StreamElement> stream) {
         this.stream = stream;
         finishedBytes = new long[localTaskCount];
         reportedFinishedBytes = new long[localTaskCount];
+        windowBytes = new long[localTaskCount];
+        Arrays.fill(windowBytes, initialWindowBytes);
     }
 
     /** Returns the size of the buffered chunks. */
@@ -29,10 +33,18 @@ final class PeerBuffer {
         return chunkBytes;
     }
 
-    /** Returns whether the peer must be told soon, because a task has {@code urgentBytes} of unreported credit. */
-    boolean addFinishedBytes(int localIndex, long byteCount, long urgentBytes) {
+    /** Returns whether the peer must be told soon, because a good part of a window is unreported credit. */
+    boolean addFinishedBytes(int localIndex, long byteCount) {
         finishedBytes[localIndex] += byteCount;
-        hasUrgentCredit |= finishedBytes[localIndex] - reportedFinishedBytes[localIndex] >= urgentBytes;
+        long unreportedBytes = finishedBytes[localIndex] - reportedFinishedBytes[localIndex];
+        hasUrgentCredit |= unreportedBytes > windowBytes[localIndex] / OutputCredits.BATCH_DIVISOR;
+        return hasUrgentCredit;
+    }
+
+    /** Returns whether the peer must be told soon. */
+    boolean setWindow(int localIndex, long byteCount) {
+        hasUrgentCredit |= byteCount != windowBytes[localIndex];
+        windowBytes[localIndex] = byteCount;
         return hasUrgentCredit;
     }
 
@@ -42,7 +54,8 @@ final class PeerBuffer {
             return;
         }
         reportedFinishedBytes = finishedBytes.clone();
-        var element = new StreamElement(epoch, chunks, watermark, closesEpoch, reportedFinishedBytes);
+        var element =
+                new StreamElement(epoch, chunks, watermark, closesEpoch, reportedFinishedBytes, windowBytes.clone());
         chunks = new ArrayList<>();
         chunkBytes = 0;
         sentWatermark = watermark;

@@ -5,6 +5,7 @@ import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.SideOutput;
+import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
 import io.keylane.api.state.StateFuture;
 import java.util.Objects;
@@ -16,6 +17,9 @@ final class FunctionRunner {
     private final RequestReader bodyReader;
     private final CallbackContext context;
 
+    /** If false, a body runs only once its invocation owns the key. */
+    boolean isPrefetchEnabled = true;
+
     FunctionRunner(StateLoader loader, FunctionServices services, OutboxTarget outboxTarget) {
         this.loader = loader;
         this.outboxTarget = outboxTarget;
@@ -25,16 +29,13 @@ final class FunctionRunner {
 
     /** Runs the body, which requests state. An exception takes effect at the invocation's position in its key's order. */
     void runBody(Invocation invocation, Object key) {
-        KeyedFunction<Object, Object, Object> function = invocation.key.operator.operation.function();
         bodyReader.bind(invocation, null);
         StateFuture<byte[]> timerEntry =
                 invocation.isProcessingTimer ? bodyReader.readProcessingTimer((Timer) invocation.input) : null;
         try {
-            invocation.callback = Objects.requireNonNull(
-                    invocation.timerKey == null && timerEntry == null
-                            ? function.processRecord(key, invocation.input, bodyReader)
-                            : function.processTimer(key, (Timer) invocation.input, bodyReader),
-                    "The keyed function returned no callback");
+            invocation.callback = isPrefetchEnabled
+                    ? callFunction(invocation, key, bodyReader)
+                    : owner -> owner.continueWith(callFunction(invocation, key, owner));
         } catch (RuntimeException exception) {
             invocation.callback = unused -> {
                 throw exception;
@@ -50,6 +51,15 @@ final class FunctionRunner {
         if (timerEntry != null) {
             invocation.callback = guardProcessingTimer(invocation, timerEntry, invocation.callback);
         }
+    }
+
+    private static Callback<Object> callFunction(Invocation invocation, Object key, StateReader reader) {
+        KeyedFunction<Object, Object, Object> function = invocation.key.operator.operation.function();
+        return Objects.requireNonNull(
+                invocation.timerKey == null && !invocation.isProcessingTimer
+                        ? function.processRecord(key, invocation.input, reader)
+                        : function.processTimer(key, (Timer) invocation.input, reader),
+                "The keyed function returned no callback");
     }
 
     /** Runs the next callback. Afterwards, {@code invocation.callback} is its continuation or null. */

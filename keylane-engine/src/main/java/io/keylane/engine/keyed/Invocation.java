@@ -53,6 +53,10 @@ public final class Invocation {
     @Nullable
     Invocation nextRecord;
 
+    /** Set with {@code queue}. */
+    @Nullable
+    QueuedWork queuedWork;
+
     @Nullable
     Callback<Object> callback;
 

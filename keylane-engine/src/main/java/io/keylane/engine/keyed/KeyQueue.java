@@ -1,6 +1,7 @@
 package io.keylane.engine.keyed;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -20,6 +21,11 @@ final class KeyQueue {
     /** Whether the key has waited for a dependent read, so that its blocked records have shadows. */
     boolean isRunningAhead;
 
+    /** The records that have joined the queue, and those of them that have acquired the key. */
+    long addedCount;
+
+    long startedCount;
+
     /** The invocation whose first callback has started and whose last has not finished. */
     private @Nullable Invocation owner;
 
@@ -31,7 +37,26 @@ final class KeyQueue {
         this.key = key;
     }
 
+    /** Returns the number of records that have not started. */
+    int getLength() {
+        return (int) (addedCount - startedCount);
+    }
+
+    /** Adds the invocations that will probably run next to {@code batch}, until it has {@code maxSize} elements. */
+    void collectInvocations(List<Invocation> batch, int maxSize) {
+        Invocation next = peekInvocation();
+        if (next != null && next != firstRecord) {
+            batch.add(next);
+        }
+        for (next = firstRecord;
+                next != null && next.outstandingReadCount == 0 && batch.size() < maxSize;
+                next = next.nextRecord) {
+            batch.add(next);
+        }
+    }
+
     void addRecord(Invocation record) {
+        addedCount++;
         if (lastRecord == null) {
             firstRecord = record;
         } else {
@@ -80,6 +105,7 @@ final class KeyQueue {
         if (invocation.timerKey != null) {
             Objects.requireNonNull(dueTimers).remove(invocation.timerKey);
         } else {
+            startedCount++;
             firstRecord = invocation.nextRecord;
             // A dead object in the old generation would otherwise keep all later records of a busy key alive.
             invocation.nextRecord = null;

@@ -15,8 +15,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -37,11 +39,8 @@ public final class KeyedExecutor {
     /** The approximate heap size of an invocation with its reads, without its input and the fetched cells. */
     public static final int INVOCATION_OVERHEAD_BYTES = 512;
 
-    /** The number of records whose cache entries are prefetched together. */
-    public static final int BATCH_SIZE = 48;
-
-    /** The callbacks that one key runs before the other keys get their turn. */
-    private static final int KEY_SLICE_LENGTH = 256;
+    /** The records whose cache entries are prefetched together, and the callbacks of a key before the next has its turn. */
+    private static final int BATCH_SIZE = 48;
 
     /** Is told of progress. */
     public interface Listener {
@@ -55,6 +54,7 @@ public final class KeyedExecutor {
 
     private final TimerService timers;
     private final long[] keyGroupWatermarks;
+    private final KeyMonitor monitor;
     private final Listener listener;
     private final StateLoader loader;
     private final FunctionRunner runner;
@@ -62,8 +62,14 @@ public final class KeyedExecutor {
     private final EffectApplier effects;
     private final Map<Integer, KeyedOperator> operatorsById = new HashMap<>();
     private final Set<Integer> foreignOperatorIds = new HashSet<>();
-    private final Map<OperatorKey, KeyQueue> queues = new HashMap<>();
     private final ArrayDeque<KeyQueue> readyQueues = new ArrayDeque<>();
+    private final List<Invocation> readyBatch = new ArrayList<>();
+
+    /** Queued timers whose reads have not been looked up. Nothing runs while there are any. */
+    private final List<Invocation> admittedTimers = new ArrayList<>();
+
+    private Map<OperatorKey, KeyQueue> queues = new HashMap<>();
+    private QueuedWork queuedWork = new QueuedWork();
 
     private List<Invocation> heldRecords = new ArrayList<>();
     private WriteSet spareWriteSet = new WriteSet();
@@ -79,20 +85,31 @@ public final class KeyedExecutor {
             FunctionServices services,
             OutboxTarget outboxTarget,
             long[] keyGroupWatermarks,
+            KeyMonitor monitor,
             Listener listener) {
+        this.monitor = monitor;
         this.epochs = epochs;
-
         this.timers = timers;
         this.keyGroupWatermarks = keyGroupWatermarks;
         this.listener = listener;
         loader = new StateLoader(cache, client, this::handleReadsComplete, listener::handleProgress);
         runner = new FunctionRunner(loader, services, outboxTarget);
         runAhead = new RunAhead(loader, runner);
-        effects = new EffectApplier(cache, services.collections, timers, this::enqueueTimer);
+        effects = new EffectApplier(
+                cache,
+                services.collections,
+                timers,
+                (queue, timerKey, decoded, epoch, watermark) ->
+                        awaitTimerReads(enqueueTimer(queue, timerKey, decoded, epoch, watermark)));
     }
 
     public void addOperator(KeyedOperator operator) {
         operatorsById.put(operator.id, operator);
+    }
+
+    /** Lets a record request state only once it owns its key. This exists to measure prefetch (journal/ablation.md). */
+    public void disablePrefetch() {
+        runner.isPrefetchEnabled = false;
     }
 
     /** Runs the body of a record or timer. Its reads start with {@link #startReads}. */
@@ -105,11 +122,13 @@ public final class KeyedExecutor {
 
     public void startReads() {
         loader.lookUpRequests();
+        admittedTimers.forEach(this::awaitTimerReads);
+        admittedTimers.clear();
     }
 
     /** Queues started records in order, and runs those that can run. A record of a later epoch is held. */
     public void submitRecords(List<Invocation> records) {
-        loader.lookUpRequests();
+        startReads();
         for (int start = 0; start < records.size(); start += BATCH_SIZE) {
             List<Invocation> batch = records.subList(start, Math.min(records.size(), start + BATCH_SIZE));
             loader.prefetchEntries(batch);
@@ -123,6 +142,8 @@ public final class KeyedExecutor {
     public void releaseHeldRecords() {
         List<Invocation> records = heldRecords;
         heldRecords = new ArrayList<>();
+        // A table never shrinks, and one that a burst has enlarged is not in the processor's cache.
+        queues = new HashMap<>(queues);
         submitRecords(records);
     }
 
@@ -157,14 +178,17 @@ public final class KeyedExecutor {
             queue = new KeyQueue(key);
             registerQueue(queue);
         }
-        enqueueTimer(queue, timerKey, decoded, epoch, decoded.timeMillis() - 1);
+        admittedTimers.add(enqueueTimer(queue, timerKey, decoded, epoch, decoded.timeMillis() - 1));
         return true;
     }
 
     /** Runs about {@code maxCallbackCount} callbacks at most, and returns whether keys are still ready. */
     public boolean runReadyKeys(int maxCallbackCount) {
+        startReads();
         for (int callbackCount = 0; callbackCount < maxCallbackCount && !readyQueues.isEmpty(); ) {
-            callbackCount += runQueue(readyQueues.removeFirst());
+            for (int queueCount = prefetchReadyQueues(); queueCount > 0; queueCount--) {
+                callbackCount += runQueue(readyQueues.removeFirst());
+            }
         }
         boolean hasReadyShadows = runAhead.runReadyShadows(maxCallbackCount);
         return hasReadyShadows || !readyQueues.isEmpty();
@@ -172,6 +196,18 @@ public final class KeyedExecutor {
 
     public long getPendingCount() {
         return pendingCount + runAhead.getPendingCount();
+    }
+
+    /** Returns the number of pending records and timers, without shadows. */
+    public long getUnfinishedCount() {
+        return pendingCount;
+    }
+
+    /** Returns the invocations that have been queued since the last call. */
+    public QueuedWork takeQueuedWork() {
+        QueuedWork work = queuedWork;
+        queuedWork = new QueuedWork();
+        return work;
     }
 
     /** Returns whether every submitted record has finished or waits for a barrier. */
@@ -211,6 +247,29 @@ public final class KeyedExecutor {
         return effects.getTimersSetByRecords();
     }
 
+    int getQueueLength(OperatorKey key) {
+        KeyQueue queue = queues.get(key);
+        return queue == null ? 0 : queue.getLength();
+    }
+
+    /** Prefetches for the first ready queues, and returns their number. */
+    private int prefetchReadyQueues() {
+        int queueCount = 0;
+        for (Iterator<KeyQueue> iterator = readyQueues.iterator();
+                iterator.hasNext() && readyBatch.size() < BATCH_SIZE;
+                queueCount++) {
+            iterator.next().collectInvocations(readyBatch, BATCH_SIZE);
+        }
+        loader.prefetchEntries(readyBatch);
+        readyBatch.clear();
+        return queueCount;
+    }
+
+    private void countQueuedWork(Invocation invocation) {
+        invocation.queuedWork = queuedWork;
+        queuedWork.unfinishedCount++;
+    }
+
     private void registerQueue(KeyQueue queue) {
         queue.isRegistered = true;
         queues.put(queue.key, queue);
@@ -230,6 +289,8 @@ public final class KeyedExecutor {
         if (queue == null) {
             queue = new KeyQueue(record.key);
         }
+        monitor.countRecord(record.key);
+        countQueuedWork(record);
         record.queue = queue;
         queue.addRecord(record);
         if (queue.isRegistered) {
@@ -257,7 +318,7 @@ public final class KeyedExecutor {
         submitRecord(timer);
     }
 
-    private void enqueueTimer(
+    private Invocation enqueueTimer(
             KeyQueue queue, byte[] timerKey, StorageKeys.DecodedKey decoded, Epoch epoch, long watermark) {
         Timer input = new Timer(decoded.timeMillis(), new String(decoded.suffix(), StandardCharsets.UTF_8));
         Invocation timer = new Invocation(queue.key, epoch, input, -1, -1, Invocation.NO_SENDER, timerKey.length);
@@ -265,8 +326,13 @@ public final class KeyedExecutor {
         timer.watermark = watermark;
         timer.queue = queue;
         startInvocation(timer, queue.key.operator.operation.keySerializer().fromBytes(decoded.key()));
-        loader.awaitReads(timer);
+        countQueuedWork(timer);
         queue.addTimer(timerKey, timer);
+        return timer;
+    }
+
+    private void awaitTimerReads(Invocation timer) {
+        loader.awaitReads(timer);
         scheduleIfNext(timer);
     }
 
@@ -292,7 +358,7 @@ public final class KeyedExecutor {
     }
 
     private int runQueue(KeyQueue queue) {
-        for (int stepCount = 0; stepCount < KEY_SLICE_LENGTH; stepCount++) {
+        for (int stepCount = 0; stepCount < BATCH_SIZE; stepCount++) {
             Invocation invocation = queue.peekInvocation();
             if (invocation == null || invocation.outstandingReadCount > 0) {
                 queue.isScheduled = false;
@@ -305,7 +371,15 @@ public final class KeyedExecutor {
             runStep(queue, invocation);
         }
         readyQueues.addLast(queue);
-        return KEY_SLICE_LENGTH;
+        return BATCH_SIZE;
+    }
+
+    private void handleDependentWait(KeyQueue queue, Invocation owner) {
+        monitor.recordWait(queue);
+        if (runner.isPrefetchEnabled && !queue.isRunningAhead && owner.hasRecentRead()) {
+            queue.isRunningAhead = true;
+            queue.forEachBlockedRecord(runAhead::startShadow);
+        }
     }
 
     private void runStep(KeyQueue queue, Invocation invocation) {
@@ -318,9 +392,8 @@ public final class KeyedExecutor {
                     invocation.writeSet = writeSet;
                     spareWriteSet = new WriteSet();
                 }
-                if (invocation.outstandingReadCount > 0 && !queue.isRunningAhead && invocation.hasRecentRead()) {
-                    queue.isRunningAhead = true;
-                    queue.forEachBlockedRecord(runAhead::startShadow);
+                if (invocation.outstandingReadCount > 0) {
+                    handleDependentWait(queue, invocation);
                 }
                 return;
             }
@@ -330,6 +403,7 @@ public final class KeyedExecutor {
         loader.releaseReads(invocation);
         queue.releaseKey();
         invocation.epoch.finishPendingWork();
+        Objects.requireNonNull(invocation.queuedWork).unfinishedCount--;
         pendingCount--;
         blockedCount -= invocation.isBlocked ? 1 : 0;
         pendingInputBytes -= invocation.byteCount;

@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.protocol.KeyReport;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,10 @@ public final class OperatorKey {
         shard = keyHash % keyGroupCount;
         // The keys of a task agree in keyHash % keyGroupCount, so the low bits need mixing.
         hash = (keyHash + operator.id) * 0x9e3779b1;
+    }
+
+    KeyReport createReport(long recordsPerSecond, int queueLength, long drainMillis, boolean isSlow) {
+        return new KeyReport(operator.operation.name(), bytes, recordsPerSecond, queueLength, drainMillis, isSlow);
     }
 
     @Override

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the task's loop.
  */
 final class PrefetchWindow {
+    /** The records that are examined before they run, so that they are still in the processor's cache then. */
+    private static final int MAX_BATCH_SIZE = 192;
 
     /** Records that arrived together, then an optional watermark or barrier. */
     private static final class Group {
@@ -37,7 +39,7 @@ final class PrefetchWindow {
     private final KeyedExecutor executor;
     private final Runnable onDeadline;
     private final ArrayDeque<Group> groups = new ArrayDeque<>();
-    private final List<Invocation> batch = new ArrayList<>(KeyedExecutor.BATCH_SIZE);
+    private final List<Invocation> batch = new ArrayList<>();
     private @Nullable Group openGroup;
     private boolean isTimerScheduled;
 
@@ -90,7 +92,7 @@ final class PrefetchWindow {
     }
 
     private boolean collectBatch(Group group, boolean isOverdue) {
-        while (batch.size() < KeyedExecutor.BATCH_SIZE
+        while (batch.size() < MAX_BATCH_SIZE
                 && !group.records.isEmpty()
                 && (isOverdue || group.records.getFirst().hasAllReads())) {
             batch.add(group.records.removeFirst());

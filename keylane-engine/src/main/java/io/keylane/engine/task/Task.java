@@ -8,15 +8,18 @@ import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.keyed.FunctionServices;
+import io.keylane.engine.keyed.KeyMonitor;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +34,13 @@ public final class Task implements TaskInput {
     private static final Logger LOG = LoggerFactory.getLogger(Task.class);
     private static final int MAX_ADMISSIONS_PER_ROUND = 1024;
     private static final int MAX_RECORDS_PER_POLL = 128;
+    private static final int MAX_RELEASES_PER_ROUND = 2048;
+
+    /** More than the releases, so that the queue of a hot key shrinks. */
     private static final int MAX_CALLBACKS_PER_ROUND = 4096;
+
+    /** Limits a poll to the records that the output credit probably covers. */
+    private static final int TYPICAL_RECORD_BYTES = 64;
 
     private final int attempt;
     private final TaskLimits limits;
@@ -46,7 +55,10 @@ public final class Task implements TaskInput {
     private final KeyedExecutor executor;
     private final PrefetchWindow window;
     private final RecordRouter router;
+    private final KeyMonitor keyMonitor;
+    private final InputLimit inputLimit;
     private final TaskBudgets budgets;
+    private final WatermarkLatency watermarkLatency;
     private final SourceDriver sources;
     private final InputCredits inputCredits;
     private final TimerAdmission timerAdmission;
@@ -88,7 +100,7 @@ public final class Task implements TaskInput {
                 .toArray();
         OutboxTarget outboxTarget = new OutboxTarget();
         meters = new TaskMeters(registry, taskIndex);
-        inputCredits = new InputCredits(assignment.workers().size(), limits.outputCreditBytes() / 16, listener);
+        inputCredits = new InputCredits(assignment.workers().size(), limits.outputCreditBytes(), listener);
         cache = new StateCache(limits.stateCacheBytes(), completedEpoch);
         timers = new TimerService(
                 client,
@@ -102,6 +114,7 @@ public final class Task implements TaskInput {
                 new CollectionCache(cache, client, assignment.parent(), limits.stateCacheBytes() / 4),
                 new CallScheduler(loop, !environment.isWarmUp()),
                 environment.wallClockMillis());
+        keyMonitor = new KeyMonitor(loop::getNanos, limits.drainTimeNanos());
         executor = new KeyedExecutor(
                 epochs,
                 cache,
@@ -110,10 +123,17 @@ public final class Task implements TaskInput {
                 services,
                 outboxTarget,
                 assignment.keyGroupWatermarks(),
+                keyMonitor,
                 new ExecutorListener());
+        if (!limits.isPrefetchEnabled()) {
+            executor.disablePrefetch();
+        }
+        inputLimit = new InputLimit(limits, loop.getNanos());
+        watermarkLatency = new WatermarkLatency(executor, meters::recordWatermarkLatency);
         window = new PrefetchWindow(loop, limits.prefetchWindowNanos(), executor, this::scheduleRound);
         budgets = new TaskBudgets(
                 limits,
+                inputLimit,
                 new CheckpointId(attempt, completedEpoch),
                 cache,
                 services.getCollections(),
@@ -160,13 +180,15 @@ public final class Task implements TaskInput {
 
     @Override
     public void receiveChunk(int senderIndex, ExchangeMessage.RecordChunk chunk) {
+        inputCredits.addReceivedBytes(chunk.records().length);
         inputs.addChunk(senderIndex, chunk);
         scheduleRound();
     }
 
     @Override
     public void receiveWatermark(long watermark) {
-        inputs.addWatermark(() -> applyWatermark(watermark));
+        long arrivalNanos = loop.getNanos();
+        inputs.addWatermark(() -> applyWatermark(watermark, arrivalNanos));
         scheduleRound();
     }
 
@@ -204,6 +226,11 @@ public final class Task implements TaskInput {
     @Override
     public long getRecordCount(int keyGroup) {
         return router.getRecordCount(keyGroup);
+    }
+
+    @Override
+    public List<KeyReport> getKeyReports() {
+        return keyMonitor.getReports();
     }
 
     @Override
@@ -254,6 +281,8 @@ public final class Task implements TaskInput {
     }
 
     private void runRound() {
+        long startNanos = loop.getNanos();
+        long oldFinishedCount = getFinishedCount();
         budgets.evictEntries();
         long oldSourceCount = sources.getRecordCount();
         timerAdmission.beginRound();
@@ -267,11 +296,12 @@ public final class Task implements TaskInput {
         client.flushReads();
 
         long oldPendingCount = executor.getPendingCount();
-        int releasedCount = window.releaseInput(MAX_CALLBACKS_PER_ROUND);
+        int releasedCount = window.releaseInput(MAX_RELEASES_PER_ROUND);
         boolean hasReadyKeys = executor.runReadyKeys(MAX_CALLBACKS_PER_ROUND);
         client.flushReads();
         boolean hasStaged = epochs.stageDrainedEpochs();
         budgets.evictEntries();
+        boolean hasHigherLimit = updateInputLimit(startNanos, getFinishedCount() - oldFinishedCount);
         if (budgets.canReturnCredit()) {
             inputCredits.returnCredits(hasStaged || isDrained());
         }
@@ -281,21 +311,40 @@ public final class Task implements TaskInput {
 
         // Finished work frees budget, which input that was refused in this round can use.
         boolean hasProgress = admissionCount + releasedCount + timerAdmission.getRoundCount() > 0
-                || executor.getPendingCount() != oldPendingCount;
+                || executor.getPendingCount() != oldPendingCount
+                || hasHigherLimit;
         boolean hasWaitingWork = !inputs.isEmpty() || mayHaveSourceRecords || timerAdmission.hasRefusedTimer();
         boolean hasTimerWork = processingTimers.hasChanged() || processingTimers.finishInput();
         isRoundScheduled = false;
         if (hasReadyKeys
                 || hasTimerWork
-                || releasedCount >= MAX_CALLBACKS_PER_ROUND
+                || releasedCount >= MAX_RELEASES_PER_ROUND
                 || (hasProgress && hasWaitingWork)) {
             scheduleRound();
         }
     }
 
-    private void applyWatermark(long watermark) {
+    /** Accounts for the end of a round. Returns whether the limit has risen. */
+    private boolean updateInputLimit(long startNanos, long finishedCount) {
+        long nowNanos = loop.getNanos();
+        long oldLimit = inputLimit.getRecordCount();
+        inputLimit.recordRound(nowNanos - startNanos, finishedCount);
+        inputLimit.updateLimit(keyMonitor.computeRecordLimit(), nowNanos);
+        inputCredits.updateWindow(inputLimit.getRecordCount());
+        keyMonitor.updateReports(executor);
+        watermarkLatency.recordProgress(timers.getCursor().watermark(), nowNanos);
+        return inputLimit.getRecordCount() > oldLimit;
+    }
+
+    private long getFinishedCount() {
+        return executor.getFinishedRecordCount() + executor.getFiredTimerCount();
+    }
+
+    private void applyWatermark(long watermark, long arrivalNanos) {
         processingTimers.raiseInputWatermark(sources.decodeWatermark(watermark));
         timers.advanceCursor(timerAdmission);
+        watermarkLatency.addWatermark(sources.decodeWatermark(watermark), arrivalNanos);
+        watermarkLatency.recordProgress(timers.getCursor().watermark(), loop.getNanos());
     }
 
     private void applyBarrier(long epoch) {
@@ -315,7 +364,9 @@ public final class Task implements TaskInput {
                 && sources.getRecordCount() - oldRecordCount < MAX_ADMISSIONS_PER_ROUND
                 && outputCreditBytes > router.getBufferedBytes()
                 && budgets.canAdmitNewWork()) {
-            int maxRecordCount = Math.min(MAX_RECORDS_PER_POLL, budgets.getFreeRecordCount());
+            long creditRecordCount = 1 + (outputCreditBytes - router.getBufferedBytes()) / TYPICAL_RECORD_BYTES;
+            int maxRecordCount =
+                    (int) Math.min(creditRecordCount, Math.min(MAX_RECORDS_PER_POLL, budgets.getFreeRecordCount()));
             if (!sources.pollRecords(maxRecordCount)) {
                 mayHaveSourceRecords = false;
                 nextPollNanos = loop.getNanos() + limits.batchDelayNanos();
@@ -345,6 +396,7 @@ public final class Task implements TaskInput {
         meters.addCounter("keylane.task.timers.fired", executor::getFiredTimerCount);
         meters.addCounter("keylane.task.remote.writes", epochs::getStagedEntryCount);
         meters.addGauge("keylane.task.records.pending", executor::getPendingCount);
+        meters.addGauge("keylane.task.records.limit", inputLimit::getRecordCount);
         meters.addGauge("keylane.task.keys.active", executor::getActiveKeyCount);
         meters.addGauge("keylane.task.records.blocked", executor::getBlockedCount);
         meters.addGauge("keylane.task.cache.bytes", () -> cache.getByteCount() + budgets.getReservedCacheBytes());
@@ -361,7 +413,7 @@ public final class Task implements TaskInput {
 
         @Override
         public void handleFinishedRecord(int senderIndex, int byteCount) {
-            inputCredits.addFinishedBytes(senderIndex, byteCount);
+            inputCredits.addFinishedRecord(senderIndex, byteCount);
         }
     }
 }

@@ -20,6 +20,7 @@ final class TaskBudgets {
     private static final int MAX_INCOMPLETE_EPOCH_BUDGETS = 4;
 
     private final TaskLimits limits;
+    private final InputLimit inputLimit;
     private final StateCache cache;
     private final CollectionCache collections;
     private final TimerService timers;
@@ -34,6 +35,7 @@ final class TaskBudgets {
     /** {@code floor} names the task's attempt and the epoch of its parent. */
     TaskBudgets(
             TaskLimits limits,
+            InputLimit inputLimit,
             CheckpointId floor,
             StateCache cache,
             CollectionCache collections,
@@ -42,6 +44,7 @@ final class TaskBudgets {
             KeyedExecutor executor,
             StateClient client) {
         this.limits = limits;
+        this.inputLimit = inputLimit;
         this.floor = floor;
         this.cache = cache;
         this.collections = collections;
@@ -71,7 +74,9 @@ final class TaskBudgets {
 
     /** Returns whether sources may be read and timers may become due. */
     boolean canAdmitNewWork() {
-        return executor.getPendingBytes() < limits.pendingRecordBytes() && canReturnCredit();
+        return executor.getUnfinishedCount() < inputLimit.getRecordCount()
+                && executor.getPendingBytes() < limits.pendingRecordBytes()
+                && canReturnCredit();
     }
 
     /** Returns whether other tasks may be told to send more records. */
@@ -82,7 +87,8 @@ final class TaskBudgets {
     /** Returns how many records fit into the budget for pending records; at least 1. */
     int getFreeRecordCount() {
         long freeBytes = limits.pendingRecordBytes() - executor.getPendingBytes();
-        return (int) Math.max(1, freeBytes / KeyedExecutor.INVOCATION_OVERHEAD_BYTES);
+        long freeCount = inputLimit.getRecordCount() - executor.getUnfinishedCount();
+        return (int) Math.max(1, Math.min(freeCount, freeBytes / KeyedExecutor.INVOCATION_OVERHEAD_BYTES));
     }
 
     /** Returns true once for each {@code sourceEpoch} in which only a checkpoint can free memory. */

@@ -1,6 +1,8 @@
 package io.keylane.engine.task;
 
+import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ExchangeMessage;
+import java.util.List;
 
 /** What a worker tells a task. Each method must be called on the task's loop. */
 public interface TaskInput {
@@ -23,7 +25,9 @@ public interface TaskInput {
 
     void completeCheckpoint(long epoch);
 
-    /** Lets the task emit {@code byteCount} more chunk bytes. It starts with {@link TaskLimits#outputCreditBytes}. */
+    /**
+     * Lets the task emit {@code byteCount} more chunk bytes, or fewer if it is negative. It starts with {@link TaskLimits#outputCreditBytes}.
+     */
     void grantOutputCredit(long byteCount);
 
     /** Pauses or resumes sources, timers and the return of input credit. Barriers and received records continue. */
@@ -31,6 +35,9 @@ public interface TaskInput {
 
     /** Returns the keyed records that one key group has received. Any thread may call it; the value may be slightly old. */
     long getRecordCount(int keyGroup);
+
+    /** Returns the slowest and the hottest keys of the last second. Any thread may call it. */
+    List<KeyReport> getKeyReports();
 
     /** Ends the task and removes its meters. The listener is not called again. */
     void close();

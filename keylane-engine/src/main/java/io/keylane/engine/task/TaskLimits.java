@@ -10,6 +10,8 @@ package io.keylane.engine.task;
  * @param timersPerEpoch timers that become due in one epoch, beyond the number that the epoch sets
  * @param batchDelayNanos the shortest time between two reads of sources that had run empty
  * @param prefetchWindowNanos the longest time for which input is batched while its reads are in flight
+ * @param drainTimeNanos the time in which the unfinished records should finish, apart from the latency of storage
+ * @param isPrefetchEnabled whether a record requests state before it owns its key
  */
 public record TaskLimits(
         long stateCacheBytes,
@@ -18,7 +20,32 @@ public record TaskLimits(
         long outputCreditBytes,
         int timersPerEpoch,
         long batchDelayNanos,
-        long prefetchWindowNanos) {
+        long prefetchWindowNanos,
+        long drainTimeNanos,
+        boolean isPrefetchEnabled) {
+    private static final long DEFAULT_DRAIN_TIME_NANOS = 100_000_000;
+
+    /** Uses the default drain time, and prefetch. */
+    public TaskLimits(
+            long stateCacheBytes,
+            long pendingRecordBytes,
+            long epochBytes,
+            long outputCreditBytes,
+            int timersPerEpoch,
+            long batchDelayNanos,
+            long prefetchWindowNanos) {
+        this(
+                stateCacheBytes,
+                pendingRecordBytes,
+                epochBytes,
+                outputCreditBytes,
+                timersPerEpoch,
+                batchDelayNanos,
+                prefetchWindowNanos,
+                DEFAULT_DRAIN_TIME_NANOS,
+                true);
+    }
+
     /** Returns the default limits for a cache budget. */
     public static TaskLimits createDefault(long stateCacheBytes) {
         return new TaskLimits(stateCacheBytes, 16 << 20, 16 << 20, 2 << 20, 2_500, 4_000_000, 16_000_000);

@@ -23,6 +23,9 @@ public interface TaskListener {
     /** Reports that the task has finished {@code byteCount} further chunk bytes from one worker. */
     void returnInputCredit(int senderIndex, long byteCount);
 
+    /** Announces how many unfinished chunk bytes each worker may have at the task. */
+    void setInputWindow(long byteCount);
+
     /** Reports that all segments of the next epoch have a quorum. */
     void acknowledgeEpoch(TaskCheckpoint checkpoint);
 

@@ -5,8 +5,10 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** The meters of one task. They read its fields without synchronization, so a value may be slightly old. */
@@ -18,9 +20,22 @@ final class TaskMeters {
     /** The registry refers to the suppliers weakly. */
     private final List<LongSupplier> suppliers = new ArrayList<>();
 
+    private final Timer watermarkLatency;
+
     TaskMeters(MeterRegistry registry, int taskIndex) {
         this.registry = registry;
         this.tags = Tags.of("task", Integer.toString(taskIndex));
+        watermarkLatency = Timer.builder("keylane.task.watermark.latency")
+                .description(
+                        "The time from a watermark's arrival until its timers and all earlier records have finished")
+                .publishPercentiles(0.5, 0.99)
+                .tags(tags)
+                .register(registry);
+        meters.add(watermarkLatency);
+    }
+
+    void recordWatermarkLatency(long latencyNanos) {
+        watermarkLatency.record(latencyNanos, TimeUnit.NANOSECONDS);
     }
 
     void addCounter(String name, LongSupplier supplier) {

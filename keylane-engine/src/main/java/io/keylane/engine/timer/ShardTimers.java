@@ -5,8 +5,9 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.Arrays;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.TreeMap;
 
 /**
  * The loaded timers of one shard: all that are below {@code bound} and not yet due. Changes wait in a log until the
@@ -14,9 +15,6 @@ import java.util.TreeSet;
  */
 final class ShardTimers {
     static final long NO_SCAN = Long.MAX_VALUE;
-
-    /** The heap size of a tree node and an array header. */
-    static final int TIMER_OVERHEAD_BYTES = 64;
 
     final int shard;
 
@@ -27,9 +25,8 @@ final class ShardTimers {
     long scanFloorEpoch = NO_SCAN;
 
     private final long budgetBytes;
-    private final TreeSet<byte[]> timers = new TreeSet<>(Arrays::compareUnsigned);
+    private final SortedTimers timers = new SortedTimers();
     private byte[] bound;
-    private long sortedBytes;
 
     /** Changes below {@code bound}, in the format of {@code Entries}. Empty whenever {@code bound} changes. */
     private ByteWriter log = new ByteWriter(0);
@@ -49,12 +46,12 @@ final class ShardTimers {
     }
 
     long getByteCount() {
-        return sortedBytes + log.getArray().length;
+        return timers.getByteCount() + log.getArray().length;
     }
 
     /** Returns whether the next page should be loaded. */
     boolean isLow() {
-        return sortedBytes <= budgetBytes / 4 && !Arrays.equals(bound, TimerCursor.END_BOUND);
+        return timers.getByteCount() <= budgetBytes / 4 && !Arrays.equals(bound, TimerCursor.END_BOUND);
     }
 
     /** Applies a change if the timer is in the loaded range. Returns whether the head may have changed. */
@@ -75,7 +72,7 @@ final class ShardTimers {
 
     /** Returns a key that the cursor cannot pass yet: the first timer, the start of the log's time, or the bound. */
     byte[] computeHead() {
-        byte[] first = timers.isEmpty() ? bound : timers.first();
+        byte[] first = timers.isEmpty() ? bound : timers.getFirstKey();
         if (log.getSize() == 0) {
             return first;
         }
@@ -98,7 +95,7 @@ final class ShardTimers {
     }
 
     void removeFirstTimer() {
-        sortedBytes -= getByteCount(Objects.requireNonNull(timers.pollFirst()));
+        timers.removeFirstKey();
     }
 
     /** Extends the loaded range by a page that starts at {@code fromKey}, overlaid with later changes. */
@@ -108,49 +105,39 @@ final class ShardTimers {
         if (!Arrays.equals(fromKey, bound)) {
             return;
         }
-        byte[] lastKey = applyEntries(new ByteReader(entries));
+        NavigableMap<byte[], Boolean> changes = readChanges(new ByteReader(entries));
         // Appending a zero byte gives the next possible key.
-        bound = isLast ? TimerCursor.END_BOUND : Arrays.copyOf(lastKey, lastKey.length + 1);
-        for (TimerChanges changes : laterChanges) {
-            changes.forEachChange(shard, fromKey, bound, this::applyChange);
+        bound = isLast ? TimerCursor.END_BOUND : Arrays.copyOf(changes.lastKey(), changes.lastKey().length + 1);
+        for (TimerChanges epochChanges : laterChanges) {
+            epochChanges.forEachChange(shard, fromKey, bound, changes::put);
         }
-        trimTimers();
-    }
-
-    static int getByteCount(byte[] timerKey) {
-        return TIMER_OVERHEAD_BYTES + timerKey.length;
+        applyChanges(changes);
     }
 
     private void applyLog() {
-        applyEntries(new ByteReader(log.getArray(), 0, log.getSize()));
-        log = new ByteWriter(0);
-        logTimeMillis = Long.MAX_VALUE;
-        trimTimers();
+        if (log.getSize() > 0) {
+            applyChanges(readChanges(new ByteReader(log.getArray(), 0, log.getSize())));
+            log = new ByteWriter(0);
+            logTimeMillis = Long.MAX_VALUE;
+        }
     }
 
-    /** Returns the last key. */
-    private byte[] applyEntries(ByteReader reader) {
-        byte[] timerKey = bound;
+    /** Also unloads the latest timers that exceed the budget. */
+    private void applyChanges(NavigableMap<byte[], Boolean> changes) {
+        timers.applyChanges(changes);
+        bound = Objects.requireNonNullElse(timers.truncateKeys(budgetBytes / 4 * 3), bound);
+    }
+
+    /** Returns whether each timer is set by its last entry. */
+    private static NavigableMap<byte[], Boolean> readChanges(ByteReader reader) {
+        NavigableMap<byte[], Boolean> changes = new TreeMap<>(Arrays::compareUnsigned);
         EntryCursor entry = new EntryCursor();
         while (reader.getRemainingBytes() > 0) {
             entry.readEntry(reader);
-            timerKey = Arrays.copyOfRange(reader.getArray(), entry.getKeyOffset(), entry.getCellOffset());
-            applyChange(timerKey, entry.isPresent());
+            changes.put(
+                    Arrays.copyOfRange(reader.getArray(), entry.getKeyOffset(), entry.getCellOffset()),
+                    entry.isPresent());
         }
-        return timerKey;
-    }
-
-    private void applyChange(byte[] timerKey, boolean isSet) {
-        if (isSet ? timers.add(timerKey) : timers.remove(timerKey)) {
-            sortedBytes += isSet ? getByteCount(timerKey) : -getByteCount(timerKey);
-        }
-    }
-
-    /** Unloads the latest timers, except for the first one. */
-    private void trimTimers() {
-        while (sortedBytes > budgetBytes / 4 * 3 && timers.size() > 1) {
-            bound = timers.last();
-            applyChange(bound, false);
-        }
+        return changes;
     }
 }

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TimerService {
     private static final int MAX_PAGE_ENTRY_COUNT = 4096;
-    private static final int TYPICAL_TIMER_BYTES = ShardTimers.TIMER_OVERHEAD_BYTES + 32;
+    private static final int TYPICAL_TIMER_BYTES = 48;
+
+    /** Bounds the bytes that are copied to insert one timer. */
+    private static final int MAX_SHARD_BUDGET_BYTES = 256 << 10;
 
     /** Receives the timers that the cursor passes, in order. */
     public interface DueTimerHandler {
@@ -59,7 +62,7 @@ public final class TimerService {
         this.client = client;
         this.onPageLoaded = onPageLoaded;
         completed = parent;
-        shardBudgetBytes = budgetBytes / shards.length;
+        shardBudgetBytes = Math.min(MAX_SHARD_BUDGET_BYTES, budgetBytes / shards.length);
         shardsByKeyGroup = new ShardTimers[keyGroupWatermarks.length];
         for (int shard : shards) {
             ShardTimers timers =

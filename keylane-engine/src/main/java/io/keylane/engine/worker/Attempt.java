@@ -282,6 +282,11 @@ final class Attempt {
         }
 
         @Override
+        public void setInputWindow(long byteCount) {
+            executeUnlessClosed(() -> exchange.setInputWindow(localIndex, byteCount));
+        }
+
+        @Override
         public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
             executeUnlessClosed(() -> addTaskCheckpoint(localIndex, checkpoint));
         }

@@ -7,11 +7,13 @@ import io.keylane.engine.task.Task;
 import io.keylane.engine.task.TaskEnvironment;
 import io.keylane.engine.task.TaskInput;
 import io.keylane.engine.task.TaskListener;
+import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.runtime.EventLoop;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +96,11 @@ final class TaskHandle implements ExchangeReceiver {
 
     void updatePlacement(Placement placement) {
         callTask(target -> target.client().updatePlacement(placement), false);
+    }
+
+    List<KeyReport> getKeyReports() {
+        RunningTask target = running;
+        return target == null ? List.of() : target.task().getKeyReports();
     }
 
     long getRecordCount(int keyGroup) {

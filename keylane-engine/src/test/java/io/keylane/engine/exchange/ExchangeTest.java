@@ -109,6 +109,23 @@ class ExchangeTest {
     }
 
     @Test
+    void sharesTheSmallestAnnouncedWindowAmongLocalTasks() {
+        startWorkers(2, 2, 1 << 20);
+        tasks.forEach(task -> task.exchange.setInputWindow(task.localIndex, 1 << 20));
+        cluster.runFor(SETTLE_TIME);
+        assertThat(tasks).allMatch(task -> task.creditBytes == 1 << 19);
+
+        FakeTask slowTask = tasks.get(3);
+        slowTask.exchange.setInputWindow(slowTask.localIndex, 100);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(tasks).allMatch(task -> task.creditBytes == 50);
+
+        slowTask.exchange.setInputWindow(slowTask.localIndex, 0);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(tasks).as("credit for one record").allMatch(task -> task.creditBytes == 1);
+    }
+
+    @Test
     void resumesAfterPartitionWithBoundedRetransmissions() {
         startWorkers(2, 1, 1 << 20);
         cluster.getNetwork().isolateNode("worker-1");

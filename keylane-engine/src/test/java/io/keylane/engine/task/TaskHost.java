@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.JobGraph;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage.Assignment;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
 import io.keylane.protocol.runtime.EventLoop;
@@ -21,6 +22,8 @@ final class TaskHost implements TaskListener {
     final SimpleMeterRegistry registry = new SimpleMeterRegistry();
     final FakeStateClient client;
     final Map<Long, TaskCheckpoint> checkpoints = new HashMap<>();
+
+    long inputWindowBytes;
 
     private final int taskIndex;
     private final TaskCluster cluster;
@@ -59,6 +62,10 @@ final class TaskHost implements TaskListener {
         controlChannel.send(() -> call.accept(task));
     }
 
+    List<KeyReport> getKeyReports() {
+        return task.getKeyReports();
+    }
+
     long getAcknowledgedEpoch() {
         return acknowledgedEpoch;
     }
@@ -79,6 +86,11 @@ final class TaskHost implements TaskListener {
     @Override
     public void returnInputCredit(int senderIndex, long byteCount) {
         cluster.getHosts().get(senderIndex).callTask(sender -> sender.grantOutputCredit(byteCount));
+    }
+
+    @Override
+    public void setInputWindow(long byteCount) {
+        inputWindowBytes = byteCount;
     }
 
     @Override

@@ -21,9 +21,15 @@ public sealed interface ExchangeMessage extends Message {
      *
      * @param finishedBytes for each task of the sender, in task order, the chunk bytes from the receiver that it has
      *     finished in this attempt
+     * @param windowBytes for each of those tasks, the unfinished bytes above which the receiver must pause its sources
      */
     record StreamElement(
-            long epoch, List<RecordChunk> chunks, long watermark, boolean closesEpoch, long[] finishedBytes) {}
+            long epoch,
+            List<RecordChunk> chunks,
+            long watermark,
+            boolean closesEpoch,
+            long[] finishedBytes,
+            long[] windowBytes) {}
 
     /** Carries the element with index {@code sequenceNumber}, counted from 0. It is resent until it is acknowledged. */
     record Frame(Sender sender, long receivedFrameCount, long sequenceNumber, StreamElement element)

@@ -1,10 +1,5 @@
 package io.keylane.benchmarks.engine;
 
-import io.keylane.engine.call.CallScheduler;
-import io.keylane.engine.collection.CollectionCache;
-import io.keylane.engine.keyed.FunctionServices;
-import io.keylane.protocol.testing.SimulatedCluster;
-
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.Output;
@@ -17,9 +12,13 @@ import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
 import io.keylane.engine.cache.StateCache;
+import io.keylane.engine.call.CallScheduler;
+import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
+import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.keyed.Invocation;
+import io.keylane.engine.keyed.KeyMonitor;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.keyed.KeyedOperator;
 import io.keylane.engine.keyed.OperatorKey;
@@ -29,6 +28,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.format.KeyGroups;
+import io.keylane.protocol.testing.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -60,9 +60,19 @@ public class TrackerBenchmark extends EngineBenchmark {
     private final EpochQueue epochs = new EpochQueue(0, shards, cache, timers, client, (epoch, outbox, version) -> {});
     private final CountFunction function = new CountFunction();
     private final FunctionServices services = new FunctionServices(
-new CollectionCache(cache, client, CheckpointId.INITIAL, 0), new CallScheduler(new SimulatedCluster(0).startNode("task").getMainLoop(), false), System::currentTimeMillis);
-private final KeyedExecutor executor =
-            new KeyedExecutor(epochs, cache, timers, client, services, new OutboxTarget(), watermarks, function);
+            new CollectionCache(cache, client, CheckpointId.INITIAL, 0),
+            new CallScheduler(new SimulatedCluster(0).startNode("task").getMainLoop(), false),
+            System::currentTimeMillis);
+    private final KeyedExecutor executor = new KeyedExecutor(
+            epochs,
+            cache,
+            timers,
+            client,
+            services,
+            new OutboxTarget(),
+            watermarks,
+            new KeyMonitor(System::nanoTime, Long.MAX_VALUE),
+            function);
     private final KeyedOperator operator = createOperator(function);
 
     @Benchmark

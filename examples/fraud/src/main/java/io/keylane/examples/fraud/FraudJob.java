@@ -51,10 +51,11 @@ public final class FraudJob implements Job {
         KafkaCluster kafka = options.createKafkaCluster();
         String prefix = options.topicPrefix;
         PaymentParser parser = new PaymentParser();
-ResultEncoders encoders = new ResultEncoders();
+        ResultEncoders encoders = new ResultEncoders();
 
         KafkaSource source = KafkaSource.builder(kafka, prefix + "payments").build();
-        DataStream<Payment> parsed = graph.readFrom("payments", source).flatMap((record, output) -> parseRecord(parser, record, output));
+        DataStream<Payment> parsed =
+                graph.readFrom("payments", source).flatMap((record, output) -> parseRecord(parser, record, output));
         parsed.getSideOutput(REJECTED_PAYMENTS)
                 .writeTo(KafkaSink.create(kafka, prefix + "rejected-payments", RejectedPayment::encodeRecord));
         DataStream<Payment> payments =
@@ -79,7 +80,8 @@ ResultEncoders encoders = new ResultEncoders();
         return FraudOptions.parseArguments(arguments).listSharedValues();
     }
 
-    private static void parseRecord(PaymentParser parser, ConsumerRecord<byte[], byte[]> record, Output<Payment> output) {
+    private static void parseRecord(
+            PaymentParser parser, ConsumerRecord<byte[], byte[]> record, Output<Payment> output) {
         try {
             output.emit(parser.parsePayment(record.key(), record.value()));
         } catch (InvalidPaymentException exception) {

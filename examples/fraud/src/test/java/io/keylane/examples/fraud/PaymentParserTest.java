@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.keylane.examples.fraud.payment.InvalidPaymentException;
@@ -55,7 +54,7 @@ class PaymentParserTest {
                 arguments("[" + JSON + "]", "not a JSON object"),
                 arguments(JSON.replace("}", ""), "malformed JSON"),
                 arguments(JSON + " {}", "content after"),
-arguments(JSON + " ".repeat(20_000) + "x", "content after"),
+                arguments(JSON + " ".repeat(20_000) + "x", "content after"),
                 arguments("\uFEFF" + JSON, "byte order mark"),
                 arguments(JSON.replace("{", "{\"x\":" + "[".repeat(2000)), "JSON limit"),
                 arguments(JSON.replace("{", "{\"amount\":-1,"), "amount occurs twice"),
@@ -94,31 +93,33 @@ arguments(JSON + " ".repeat(20_000) + "x", "content after"),
 
     @Test
     void parsesMutatedInputIndependentlyOfEarlierRecords() {
-Random random = new Random(1);
-PaymentParser reusedParser = new PaymentParser();
-for (int iteration = 0; iteration < 50_000; iteration++) {
-byte[] value = (JSON + "  ").getBytes(UTF_8);
-for (int mutationCount = random.nextInt(4); mutationCount > 0; mutationCount--) {
-value[random.nextInt(value.length)] = (byte) random.nextInt(140);
-}
-assertThat(parseOrReject(reusedParser, value)).isEqualTo(parseOrReject(new PaymentParser(), value));
-}
-}
+        Random random = new Random(1);
+        PaymentParser reusedParser = new PaymentParser();
+        for (int iteration = 0; iteration < 50_000; iteration++) {
+            byte[] value = (JSON + "  ").getBytes(UTF_8);
+            for (int mutationCount = random.nextInt(4); mutationCount > 0; mutationCount--) {
+                value[random.nextInt(value.length)] = (byte) random.nextInt(140);
+            }
+            assertThat(parseOrReject(reusedParser, value)).isEqualTo(parseOrReject(new PaymentParser(), value));
+        }
+    }
 
-@Test
-void doesNotCompleteValueWithTheNextOne() {
-PaymentParser parser = new PaymentParser();
-assertThat(parseOrReject(parser, JSON.substring(0, 16).getBytes(UTF_8))).isEqualTo("The value is malformed JSON");
-assertThat(parseOrReject(parser, JSON.substring(16).getBytes(UTF_8))).isEqualTo("The value is not a JSON object");
-}
+    @Test
+    void doesNotCompleteValueWithTheNextOne() {
+        PaymentParser parser = new PaymentParser();
+        assertThat(parseOrReject(parser, JSON.substring(0, 16).getBytes(UTF_8)))
+                .isEqualTo("The value is malformed JSON");
+        assertThat(parseOrReject(parser, JSON.substring(16).getBytes(UTF_8)))
+                .isEqualTo("The value is not a JSON object");
+    }
 
-private static Object parseOrReject(PaymentParser parser, byte[] value) {
-try {
-return parser.parsePayment(KEY, value);
-} catch (InvalidPaymentException exception) {
-return exception.getReason();
-}
-}
+    private static Object parseOrReject(PaymentParser parser, byte[] value) {
+        try {
+            return parser.parsePayment(KEY, value);
+        } catch (InvalidPaymentException exception) {
+            return exception.getReason();
+        }
+    }
 
     private static void assertRejected(byte[] key, byte[] value, String expectedReason) {
         assertThatThrownBy(() -> new PaymentParser().parsePayment(key, value))

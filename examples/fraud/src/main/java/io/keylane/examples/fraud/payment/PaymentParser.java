@@ -1,9 +1,7 @@
 package io.keylane.examples.fraud.payment;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -16,22 +14,20 @@ public final class PaymentParser {
     private static final int MAX_STRING_BYTES = 256;
     private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
 
-    
-
     // Null or -1 means absent. A value of the wrong JSON type is stored as "" or INVALID_NUMBER.
     private static final long ABSENT_NUMBER = -1;
     private static final long INVALID_NUMBER = -2;
 
     private final JsonObjectReader reader = new JsonObjectReader();
-private final JsonObjectReader.FieldReader fieldReader = this::readFields;
-private @Nullable String eventId;
+    private final JsonObjectReader.FieldReader fieldReader = this::readFields;
+    private @Nullable String eventId;
     private @Nullable String type;
     private @Nullable String cardId;
     private @Nullable String merchantId;
     private @Nullable String country;
     private @Nullable String referenceId;
     private long amount;
-private long eventTime;
+    private long eventTime;
 
     public Payment parsePayment(byte @Nullable [] key, byte @Nullable [] value) throws InvalidPaymentException {
         if (key == null || value == null) {
@@ -39,7 +35,7 @@ private long eventTime;
         }
         checkUtf8(value);
         reader.readObject(value, fieldReader);
-Payment payment = createPayment();
+        Payment payment = createPayment();
         if (!Arrays.equals(key, payment.cardId().getBytes(StandardCharsets.UTF_8))) {
             throw new InvalidPaymentException("The key differs from card_id");
         }
@@ -69,8 +65,8 @@ Payment payment = createPayment();
     }
 
     private void readFields(JsonParser json) throws IOException, InvalidPaymentException {
-eventId = type = cardId = merchantId = country = referenceId = null;
-amount = eventTime = ABSENT_NUMBER;
+        eventId = type = cardId = merchantId = country = referenceId = null;
+        amount = eventTime = ABSENT_NUMBER;
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             json.nextToken();
             switch (name) {
@@ -86,7 +82,6 @@ amount = eventTime = ABSENT_NUMBER;
             }
             json.skipChildren();
         }
-        
     }
 
     private static String readString(JsonParser json, @Nullable String previousValue)

@@ -1,0 +1,68 @@
+package io.keylane.engine.keyed;
+
+import io.keylane.protocol.KeyReport;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Watches the keys of a task for hot and slow ones.
+ *
+ * <p>Thread ownership: the task's loop, except for {@link #getReports}.
+ */
+public final class KeyMonitor {
+    private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_REPORT_COUNT = 3;
+
+    private final LongSupplier clock;
+    private final HotKeys hotKeys = new HotKeys();
+    private final SlowKeys slowKeys;
+    private long sampleStartNanos = Long.MIN_VALUE;
+    private volatile List<KeyReport> reports = List.of();
+
+    /** A slow key's queue is limited to the records that it finishes in {@code drainTimeNanos}. */
+    public KeyMonitor(LongSupplier clock, long drainTimeNanos) {
+        this.clock = clock;
+        slowKeys = new SlowKeys(clock, drainTimeNanos);
+    }
+
+    /** Returns how many unfinished records the task may have without a slow key's queue exceeding its bound. */
+    public long computeRecordLimit() {
+        return slowKeys.computeRecordLimit();
+    }
+
+    /** Renews the reports if they are a second old. */
+    public void updateReports(KeyedExecutor executor) {
+        long nowNanos = clock.getAsLong();
+        if (sampleStartNanos == Long.MIN_VALUE) {
+            sampleStartNanos = nowNanos;
+        } else if (nowNanos - sampleStartNanos >= REPORT_INTERVAL_NANOS) {
+            List<KeyReport> slowReports = slowKeys.reportKeys();
+            Stream<KeyReport> hotReports =
+                    hotKeys.reportKeys(nowNanos - sampleStartNanos, executor::getQueueLength).stream()
+                            .filter(hot -> slowReports.stream()
+                                    .noneMatch(slow -> slow.operator().equals(hot.operator())
+                                            && Arrays.equals(slow.key(), hot.key())));
+            reports = Stream.concat(slowReports.stream(), hotReports)
+                    .limit(MAX_REPORT_COUNT)
+                    .toList();
+            sampleStartNanos = nowNanos;
+        }
+    }
+
+    /** Returns the slowest keys, and then the hottest. */
+    public List<KeyReport> getReports() {
+        return reports;
+    }
+
+    void countRecord(OperatorKey key) {
+        hotKeys.countRecord(key);
+        slowKeys.countRecord();
+    }
+
+    void recordWait(KeyQueue queue) {
+        slowKeys.recordWait(queue);
+    }
+}

@@ -1,0 +1,106 @@
+package io.keylane.engine.keyed;
+
+import io.keylane.protocol.KeyReport;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Finds keys whose records wait for one round trip after another, and computes how much input their queues can take.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+final class SlowKeys {
+    /** A short queue needs no limit, however slow its key is. */
+    private static final int MIN_QUEUE_LENGTH = 4;
+
+    /** A key is judged by its latest waits, and only after some of them, because the first ones start its run-ahead. */
+    private static final int MAX_WAIT_COUNT = 8;
+
+    private static final int MIN_WAIT_COUNT = 4;
+
+    /** A queue may always hold the records of this many round trips, so slow storage alone does not limit input. */
+    private static final int MIN_ROUND_TRIP_COUNT = 16;
+
+    /** The counts at the start of one wait. */
+    private record Wait(long startNanos, long keyAddedCount, long keyFinishedCount, long taskAddedCount) {}
+
+    private final LongSupplier clock;
+    private final long drainTimeNanos;
+    private final Map<KeyQueue, ArrayDeque<Wait>> waitsByQueue = new LinkedHashMap<>();
+    private long taskAddedCount;
+
+    SlowKeys(LongSupplier clock, long drainTimeNanos) {
+        this.clock = clock;
+        this.drainTimeNanos = drainTimeNanos;
+    }
+
+    void countRecord() {
+        taskAddedCount++;
+    }
+
+    /** Records that the owner of {@code queue} starts to wait for a request of one of its callbacks. */
+    void recordWait(KeyQueue queue) {
+        if (queue.getLength() >= MIN_QUEUE_LENGTH) {
+            ArrayDeque<Wait> waits = waitsByQueue.computeIfAbsent(queue, unused -> new ArrayDeque<>());
+            if (waits.size() == MAX_WAIT_COUNT) {
+                waits.removeFirst();
+            }
+            waits.addLast(new Wait(clock.getAsLong(), queue.addedCount, queue.startedCount, taskAddedCount));
+        }
+    }
+
+    /** Returns how many unfinished records the task may have without a queue exceeding its bound. */
+    long computeRecordLimit() {
+        if (waitsByQueue.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        waitsByQueue.keySet().removeIf(queue -> queue.peekInvocation() == null);
+        double limit = Double.MAX_VALUE;
+        for (Map.Entry<KeyQueue, ArrayDeque<Wait>> entry : waitsByQueue.entrySet()) {
+            KeyQueue queue = entry.getKey();
+            if (entry.getValue().size() >= MIN_WAIT_COUNT) {
+                Wait first = entry.getValue().getFirst();
+                double share = (queue.addedCount - first.keyAddedCount() + 1.0)
+                        / (taskAddedCount - first.taskAddedCount() + 1);
+                double freeCount = computeMaxLength(queue, entry.getValue()) - queue.getLength();
+                limit = Math.min(limit, freeCount <= 0 ? 0 : queue.getLength() + freeCount / share);
+            }
+        }
+        return (long) limit;
+    }
+
+    /** Returns the keys whose queue has reached half of its bound. */
+    List<KeyReport> reportKeys() {
+        List<KeyReport> reports = new ArrayList<>();
+        waitsByQueue.forEach((queue, waits) -> {
+            if (waits.size() >= MIN_WAIT_COUNT && queue.getLength() >= computeMaxLength(queue, waits) / 2) {
+                double recordsPerSecond = computeRecordsPerNano(queue, waits.getFirst()) * TimeUnit.SECONDS.toNanos(1);
+                long drainMillis = (long) (queue.getLength() / recordsPerSecond * TimeUnit.SECONDS.toMillis(1));
+                reports.add(queue.key.createReport(Math.round(recordsPerSecond), queue.getLength(), drainMillis, true));
+            }
+        });
+        reports.sort(Comparator.comparingLong(KeyReport::drainMillis).reversed());
+        return reports;
+    }
+
+    private double computeMaxLength(KeyQueue queue, ArrayDeque<Wait> waits) {
+        double recordsPerWait = (double) countFinishedRecords(queue, waits.getFirst()) / waits.size();
+        return Math.max(
+                MIN_ROUND_TRIP_COUNT * recordsPerWait, computeRecordsPerNano(queue, waits.getFirst()) * drainTimeNanos);
+    }
+
+    private double computeRecordsPerNano(KeyQueue queue, Wait since) {
+        return (double) countFinishedRecords(queue, since) / Math.max(1, clock.getAsLong() - since.startNanos());
+    }
+
+    /** Includes the running record, so the result is positive. */
+    private static long countFinishedRecords(KeyQueue queue, Wait since) {
+        return queue.startedCount - since.keyFinishedCount() + 1;
+    }
+}
