@@ -7,6 +7,7 @@ import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.LookupGroup;
 import io.keylane.store.run.RunGroup;
 import io.keylane.store.run.RunLookups;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up the keys of a batch. Each reading thread has its own.
@@ -75,19 +76,12 @@ final class BatchReader {
     }
 
     private ShardView[] findViews(ShardTable table, long[] shardIds, int start, int count) {
-        Shard[] shards = new Shard[count];
-        for (int key = 0; key < count; key++) {
-            shards[key] = table.findShard(shardIds[start + key]);
-        }
+        @Nullable Shard[] shards = table.findShards(shardIds, start, count);
         ShardView[] views = new ShardView[count];
         for (int key = 0; key < count; key++) {
-            views[key] = shards[key] == null ? ShardView.EMPTY : shards[key].getReadableView();
+            Shard shard = shards[key];
+            views[key] = shard == null ? ShardView.EMPTY : shard.getReadableView();
         }
-        long sum = 0;
-        for (ShardView view : views) {
-            sum += (long) view.memtables().length + view.runGroups().length;
-        }
-        prefetchSink = sum;
         return views;
     }
 

@@ -2,6 +2,7 @@ package io.keylane.store.lsm;
 
 import io.keylane.store.run.RunGroup;
 import io.keylane.store.run.RunStatistics;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -23,6 +24,10 @@ final class Maintenance {
         context.runs()
                 .balanceFilters(
                         lock::isStopped, () -> context.shards().listShards().forEach(this::refreshFilters));
+        context.runs()
+                .interleaveFilters(context.shards().listShards().stream()
+                        .flatMap(shard -> Arrays.stream(shard.view.runGroups()))
+                        .toList());
         context.file().truncateFreeSpace();
         context.shards().listShards().forEach(this::flushWatermarkIfEntriesExpired);
         lock.waitUntil(() -> false, INTERVAL_NANOS);

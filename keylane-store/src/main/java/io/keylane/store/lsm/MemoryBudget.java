@@ -9,7 +9,7 @@ import io.keylane.store.run.RunLayout;
  */
 record MemoryBudget(long totalBytes) {
     private static final long MIN_TOTAL_BYTES = 64 << 10;
-    private static final int MIN_BLOCK_BYTES = 1 << 10;
+    private static final int MIN_BLOCK_BYTES = 512;
     private static final int MAX_BLOCK_BYTES = 16 << 10;
     private static final int INDEX_BYTES_PER_BLOCK = 20;
 

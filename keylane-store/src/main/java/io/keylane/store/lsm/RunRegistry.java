@@ -3,6 +3,7 @@ package io.keylane.store.lsm;
 import io.keylane.store.run.FilterCache;
 import io.keylane.store.run.IndexCache;
 import io.keylane.store.run.Run;
+import io.keylane.store.run.RunGroup;
 import io.keylane.store.run.RunLayout;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,6 +20,7 @@ final class RunRegistry {
     private final ReadEpochs readEpochs;
     private final AtomicLong directoryBytes = new AtomicLong();
     private final AtomicLong dataBytes = new AtomicLong();
+    private volatile long interleavedFilterBytes;
 
     RunRegistry(MemoryBudget budget, IndexCache indexes, ReadEpochs readEpochs) {
         this.budget = budget;
@@ -52,7 +54,7 @@ final class RunRegistry {
     }
 
     long getMetadataBytes() {
-        return filters.getResidentBytes() + directoryBytes.get() + indexes.getResidentBytes();
+        return getFilterBytes() + directoryBytes.get() + indexes.getResidentBytes();
     }
 
     /** Includes room for the filters of a new run, which are registered before those of a merge's inputs are freed. */
@@ -61,11 +63,26 @@ final class RunRegistry {
     }
 
     long getFilterBytes() {
-        return filters.getResidentBytes();
+        // The copies were counted up to a round ago. They are at most twice as large as their originals.
+        long residentBytes = filters.getResidentBytes();
+        return residentBytes + Math.min(interleavedFilterBytes, 2 * residentBytes);
     }
 
     int getRunCount() {
         return filters.getRunCount();
+    }
+
+    /** Spends spare filter memory on faster queries. {@code groups} are those of all shards' current views. */
+    void interleaveFilters(List<RunGroup> groups) {
+        long usedBytes =
+                groups.stream().mapToLong(RunGroup::getInterleavedBytes).sum();
+        long spareBytes = filters.getSpareBytes();
+        for (RunGroup group : groups) {
+            long previousBytes = group.getInterleavedBytes();
+            group.interleaveIfOftenRead(spareBytes - usedBytes);
+            usedBytes += group.getInterleavedBytes() - previousBytes;
+        }
+        interleavedFilterBytes = usedBytes;
     }
 
     /** See {@link FilterCache#balanceFilters}. */

@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,9 +12,41 @@ final class ShardTable {
     @SuppressWarnings("NonApiType") // Only the implementation class has a typed clone().
     private volatile Long2ObjectOpenHashMap<Shard> shards = new Long2ObjectOpenHashMap<>();
 
+    /** A direct-mapped cache. A job's shards have consecutive ids, so they share few cache lines here. */
+    private volatile @Nullable Shard[] shardsBySlot = new Shard[1];
+
     @Nullable
     Shard findShard(long id) {
         return shards.get(id);
+    }
+
+    /** Finds the shards of {@code ids[start..start + count)} together, so that their cache misses overlap. */
+    @Nullable
+    Shard[] findShards(long[] ids, int start, int count) {
+        @Nullable Shard[] cache = shardsBySlot;
+        @Nullable Shard[] results = new Shard[count];
+        for (int index = 0; index < count; index++) {
+            results[index] = cache[getSlot(ids[start + index], cache)];
+        }
+        for (int index = 0; index < count; index++) {
+            Shard shard = results[index];
+            if (shard == null || shard.id != ids[start + index]) {
+                results[index] = findShard(ids[start + index]);
+            }
+        }
+        return results;
+    }
+
+    private static int getSlot(long id, @Nullable Shard[] cache) {
+        return ((int) id + HashCommon.mix((int) (id >>> Integer.SIZE))) & (cache.length - 1);
+    }
+
+    @SuppressWarnings("NonApiType")
+    private void publishShards(Long2ObjectOpenHashMap<Shard> newShards) {
+        @Nullable Shard[] cache = new Shard[HashCommon.nextPowerOfTwo(2 * newShards.size() + 1)];
+        newShards.values().forEach(shard -> cache[getSlot(shard.id, cache)] = shard);
+        shards = newShards;
+        shardsBySlot = cache;
     }
 
     List<Shard> listShards() {
@@ -26,7 +59,7 @@ final class ShardTable {
             shard = new Shard(id);
             var newShards = shards.clone();
             newShards.put(id, shard);
-            shards = newShards;
+            publishShards(newShards);
         }
         return shard;
     }
@@ -34,7 +67,7 @@ final class ShardTable {
     void removeShard(Shard shard) {
         var newShards = shards.clone();
         newShards.remove(shard.id);
-        shards = newShards;
+        publishShards(newShards);
         shard.isDeleted = true;
     }
 }

@@ -15,6 +15,8 @@ final class BloomFilter {
     /** The false positive rate is 0.3% with all 16 bits per key, 3% with half and 24% with a quarter of them. */
     static final int MAX_FOLD_COUNT = 2;
 
+    static final int MAX_SMALL_WORD_COUNT = 8 << 10;
+
     private static final int KEYS_PER_WORD = 4;
     private static final int WORD_COUNT_UNIT = 2 << MAX_FOLD_COUNT;
     private static final int INDEX_BITS = 6;
@@ -22,7 +24,7 @@ final class BloomFilter {
     private BloomFilter() {}
 
     static long[] createFilter(LongArrayList hashes) {
-        long[] words = new long[(hashes.size() / (KEYS_PER_WORD * WORD_COUNT_UNIT) + 1) * WORD_COUNT_UNIT];
+        long[] words = new long[planWordCount(hashes.size())];
         long[] elements = hashes.elements();
         for (int number = 0; number < hashes.size(); number++) {
             long hash = elements[number];
@@ -33,9 +35,20 @@ final class BloomFilter {
         return words;
     }
 
+    /** A small filter has a power of two, with 12 to 24 bits per key, so that it can be {@link InterleavedFilters interleaved}. */
+    private static int planWordCount(int keyCount) {
+        int wordCount = (keyCount / (KEYS_PER_WORD * WORD_COUNT_UNIT) + 1) * WORD_COUNT_UNIT;
+        return wordCount > MAX_SMALL_WORD_COUNT ? wordCount : Integer.highestOneBit(wordCount + wordCount / 2);
+    }
+
     static boolean mayContainHash(long[] words, long hash) {
-        int index = getWordIndex(words, hash);
-        return ((getFirstMask(hash) & ~words[index]) | (getSecondMask(hash) & ~words[index + 1])) == 0;
+        return testExclusion(words, getWordIndex(words, hash), getFirstMask(hash), getSecondMask(hash)) == 0;
+    }
+
+    /** Returns 1 if a bit of the masks is missing in the pair at {@code index}, and otherwise 0, without a branch. */
+    static long testExclusion(long[] words, int index, long firstMask, long secondMask) {
+        long missingBits = (firstMask & ~words[index]) | (secondMask & ~words[index + 1]);
+        return (missingBits | -missingBits) >>> (Long.SIZE - 1);
     }
 
     static int getWordIndex(long[] words, long hash) {

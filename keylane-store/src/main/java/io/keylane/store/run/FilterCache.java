@@ -54,6 +54,11 @@ public final class FilterCache {
         return residentBytes.get();
     }
 
+    /** Returns the part of the budget that would remain if all filters were whole. */
+    public synchronized long getSpareBytes() {
+        return Math.max(0, maxBytes - maxBytes / 16 - completeBytes);
+    }
+
     public synchronized int getRunCount() {
         return runs.size();
     }

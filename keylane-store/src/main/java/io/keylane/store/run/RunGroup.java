@@ -10,9 +10,12 @@ import org.jspecify.annotations.Nullable;
  * It holds the filters that were in memory when it was created. An outdated group still gives correct results, but it
  * keeps replaced filters reachable.
  */
-public final class RunGroup {
+public final class RunGroup extends InterleavedFilters {
     /** One lookup in this many counts toward the demand for filters. */
-    static final int QUERY_SAMPLING_INTERVAL = 32;
+    static final int QUERY_SAMPLING_INTERVAL = 64;
+
+    /** About 128 lookups repay the copy. */
+    private static final int MIN_INTERLEAVING_SAMPLE_COUNT = 2;
 
     static final RunGroup EMPTY = new RunGroup(new Run[0], 0);
 
@@ -23,9 +26,14 @@ public final class RunGroup {
     final @Nullable Table[] onlyTables;
 
     final Run[] runs;
+    final int runCount;
+
+    /** A hint, so races are harmless. */
+    private int sampledLookupCount;
 
     private RunGroup(Run[] runs, int keyClass) {
         this.runs = runs;
+        runCount = runs.length;
         filters = new long[runs.length][];
         onlyTables = new Table[runs.length];
         for (int age = 0; age < runs.length; age++) {
@@ -67,9 +75,18 @@ public final class RunGroup {
                 .allMatch(index -> Arrays.equals(groups[index].filters, currentGroups[index].filters));
     }
 
-    /** Counts a sampled lookup whose key is in none of the {@code runCount} newest runs. */
-    void countAbsentQueries(int runCount, byte[] key, int offset, int length) {
-        for (int age = 0; age < runCount; age++) {
+    /** Interleaves the filters of a group that is often read, within {@code maxBytes}. Only one thread calls this. */
+    public void interleaveIfOftenRead(long maxBytes) {
+        if (sampledLookupCount >= MIN_INTERLEAVING_SAMPLE_COUNT && getInterleavedCount() == 0) {
+            sampledLookupCount = 0;
+            interleaveFilters(filters, maxBytes);
+        }
+    }
+
+    /** Counts a sampled lookup whose key is in none of the {@code absentCount} newest runs. */
+    void countLookup(int absentCount, byte[] key, int offset, int length) {
+        sampledLookupCount++;
+        for (int age = 0; age < absentCount; age++) {
             Section section = runs[age].findSection(key, offset, length);
             if (section != null) {
                 section.absentQueryCount++;

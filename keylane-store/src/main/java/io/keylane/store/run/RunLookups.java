@@ -8,11 +8,10 @@ import java.util.Objects;
  * whose filter matches. Only a false positive needs another round. Not thread-safe.
  */
 public final class RunLookups {
-    private final FilterProbes probes = new FilterProbes();
     private final TableLookups tableLookups = new TableLookups();
 
-    /** Bit {@code age} is clear if the filter of that run excludes the key. */
-    private final long[] candidates = new long[LookupGroup.MAX_KEY_COUNT];
+    /** Bit {@code age} is set if the filter of that run excludes the key. */
+    private final long[] exclusions = new long[LookupGroup.MAX_KEY_COUNT];
 
     /** For each key, the age of the run that it was last looked up in. */
     private final int[] ages = new int[LookupGroup.MAX_KEY_COUNT];
@@ -34,7 +33,7 @@ public final class RunLookups {
             openKeys[key] = key;
             ages[key] = -1;
         }
-        prefetchSink = probes.queryFilters(groups, keys.hashes, keys.keyCount, candidates);
+        prefetchSink = FilterProbes.queryFilters(groups, keys.hashes, keys.keyCount, exclusions);
         int openCount = selectRuns(keys, groups, keys.keyCount);
         for (; openCount > 0; openCount = selectRuns(keys, groups, openCount)) {
             Table[] tables = findTables(keys, groups, openCount);
@@ -42,8 +41,8 @@ public final class RunLookups {
         }
         for (; nextSampledKey < keys.keyCount; nextSampledKey += RunGroup.QUERY_SAMPLING_INTERVAL) {
             int key = nextSampledKey;
-            groups[key].countAbsentQueries(
-                    Math.min(ages[key], groups[key].runs.length),
+            groups[key].countLookup(
+                    Math.min(ages[key], groups[key].runCount),
                     keys.keyBytes,
                     keys.keyOffsets[key],
                     keys.keyLengths[key]);
@@ -67,13 +66,14 @@ public final class RunLookups {
         while (true) {
             int age = ages[key] + 1;
             if (age < Long.SIZE) {
-                age = Long.numberOfTrailingZeros(candidates[key] & (-1L << age));
+                age = Long.numberOfTrailingZeros(~exclusions[key] & (-1L << age));
             }
             ages[key] = age;
-            if (age >= group.filters.length) {
+            if (age >= group.runCount) {
                 return false;
             }
-            if ((age < Long.SIZE && group.filters[age] != BloomFilter.MATCH_ALL)
+            if (age < group.getInterleavedCount()
+                    || (age < Long.SIZE && group.filters[age] != BloomFilter.MATCH_ALL)
                     || querySection(keys, group.runs[age], key)) {
                 return true;
             }
@@ -90,7 +90,7 @@ public final class RunLookups {
         long sum = 0;
         for (int index = 0; index < openCount; index++) {
             int key = openKeys[index];
-            sum += (long) groups[key].onlyTables.length + groups[key].runs.length;
+            sum += groups[key].onlyTables.length;
         }
         for (int index = 0; index < openCount; index++) {
             int key = openKeys[index];

@@ -13,13 +13,11 @@ final class Section {
     /** First key bytes from this number minus one on share the last class. */
     static final int KEY_CLASS_COUNT = 16;
 
-    /** A filter below this size follows the run's directory in its extent. */
-    private static final int MIN_OWN_EXTENT_WORD_COUNT = 8 << 10;
-
     /** What the run's directory stores. {@code address} is that of the filter's own extent, if it has one. */
     record Layout(int keyClass, int firstTable, int lastTable, int wordCount, long address) {
+        /** A small filter follows the run's directory in its extent. */
         static boolean needsOwnExtent(int wordCount) {
-            return wordCount >= MIN_OWN_EXTENT_WORD_COUNT;
+            return wordCount > BloomFilter.MAX_SMALL_WORD_COUNT;
         }
 
         boolean hasOwnExtent() {

@@ -31,6 +31,12 @@ final class CacheAdmission {
         evictionTimeMillis = nowMillis;
     }
 
+    /** Returns whether the data that is read may fit in the page cache. */
+    synchronized boolean mayDataFit(long nowMillis) {
+        return nowMillis - evictionTimeMillis >= EVICTION_MEMORY_MILLIS
+                || cachedReadCount >= MIN_FITTING_HIT_RATIO * (double) (cachedReadCount + deviceReadCount);
+    }
+
     /** Counts the reads of a batch, and returns whether to load the extent of one that went to the device. */
     synchronized boolean recordReads(int cachedCount, int deviceCount, long nowMillis) {
         cachedReadCount += cachedCount;
@@ -40,10 +46,8 @@ final class CacheAdmission {
             cachedReadCount /= 2;
             deviceReadCount /= 2;
         }
-        boolean mayFit = nowMillis - evictionTimeMillis >= EVICTION_MEMORY_MILLIS
-                || cachedReadCount >= MIN_FITTING_HIT_RATIO * (double) (cachedReadCount + deviceReadCount);
         if (deviceCount == 0
-                || readCountSinceLoad < (mayFit ? FREQUENT_LOAD_INTERVAL : RARE_LOAD_INTERVAL)
+                || readCountSinceLoad < (mayDataFit(nowMillis) ? FREQUENT_LOAD_INTERVAL : RARE_LOAD_INTERVAL)
                 || nowMillis - loadTimeMillis < MIN_LOAD_GAP_MILLIS) {
             return false;
         }

@@ -17,6 +17,9 @@ final class RangeReader implements AutoCloseable {
     /** An extent that is evicted meanwhile costs one blocking page fault per read. */
     static final long RESIDENCY_LIFETIME_MILLIS = 2000;
 
+    /** A check costs about as much as 20 cached reads, and rarely finds a change while the data fits. */
+    static final long STABLE_RESIDENCY_LIFETIME_MILLIS = 30_000;
+
     private final StoreDisk disk;
     private final FileMapping mapping;
     private final CacheAdmission admission;
@@ -47,10 +50,12 @@ final class RangeReader implements AutoCloseable {
             cachedRanges = new int[2 * rangeCount];
             deviceRanges = new int[2 * rangeCount];
         }
+        long lifetimeMillis =
+                admission.mayDataFit(nowMillis) ? STABLE_RESIDENCY_LIFETIME_MILLIS : RESIDENCY_LIFETIME_MILLIS;
         int cachedCount = 0;
         int deviceCount = 0;
         for (int range = 0; range < rangeCount; range++) {
-            if (isCached(batch.getExtent(range), nowMillis)) {
+            if (isCached(batch.getExtent(range), nowMillis, lifetimeMillis)) {
                 cachedRanges[cachedCount++] = range;
             } else {
                 deviceRanges[deviceCount++] = range;
@@ -70,12 +75,15 @@ final class RangeReader implements AutoCloseable {
         return deviceCount;
     }
 
-    private boolean isCached(Extent extent, long nowMillis) throws IOException {
+    private boolean isCached(Extent extent, long nowMillis, long lifetimeMillis) throws IOException {
         Residency residency = extent.getResidency();
+        long ageMillis = extent.getResidencyAgeMillis(nowMillis);
+        if (residency == Residency.CACHED && ageMillis < lifetimeMillis) {
+            return true;
+        }
         if (residency == Residency.UNCACHED
-                || (residency != Residency.UNKNOWN
-                        && extent.getResidencyAgeMillis(nowMillis) < RESIDENCY_LIFETIME_MILLIS)) {
-            return residency == Residency.CACHED;
+                || (residency == Residency.LOADING && ageMillis < RESIDENCY_LIFETIME_MILLIS)) {
+            return false;
         }
         boolean isCached = mapping.isCached(extent.address, extent.byteCount, pageFlags, pageFlagsPointer);
         if (!isCached && residency != Residency.UNKNOWN) {

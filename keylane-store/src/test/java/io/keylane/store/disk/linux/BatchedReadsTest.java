@@ -89,7 +89,7 @@ class BatchedReadsTest {
         RangeBatch batch = new RangeBatch(1);
         batch.addRange(neverRead, 100, 100);
 
-        nowMillis += RangeReader.RESIDENCY_LIFETIME_MILLIS;
+        nowMillis += RangeReader.STABLE_RESIDENCY_LIFETIME_MILLIS;
         assertThat(reads.readRanges(batch, (range, length) -> new byte[length])).isEqualTo(1);
         assertThat(neverRead.getResidency()).isEqualTo(Residency.UNCACHED);
     }
