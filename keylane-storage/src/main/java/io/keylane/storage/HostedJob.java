@@ -5,6 +5,7 @@ import io.keylane.protocol.message.RepairMessage.OutboxCopyRequest;
 import io.keylane.protocol.message.RepairMessage.SegmentRequest;
 import io.keylane.protocol.message.RepairMessage.SnapshotRequest;
 import io.keylane.storage.latency.ResponseScheduler;
+import io.keylane.storage.read.ShardAvailability;
 import io.keylane.storage.repair.LogServer;
 import io.keylane.storage.repair.RepairClient;
 import io.keylane.storage.repair.RepairThrottle;
@@ -18,6 +19,7 @@ import io.keylane.storage.runtime.StorageContext;
 /** Connects the parts that serve one job. Thread ownership: the main loop. */
 final class HostedJob {
     final JobReplica replica;
+    final ShardAvailability availability;
     final JobControl control;
     final SegmentStager stager;
     final RepairClient repairClient;
@@ -27,6 +29,7 @@ final class HostedJob {
 
     HostedJob(StorageContext context, JobReplica replica, ResponseScheduler scheduler, RepairThrottle throttle) {
         this.replica = replica;
+        this.availability = new ShardAvailability(replica);
         this.control = new JobControl(context, replica);
         this.stager = new SegmentStager(context, replica, scheduler);
         this.repairClient = new RepairClient(context, replica, control, stager, throttle);

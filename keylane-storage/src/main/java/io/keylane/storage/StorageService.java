@@ -45,11 +45,11 @@ final class StorageService {
             return false;
         }
         if (request instanceof ReadRequest read) {
-            reads.handleRead(senderName, job.replica, read);
+            reads.handleRead(senderName, job.availability, read);
         } else if (request instanceof StageRequest stage) {
             job.stager.handleRequest(senderName, stage);
         } else if (request instanceof ScanRequest scan) {
-            reads.handleScan(senderName, job.replica, scan);
+            reads.handleScan(senderName, job.availability, scan);
         } else if (request instanceof OutboxRequest outbox) {
             reads.handleOutboxRequest(senderName, job.replica, outbox);
         }

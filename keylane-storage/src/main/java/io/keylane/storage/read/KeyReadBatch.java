@@ -35,16 +35,16 @@ final class KeyReadBatch {
     }
 
     void addTask(KeyReadTask task) {
-        ReadBatch source = task.getKeys();
-        int count = source.keyCount();
-        int start = source.keyOffsets()[0];
-        int end = source.keyOffsets()[count - 1] + source.keyLengths()[count - 1];
+        KeyReads source = task.getReads();
+        int count = source.count;
+        int start = source.keyOffsets[0];
+        int end = source.keyOffsets[count - 1] + source.keyLengths[count - 1];
         for (int index = 0; index < count; index++) {
-            keyOffsets[keyCount + index] = source.keyOffsets()[index] - start + keys.getSize();
+            keyOffsets[keyCount + index] = source.keyOffsets[index] - start + keys.getSize();
         }
-        keys.writeBytes(source.keyBytes(), start, end - start);
-        System.arraycopy(source.shards(), 0, storeShards, keyCount, count);
-        System.arraycopy(source.keyLengths(), 0, keyLengths, keyCount, count);
+        keys.writeBytes(source.keyBytes, start, end - start);
+        task.copyStoreShards(storeShards, keyCount);
+        System.arraycopy(source.keyLengths, 0, keyLengths, keyCount, count);
         keyCount += count;
         tasks.add(task);
     }

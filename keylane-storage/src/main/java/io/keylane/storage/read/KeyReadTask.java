@@ -13,17 +13,12 @@ import io.keylane.store.StoreException;
 import java.util.BitSet;
 
 /**
- * Reads a batch of keys of one request. The keys stay in the request's array. It refuses the keys that remain when the
+ * Reads a batch of keys of one request. It refuses the keys that remain when the
  * node's unsent results reach their budget, and the client repeats those reads.
  */
 final class KeyReadTask implements ReaderPool.Task {
     /** Larger requests are split, so that several readers can wait for the disk. */
     static final int MAX_KEY_COUNT = 512;
-
-    /** The array elements of one key. */
-    private static final int QUEUED_BYTES_PER_KEY = 24;
-
-    private static final int EXPECTED_CELL_BYTES = 48;
 
     private final StorageContext context;
     private final ReadResponder responder;
@@ -31,16 +26,10 @@ final class KeyReadTask implements ReaderPool.Task {
     private final Recipient recipient;
     private final long arrivalNanos;
     private final long generation;
-    private final byte[] keyBytes;
-    private final long[] readIds;
-    private final long[] storeShards;
-    private final int[] keyOffsets;
-    private final int[] keyLengths;
-    private final ByteWriter cells;
+    private final KeyReads reads;
+    private final ByteWriter cells = new ByteWriter(0);
     private final BitSet corruptShards = new BitSet(0);
-    private int keyCount;
     private int readKeyCount;
-    private long queuedBytes;
     private long resultBytes;
 
     KeyReadTask(
@@ -49,47 +38,36 @@ final class KeyReadTask implements ReaderPool.Task {
             JobReplica job,
             Recipient recipient,
             long arrivalNanos,
-            byte[] keyBytes,
-            int capacity) {
+            KeyReads reads) {
         this.context = context;
         this.responder = responder;
         this.job = job;
         this.recipient = recipient;
         this.arrivalNanos = arrivalNanos;
         this.generation = job.getGeneration();
-        this.keyBytes = keyBytes;
-        this.readIds = new long[capacity];
-        this.storeShards = new long[capacity];
-        this.keyOffsets = new int[capacity];
-        this.keyLengths = new int[capacity];
-        this.cells = new ByteWriter(0);
-    }
-
-    /** Returns whether the task is full. */
-    boolean addKey(long readId, ShardReplica shard, int keyOffset, int keyLength) {
-        readIds[keyCount] = readId;
-        storeShards[keyCount] = shard.getStoreShard();
-        keyOffsets[keyCount] = keyOffset;
-        keyLengths[keyCount] = keyLength;
-        int byteCount = QUEUED_BYTES_PER_KEY + EXPECTED_CELL_BYTES + keyLength;
-        queuedBytes += byteCount;
-        responder.addQueuedBytes(byteCount);
-        return ++keyCount == readIds.length;
+        this.reads = reads;
+        responder.addQueuedBytes(reads.getQueuedBytes());
     }
 
     @Override
     public int getKeyCount() {
-        return keyCount;
+        return reads.count;
     }
 
-    /** The key offsets ascend. */
-    ReadBatch getKeys() {
-        return new ReadBatch(keyCount, storeShards, keyBytes, keyOffsets, keyLengths);
+    KeyReads getReads() {
+        return reads;
+    }
+
+    /** Stores the store's number of each key's shard in {@code target}, from {@code offset} on. */
+    void copyStoreShards(long[] target, int offset) {
+        for (int index = 0; index < reads.count; index++) {
+            target[offset + index] = ShardReplica.toStoreShard(job.getJobId(), reads.shards[index]);
+        }
     }
 
     /** Consumes the cells of the first keys, at most {@code maxCount}, and returns their number. For a reader. */
     int acceptCells(ByteReader source, int maxCount) {
-        readKeyCount = Math.min(keyCount, maxCount);
+        readKeyCount = Math.min(reads.count, maxCount);
         int start = source.getPosition();
         EntryCursor cursor = new EntryCursor();
         for (int index = 0; index < readKeyCount; index++) {
@@ -108,33 +86,38 @@ final class KeyReadTask implements ReaderPool.Task {
     /** Reads the keys that {@link #acceptCells} has left. */
     @Override
     public void readStore() {
-        ReadBatch batch = getKeys();
+        if (readKeyCount == reads.count) {
+            return;
+        }
+        long[] storeShards = new long[reads.count];
+        copyStoreShards(storeShards, 0);
+        ReadBatch batch = new ReadBatch(reads.count, storeShards, reads.keyBytes, reads.keyOffsets, reads.keyLengths);
         int stepBytes = context.getSettings().reads().responseBytes();
         try {
-            while (readKeyCount < keyCount && responder.hasResultBudget()) {
+            while (readKeyCount < reads.count && responder.hasResultBudget()) {
                 readKeyCount = context.getStore().readCells(batch, readKeyCount, stepBytes, cells);
                 countResultBytes();
             }
         } catch (StoreException exception) {
             context.recordCorruption(exception);
             readKeyCount = 0;
-            findCorruptShards();
+            findCorruptShards(storeShards);
         }
     }
 
     @Override
     public void sendResults() {
-        responder.addQueuedBytes(-queuedBytes);
-        corruptShards.stream()
-                .mapToObj(job.getShards()::get)
-                .filter(shard -> shard.getGeneration() <= generation)
-                .forEach(job::markDamaged);
+        responder.addQueuedBytes(-reads.getQueuedBytes());
+        for (int index = corruptShards.nextSetBit(0); index >= 0; index = corruptShards.nextSetBit(index + 1)) {
+            ShardReplica shard = job.getShards().get(index);
+            if (shard.getGeneration() <= generation) {
+                job.markDamaged(shard);
+            }
+        }
         int answeredCount = hasInvalidatedShard() ? 0 : readKeyCount;
         long responseBytes = answeredCount == 0 ? 0 : answerReads(answeredCount);
         responder.addResultBytes(responseBytes - resultBytes);
-        if (answeredCount < keyCount) {
-            refuseReads(answeredCount);
-        }
+        responder.refuseReads(recipient, Status.UNAVAILABLE, reads, answeredCount);
     }
 
     /** Returns the bytes that the results take in their responses. */
@@ -148,26 +131,27 @@ final class KeyReadTask implements ReaderPool.Task {
             cursor.readCell(reader);
             long dueTick = responder.drawDueTick(arrivalNanos, nowNanos);
             responseBytes += buffers.addResult(
-                    dueTick, readIds[index], cells.getArray(), cursor.getCellOffset(), cursor.getCellLength());
+                    dueTick, reads.readIds[index], cells.getArray(), cursor.getCellOffset(), cursor.getCellLength());
         }
         context.getMetrics().readKeys.increment(answeredCount);
         return responseBytes;
     }
 
     /** Reads each key alone, because the store's exception names no shard and only damaged shards may be discarded. */
-    private void findCorruptShards() {
-        for (int index = 0; index < keyCount; index++) {
-            int shard = ShardReplica.getIndex(storeShards[index]);
-            if (!corruptShards.get(shard) && isCorrupt(index)) {
+    private void findCorruptShards(long[] storeShards) {
+        for (int index = 0; index < reads.count; index++) {
+            int shard = reads.shards[index];
+            if (!corruptShards.get(shard) && isCorrupt(storeShards, index)) {
                 corruptShards.set(shard);
             }
         }
     }
 
-    private boolean isCorrupt(int keyIndex) {
+    private boolean isCorrupt(long[] storeShards, int keyIndex) {
         cells.truncate(0);
         try {
-            ReadBatch prefix = new ReadBatch(keyIndex + 1, storeShards, keyBytes, keyOffsets, keyLengths);
+            ReadBatch prefix =
+                    new ReadBatch(keyIndex + 1, storeShards, reads.keyBytes, reads.keyOffsets, reads.keyLengths);
             context.getStore().readCells(prefix, keyIndex, Integer.MAX_VALUE, cells);
             return false;
         } catch (StoreException exception) {
@@ -178,20 +162,11 @@ final class KeyReadTask implements ReaderPool.Task {
 
     /** A read that raced with the deletion or import of its shard may have found a present key absent. */
     private boolean hasInvalidatedShard() {
-        for (int index = 0; job.getGeneration() != generation && index < keyCount; index++) {
-            if (job.getShards().get(ShardReplica.getIndex(storeShards[index])).getGeneration() > generation) {
+        for (int index = 0; job.getGeneration() != generation && index < reads.count; index++) {
+            if (job.getShards().get(reads.shards[index]).getGeneration() > generation) {
                 return true;
             }
         }
         return false;
-    }
-
-    private void refuseReads(int startIndex) {
-        ByteWriter refusedIds = new ByteWriter();
-        for (int index = startIndex; index < keyCount; index++) {
-            refusedIds.writeVarLong(readIds[index]);
-        }
-        responder.sendResults(recipient, Status.UNAVAILABLE, refusedIds);
-        context.getMetrics().refusedKeys.increment(keyCount - startIndex);
     }
 }

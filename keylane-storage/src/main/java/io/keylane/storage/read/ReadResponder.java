@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>Thread ownership: the main loop. Readers may call {@link #addResultBytes} and {@link #hasResultBudget}.
  */
 final class ReadResponder {
-    private static final int INITIAL_RESPONSE_BYTES = 2048;
+    private static final int INITIAL_RESPONSE_BYTES = 1024;
 
     record Recipient(String nodeName, Client client) {}
 
@@ -81,11 +81,16 @@ final class ReadResponder {
         return scheduler.drawDueTick(arrivalNanos, nowNanos);
     }
 
-    /** Sends {@code results} at once, if there are any. */
-    void sendResults(Recipient recipient, Status status, ByteWriter results) {
-        if (results.getSize() > 0) {
-            context.sendMessage(recipient.nodeName, new ReadResponse(recipient.client, status, results.toByteArray()));
+    /** Refuses the reads from {@code start} on at once, if there are any. */
+    void refuseReads(Recipient recipient, Status status, KeyReads reads, int start) {
+        context.getMetrics().refusedKeys.increment(reads.count - start);
+        if (start < reads.count) {
+            sendResults(recipient, status, reads.encodeReadIds(start));
         }
+    }
+
+    private void sendResults(Recipient recipient, Status status, ByteWriter results) {
+        context.sendMessage(recipient.nodeName, new ReadResponse(recipient.client, status, results.toByteArray()));
     }
 
     /** Sends a page of {@code pageBytes} after its own delay. */

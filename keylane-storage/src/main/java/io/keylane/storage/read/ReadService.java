@@ -1,7 +1,5 @@
 package io.keylane.storage.read;
 
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.StorageMessage.OutboxRequest;
 import io.keylane.protocol.message.StorageMessage.OutboxResponse;
@@ -10,13 +8,13 @@ import io.keylane.protocol.message.StorageMessage.ScanRequest;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.storage.latency.ResponseScheduler;
 import io.keylane.storage.read.ReadResponder.Recipient;
+import io.keylane.storage.read.ShardAvailability.Availability;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.OutboxPage;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
 import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Admits key reads, scans and outbox reads. A shard answers only from the floor or a later checkpoint. A request waits
@@ -28,12 +26,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the main loop.
  */
 public final class ReadService {
-    private enum Availability {
-        READY,
-        APPLYING,
-        UNAVAILABLE
-    }
-
     private record WaitingRequest(long queuedBytes, Runnable retry) {}
 
     private final StorageContext context;
@@ -50,16 +42,16 @@ public final class ReadService {
         this.readers = new ReaderPool(context, responder, this::sendFinishedResults);
     }
 
-    public void handleRead(String senderName, JobReplica job, ReadRequest request) {
-        job.learnCommit(request.floor());
+    public void handleRead(String senderName, ShardAvailability shards, ReadRequest request) {
+        shards.getJob().learnCommit(request.floor());
         Recipient recipient = new Recipient(senderName, request.client());
-        admitReads(recipient, job, request.floor(), request.reads(), context.getNanos());
+        admitReads(recipient, shards, request.floor(), KeyReads.parseReads(request.reads()), context.getNanos());
         startWork();
     }
 
-    public void handleScan(String senderName, JobReplica job, ScanRequest request) {
-        job.learnCommit(request.floor());
-        admitScan(senderName, job, request, context.getNanos());
+    public void handleScan(String senderName, ShardAvailability shards, ScanRequest request) {
+        shards.getJob().learnCommit(request.floor());
+        admitScan(senderName, shards, request, context.getNanos());
         startWork();
     }
 
@@ -99,69 +91,65 @@ public final class ReadService {
         });
     }
 
-    private void admitReads(Recipient recipient, JobReplica job, CheckpointId floor, byte[] reads, long arrivalNanos) {
-        // Also rejects a malformed request before any part of it is queued.
-        int remainingCount = countReads(reads);
-        boolean isFenced = job.getProgress().isFenced(recipient.client().attempt());
-        boolean isRefused = isFenced || responder.isOverloaded();
-        boolean mayWait = mayWait(arrivalNanos);
-        ByteWriter refusedIds = new ByteWriter(0);
-        ByteWriter waitingReads = new ByteWriter(0);
-        KeyReadTask task = null;
-        for (ByteReader reader = new ByteReader(reads); remainingCount > 0; remainingCount--) {
-            int start = reader.getPosition();
-            long readId = reader.readVarLong();
-            ShardReplica shard = job.findShard(reader.readVarInt());
-            int keyLength = reader.readVarInt();
-            int keyOffset = reader.skipBytes(keyLength);
-            Availability availability =
-                    isRefused ? Availability.UNAVAILABLE : findAvailability(job, shard, floor, mayWait);
-            if (shard != null && availability == Availability.READY) {
-                if (task == null) {
-                    int capacity = Math.min(remainingCount, KeyReadTask.MAX_KEY_COUNT);
-                    task = new KeyReadTask(context, responder, job, recipient, arrivalNanos, reads, capacity);
-                }
-                if (task.addKey(readId, shard, keyOffset, keyLength)) {
-                    readers.addTask(task);
-                    task = null;
-                }
-            } else if (availability == Availability.APPLYING) {
-                waitingReads.writeBytes(reads, start, reader.getPosition() - start);
-            } else {
-                refusedIds.writeVarLong(readId);
-                context.getMetrics().refusedKeys.increment();
+    private void admitReads(
+            Recipient recipient, ShardAvailability shards, CheckpointId floor, KeyReads reads, long arrivalNanos) {
+        boolean isFenced =
+                shards.getJob().getProgress().isFenced(recipient.client().attempt());
+        if (isFenced || responder.isOverloaded()) {
+            responder.refuseReads(recipient, isFenced ? Status.FENCED : Status.UNAVAILABLE, reads, 0);
+            return;
+        }
+        shards.selectFloor(floor);
+        int readyCount = 0;
+        while (readyCount < reads.count && shards.findAvailability(reads.shards[readyCount]) == Availability.READY) {
+            readyCount++;
+        }
+        KeyReads readyReads = reads;
+        if (readyCount < reads.count) {
+            readyReads = reads.copyRange(0, readyCount);
+            KeyReads waitingReads = new KeyReads(reads.keyBytes, reads.count - readyCount);
+            KeyReads refusedReads = new KeyReads(reads.keyBytes, 0);
+            KeyReads applyingReads = mayWait(arrivalNanos) ? waitingReads : refusedReads;
+            for (int index = readyCount; index < reads.count; index++) {
+                KeyReads target =
+                        switch (shards.findAvailability(reads.shards[index])) {
+                            case READY -> readyReads;
+                            case APPLYING -> applyingReads;
+                            case UNAVAILABLE -> refusedReads;
+                        };
+                target.copyRead(reads, index);
+            }
+            responder.refuseReads(recipient, Status.UNAVAILABLE, refusedReads, 0);
+            if (waitingReads.count > 0) {
+                deferRequest(
+                        waitingReads.getQueuedBytes(),
+                        () -> admitReads(recipient, shards, floor, waitingReads, arrivalNanos));
             }
         }
-        if (task != null) {
-            readers.addTask(task);
-        }
-        responder.sendResults(recipient, isFenced ? Status.FENCED : Status.UNAVAILABLE, refusedIds);
-        if (waitingReads.getSize() > 0) {
-            byte[] remainingReads = waitingReads.toByteArray();
-            deferRequest(remainingReads.length, () -> admitReads(recipient, job, floor, remainingReads, arrivalNanos));
+        queueReads(recipient, shards.getJob(), readyReads, arrivalNanos);
+    }
+
+    private void queueReads(Recipient recipient, JobReplica job, KeyReads reads, long arrivalNanos) {
+        for (int start = 0; start < reads.count; start += KeyReadTask.MAX_KEY_COUNT) {
+            int end = Math.min(reads.count, start + KeyReadTask.MAX_KEY_COUNT);
+            KeyReads part = end - start == reads.count ? reads : reads.copyRange(start, end);
+            readers.addTask(new KeyReadTask(context, responder, job, recipient, arrivalNanos, part));
         }
     }
 
-    private static int countReads(byte[] reads) {
-        int readCount = 0;
-        for (ByteReader reader = new ByteReader(reads); reader.getRemainingBytes() > 0; readCount++) {
-            Refusals.skipRead(reader);
-        }
-        return readCount;
-    }
-
-    private void admitScan(String senderName, JobReplica job, ScanRequest request, long arrivalNanos) {
+    private void admitScan(String senderName, ShardAvailability shards, ScanRequest request, long arrivalNanos) {
+        JobReplica job = shards.getJob();
         if (!request.isPinned() && job.getProgress().isFenced(request.client().attempt())) {
             context.sendMessage(senderName, Refusals.createRefusal(request, Status.FENCED));
             return;
         }
-        Availability availability = request.isPinned()
-                ? findPinAvailability(job, request, arrivalNanos)
-                : findAvailability(job, job.findShard(request.shard()), request.floor(), mayWait(arrivalNanos));
-        if (availability == Availability.UNAVAILABLE || responder.isOverloaded()) {
+        Availability availability =
+                request.isPinned() ? findPinAvailability(job, request) : findAvailability(shards, request);
+        boolean isOverdue = availability == Availability.APPLYING && !mayWait(arrivalNanos);
+        if (availability == Availability.UNAVAILABLE || isOverdue || responder.isOverloaded()) {
             context.sendMessage(senderName, Refusals.createRefusal(request, Status.UNAVAILABLE));
         } else if (availability == Availability.APPLYING) {
-            deferRequest(ScanTask.QUEUED_BYTES, () -> admitScan(senderName, job, request, arrivalNanos));
+            deferRequest(ScanTask.QUEUED_BYTES, () -> admitScan(senderName, shards, request, arrivalNanos));
         } else if (request.isPinned()) {
             ScanTask task = new ScanTask(context, responder, job, senderName, request, arrivalNanos);
             context.runTask(context.getCopyLoop(), task::readStore, () -> {
@@ -173,17 +161,12 @@ public final class ReadService {
         }
     }
 
-    private static Availability findAvailability(
-            JobReplica job, @Nullable ShardReplica shard, CheckpointId floor, boolean mayWait) {
-        if (shard != null && shard.isReadable(floor, job.getProgress().getPublishedEpoch())) {
-            return Availability.READY;
-        }
-        return shard != null && job.isServing(shard) && !floor.isAfter(shard.getCommitted()) && mayWait
-                ? Availability.APPLYING
-                : Availability.UNAVAILABLE;
+    private static Availability findAvailability(ShardAvailability shards, ScanRequest request) {
+        shards.selectFloor(request.floor());
+        return request.shard() < 0 ? Availability.UNAVAILABLE : shards.findAvailability(request.shard());
     }
 
-    private Availability findPinAvailability(JobReplica job, ScanRequest request, long arrivalNanos) {
+    private static Availability findPinAvailability(JobReplica job, ScanRequest request) {
         if (job.getPins().findSnapshot(request.floor(), request.shard()) != null) {
             return Availability.READY;
         }
@@ -191,7 +174,7 @@ public final class ReadService {
         boolean mayOpenSnapshot = shard != null
                 && !request.floor().isAfter(shard.getCommitted())
                 && !shard.getApplied().isAfter(request.floor());
-        return mayOpenSnapshot && mayWait(arrivalNanos) ? Availability.APPLYING : Availability.UNAVAILABLE;
+        return mayOpenSnapshot ? Availability.APPLYING : Availability.UNAVAILABLE;
     }
 
     private boolean mayWait(long arrivalNanos) {

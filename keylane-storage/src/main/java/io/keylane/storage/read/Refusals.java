@@ -1,7 +1,5 @@
 package io.keylane.storage.read;
 
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.OutboxRequest;
 import io.keylane.protocol.message.StorageMessage.OutboxResponse;
@@ -28,11 +26,10 @@ public final class Refusals {
     /** Requires {@link #isRequest}. */
     public static StorageMessage createRefusal(StorageMessage request, Status status) {
         if (request instanceof ReadRequest read) {
-            ByteWriter readIds = new ByteWriter();
-            for (ByteReader reader = new ByteReader(read.reads()); reader.getRemainingBytes() > 0; ) {
-                readIds.writeVarLong(skipRead(reader));
-            }
-            return new ReadResponse(read.client(), status, readIds.toByteArray());
+            return new ReadResponse(
+                    read.client(),
+                    status,
+                    KeyReads.parseReads(read.reads()).encodeReadIds(0).toByteArray());
         } else if (request instanceof StageRequest stage) {
             return new StageResponse(stage.client(), stage.requestId(), stage.checkpoint(), status, new int[0]);
         } else if (request instanceof ScanRequest scan) {
@@ -40,13 +37,5 @@ public final class Refusals {
         }
         OutboxRequest outbox = (OutboxRequest) request;
         return new OutboxResponse(outbox.client(), outbox.requestId(), status, outbox.afterEpoch(), List.of());
-    }
-
-    /** Consumes one read of a {@link ReadRequest}, and returns its id. */
-    static long skipRead(ByteReader reader) {
-        long readId = reader.readVarLong();
-        reader.readVarInt();
-        reader.skipBytes(reader.readVarInt());
-        return readId;
     }
 }

@@ -48,7 +48,11 @@ public final class ShardReplica {
 
     ShardReplica(int jobId, int index) {
         this.index = index;
-        this.storeShard = (long) jobId << Integer.SIZE | index;
+        this.storeShard = toStoreShard(jobId, index);
+    }
+
+    public static long toStoreShard(int jobId, int index) {
+        return (long) jobId << Integer.SIZE | index;
     }
 
     public static int getJobId(long storeShard) {
