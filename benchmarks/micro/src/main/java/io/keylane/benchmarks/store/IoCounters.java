@@ -7,11 +7,7 @@ import java.nio.file.Path;
 import java.util.Properties;
 
 /** The I/O counters that Linux keeps for a process or thread. */
-record IoCounters(long readCallCount, long deviceReadBytes, long writtenBytes) {
-    /** The read calls that taking a sample adds. */
-    static final long READ_CALLS_PER_SAMPLE =
-            -readThreadCounters().readCallCount() + readThreadCounters().readCallCount();
-
+record IoCounters(long deviceReadBytes, long writtenBytes) {
     static IoCounters readThreadCounters() {
         return readCounters(Path.of("/proc/thread-self/io"));
     }
@@ -28,8 +24,6 @@ record IoCounters(long readCallCount, long deviceReadBytes, long writtenBytes) {
             throw new UncheckedIOException(e);
         }
         return new IoCounters(
-                Long.parseLong(counters.getProperty("syscr")),
-                Long.parseLong(counters.getProperty("read_bytes")),
-                Long.parseLong(counters.getProperty("wchar")));
+                Long.parseLong(counters.getProperty("read_bytes")), Long.parseLong(counters.getProperty("wchar")));
     }
 }

@@ -1,21 +1,35 @@
 package io.keylane.benchmarks.store;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.management.ManagementFactory;
 
 /** The CPU time that the calling thread spent on one kind of operation, and the storage reads that it caused. */
 final class OperationCost {
+    private final Counter reads;
+    private final Counter deviceReads;
     private long operationCount;
     private long cpuNanos;
-    private long readCallCount;
+    private double readCount;
+    private double deviceReadCount;
     private long deviceBytes;
+
+    /** The counts include the reads of merges that run during the operations. */
+    OperationCost(MeterRegistry meters) {
+        reads = meters.counter("keylane.store.disk.reads");
+        deviceReads = meters.counter("keylane.store.device.reads");
+    }
 
     void measureOperations(long count, Runnable operations) {
         IoCounters before = IoCounters.readThreadCounters();
+        readCount -= reads.count();
+        deviceReadCount -= deviceReads.count();
         long startNanos = getThreadCpuNanos();
         operations.run();
         cpuNanos += getThreadCpuNanos() - startNanos;
         IoCounters after = IoCounters.readThreadCounters();
-        readCallCount += after.readCallCount() - before.readCallCount() - IoCounters.READ_CALLS_PER_SAMPLE;
+        readCount += reads.count();
+        deviceReadCount += deviceReads.count();
         deviceBytes += after.deviceReadBytes() - before.deviceReadBytes();
         operationCount += count;
     }
@@ -34,10 +48,11 @@ final class OperationCost {
 
     @Override
     public String toString() {
-        return "%.3f us, %.3f read calls, %.0f device bytes"
+        return "%.3f us, %.3f reads, %.3f device reads, %.0f device bytes"
                 .formatted(
                         getMicrosPerOperation(),
-                        (double) readCallCount / operationCount,
+                        readCount / operationCount,
+                        deviceReadCount / operationCount,
                         (double) deviceBytes / operationCount);
     }
 }

@@ -59,7 +59,7 @@ public final class StoreBenchmark implements Callable<Integer> {
     private long retentionMillis = Duration.ofDays(120).toMillis();
 
     @Option(names = "--batch-size", description = "Keys per read batch.")
-    private int batchSize = 32;
+    private int batchSize = 400;
 
     @Option(names = "--flush-interval", description = "Checkpoints between calls of requestFlush.")
     private int flushInterval = 600;
@@ -68,10 +68,10 @@ public final class StoreBenchmark implements Callable<Integer> {
     private long seed = new SecureRandom().nextLong();
 
     private final MeterRegistry meters = new SimpleMeterRegistry();
-    private final OperationCost writes = new OperationCost();
-    private final OperationCost hits = new OperationCost();
-    private final OperationCost misses = new OperationCost();
-    private final OperationCost scans = new OperationCost();
+    private final OperationCost writes = new OperationCost(meters);
+    private final OperationCost hits = new OperationCost(meters);
+    private final OperationCost misses = new OperationCost(meters);
+    private final OperationCost scans = new OperationCost(meters);
     private final Histogram applyMicros = new Histogram(2);
     private long segmentBytes;
 
@@ -144,9 +144,18 @@ public final class StoreBenchmark implements Callable<Integer> {
     private void measureReads(
             StateStore store, OperationCost cost, Supplier<FraudTraffic.Read> generator, double readsPerEvent) {
         int readCount = (int) (readsPerEvent * FraudTraffic.EVENTS_PER_CHECKPOINT / REPLICA_COUNT);
-        ReadWorkload reads = new ReadWorkload(generator, readCount, batchSize);
+        ReadWorkload reads = new ReadWorkload(() -> drawPreferredRead(generator), readCount, batchSize);
         cost.measureOperations(readCount, () -> reads.executeReads(store));
         reads.verifyResults();
+    }
+
+    /** A node is the preferred replica of a third of its shards, and gets their reads. */
+    private static FraudTraffic.Read drawPreferredRead(Supplier<FraudTraffic.Read> generator) {
+        FraudTraffic.Read read = generator.get();
+        while (read.key().shard() % REPLICA_COUNT != 0) {
+            read = generator.get();
+        }
+        return read;
     }
 
     /** Also waits until compaction has stopped writing, so that no deferred work escapes the measurement. */

@@ -43,7 +43,7 @@ public class StoreReadBenchmark {
     @Param({"true", "false"})
     public boolean isHit;
 
-    @Param({"1", "32"})
+    @Param({"1", "400"})
     public int batchSize;
 
     private Path directory;
