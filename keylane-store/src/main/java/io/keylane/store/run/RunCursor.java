@@ -4,9 +4,9 @@ import io.keylane.store.key.SortedCursor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Iterates over a run. Its first read is one block, and each further read is larger, up to a limit. */
+/** Iterates over a run. Unless it starts at the first key, its first read is one block, and each further read is larger, up to a limit. */
 final class RunCursor extends SortedCursor {
-    private static final int MAX_READ_BYTES = 64 << 10;
+    private static final int MAX_READ_BYTES = 96 << 10;
 
     private final Run run;
     private final BlockReader blocks = new BlockReader();
@@ -26,6 +26,7 @@ final class RunCursor extends SortedCursor {
         this.run = run;
         lowerBound = fromKey;
         keyArray = new byte[64];
+        readAheadBytes = fromKey.length == 0 ? MAX_READ_BYTES : 0;
         tableNumber = SparseIndex.findPart(run.tableIndex, fromKey, 0, fromKey.length);
         index = run.indexes.getIndex(run.tables[tableNumber]);
         nextBlock = SparseIndex.findPart(index, fromKey, 0, fromKey.length);
