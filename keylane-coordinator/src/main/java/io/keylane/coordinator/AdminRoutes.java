@@ -29,6 +29,12 @@ final class AdminRoutes {
     }
 
     void addRoutes() {
+        for (boolean isImport : new boolean[] {true, false}) {
+            context.addAdminRoute(
+                    "POST",
+                    isImport ? "/imports/delete" : "/jobs/delete",
+                    query -> awaitResult(callLeader(leader -> leader.deleteJob(query.get("job"), isImport))));
+        }
         context.addAdminRoute("GET", "/cluster", query -> callLeader(Leader::describeCluster));
         for (boolean isDecommissioned : new boolean[] {true, false}) {
             context.addAdminRoute("POST", isDecommissioned ? "/decommission" : "/decommission/cancel", query -> {

@@ -1,5 +1,6 @@
 package io.keylane.coordinator;
 
+import io.keylane.api.Limits;
 import io.keylane.coordinator.raft.RaftSettings;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.config.Setting;
@@ -31,7 +32,7 @@ public final class CoordinatorConfiguration {
             "auto",
             "The key group count of a new job, which limits its task count. With auto, the smallest multiple of the"
                     + " first source's partition count that is at least 1,024.",
-            SettingParsers.createOptionalParser("auto", SettingParsers.createIntParser(1, 32_768)));
+            SettingParsers.createOptionalParser("auto", SettingParsers.createIntParser(1, Limits.MAX_KEY_GROUP_COUNT)));
     public static final Setting<Integer> EXPECTED_WORKERS = new Setting<>(
             "cluster.expected-workers",
             "1",

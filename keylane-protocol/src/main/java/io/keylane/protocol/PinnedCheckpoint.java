@@ -2,9 +2,14 @@ package io.keylane.protocol;
 
 import java.util.List;
 
-/** A completed checkpoint whose state the storage nodes keep readable while its lease is renewed. */
+/** A completed checkpoint whose state the storage nodes keep readable while its lease is renewed.
+ *
+ * @param streamCount the output streams that the job instance has had
+ */
 public record PinnedCheckpoint(
         int jobId,
+        String jobInstanceId,
+        int streamCount,
         CheckpointId checkpoint,
         List<SourcePosition> positions,
         StateCatalog catalog,

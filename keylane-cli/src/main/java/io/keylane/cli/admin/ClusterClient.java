@@ -118,6 +118,15 @@ public final class ClusterClient {
                 ClusterResponse.class));
     }
 
+    /** Returns whether the job had an unfinished import. */
+    public boolean discardImport() {
+        return callLeader(leader -> client.postJson(leader.address(), "/imports/delete", jobParameters, Boolean.class));
+    }
+
+    public void deleteJob() {
+        callLeader(leader -> client.sendRequest("POST", leader.address(), "/jobs/delete", jobParameters));
+    }
+
     public PinnedCheckpoint pinCheckpoint() {
         return callLeader(leader -> client.postJson(leader.address(), "/pins", jobParameters, PinnedCheckpoint.class));
     }

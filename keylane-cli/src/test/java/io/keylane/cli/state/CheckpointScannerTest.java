@@ -29,6 +29,8 @@ class CheckpointScannerTest {
     /** The watermark of each shard is its index. */
     private static final PinnedCheckpoint CHECKPOINT = new PinnedCheckpoint(
             1,
+            "instance",
+            1,
             new CheckpointId(1, 7),
             List.of(),
             new StateCatalog(List.of()),

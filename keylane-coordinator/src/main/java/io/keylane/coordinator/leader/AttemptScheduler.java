@@ -2,8 +2,6 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.planning.AttemptPlanner;
-import io.keylane.coordinator.planning.PlacementPlanner;
-import io.keylane.coordinator.planning.StorageNodeView;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.coordinator.state.Change.HaltJob;
@@ -72,18 +70,16 @@ final class AttemptScheduler {
     @Nullable
     CreateJob planCreation() {
         List<WorkerRegistration> registrations = getRegistrations(workers.getStaying());
-        List<StorageNodeView> nodes = storage.getViews(null).stream()
-                .filter(StorageNodeView::acceptsShards)
-                .toList();
-        if (registrations.isEmpty()
-                || nodes.size() < Placement.REPLICA_COUNT
-                || (nodes.size() < context.settings.expectedStorageNodeCount() && !hasGracePeriodElapsed())) {
+        if (registrations.isEmpty()) {
+            return null;
+        }
+        Placement placement = storage.planFirstPlacement(
+                workers.getKeyGroupCount(registrations.get(0), null), hasGracePeriodElapsed());
+        if (placement == null) {
             return null;
         }
         RandomGenerator random = context.environment.createRandom();
-        return new CreateJob(
-                new UUID(random.nextLong(), random.nextLong()).toString(),
-                PlacementPlanner.createPlacement(workers.getKeyGroupCount(registrations.get(0), null), nodes));
+        return new CreateJob(new UUID(random.nextLong(), random.nextLong()).toString(), placement);
     }
 
     /** Returns the halt that a reported failure requires, or null. */
@@ -138,7 +134,7 @@ final class AttemptScheduler {
         }
         return new StartAttempt(
                 AttemptPlanner.planAttempt(job, registrations, rescaling.load.getHistory()),
-                job.catalog().withSchemas(registrations.get(0).schemas()),
+                job.storedCatalog().withSchemas(registrations.get(0).schemas()),
                 tracker.declineAll(job, "The attempt ended: " + cause));
     }
 
@@ -189,8 +185,8 @@ final class AttemptScheduler {
                     : "a new worker process resumes the job";
         } else if (job.lifecycle().phase() == Lifecycle.Phase.BACKING_OFF) {
             return context.clock.hasElapsed(phaseStartNanos, getBackoff(job)) ? "it failed" : null;
-        } else if (job.attempt().number() == 0) {
-            return "the job is new";
+        } else if (job.attempt().workers().isEmpty()) {
+            return "the job is new, or a command has changed its state";
         }
         AssignedWorker lostWorker = workers.findLostWorker(job.attempt());
         return lostWorker == null

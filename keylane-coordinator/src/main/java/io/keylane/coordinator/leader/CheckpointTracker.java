@@ -214,6 +214,12 @@ final class CheckpointTracker {
         return failure;
     }
 
+    /** Returns the epoch through which all output is visible. It advances even if no further checkpoint completes. */
+    long getVisibleEpoch(JobRecord job) {
+        boolean isTakeoverComplete = workers.stream().allMatch(worker -> worker.isTakeoverComplete);
+        return Math.max(job.recoveryPoint().publishedEpoch(), isTakeoverComplete ? getPublishedEpoch() : 0);
+    }
+
     private long getPublishedEpoch() {
         return workers.stream().mapToLong(worker -> worker.publishedEpoch).min().orElse(0);
     }

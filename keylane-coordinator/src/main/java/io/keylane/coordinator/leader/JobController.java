@@ -10,6 +10,7 @@ import io.keylane.coordinator.state.Change.DeclineCheckpoints;
 import io.keylane.coordinator.state.Change.HaltJob;
 import io.keylane.coordinator.state.Change.StartAttempt;
 import io.keylane.coordinator.state.Command;
+import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.protocol.Failure;
@@ -39,6 +40,12 @@ final class JobController {
     final WorkerRegistry workers;
     final AttemptScheduler scheduler;
     final PinLeases pins;
+    final EditScheduler edits;
+
+    /** Is completed by the leader, which drops this controller with the job. */
+    @Nullable
+    CompletableFuture<Boolean> deletion;
+
     private final LeaderContext context;
     private final StorageRegistry storage;
     private final WorkerMessenger messenger;
@@ -59,7 +66,8 @@ final class JobController {
         this.pins = new PinLeases(context);
         this.messenger = new WorkerMessenger(context, workers);
         this.placements = new PlacementScheduler(context, storage);
-        this.logLoss = new LogLossDetector(storage);
+        this.edits = new EditScheduler(context, storage, jobName);
+        this.logLoss = new LogLossDetector(storage, context.state.getRetiredAttempt(jobName));
         JobRecord job = findJob();
         if (job != null && !job.lifecycle().needsNewWorker()) {
             workers.expectWorkers(job.attempt());
@@ -69,6 +77,14 @@ final class JobController {
     @Nullable
     JobRecord findJob() {
         return context.state.findJob(jobName);
+    }
+
+    boolean isUnused() {
+        return findJob() == null && workers.getSessions().isEmpty() && !edits.hasEditor();
+    }
+
+    boolean hasImport() {
+        return context.state.findJob(ImportNames.toImportName(jobName)) != null;
     }
 
     CheckpointTracker getTracker(JobRecord job) {
@@ -164,12 +180,12 @@ final class JobController {
                     job.lifecycle().phase(),
                     failure == null ? "" : ": " + failure.message());
             scheduler.recordPhaseStart();
-        } else if (change instanceof CompleteCheckpoint completion && completion.isPinned()) {
-            pins.grantPin(job);
         }
+        pins.handleCommit(job, change);
         // Storage goes first, so that replicas know of a pin before a read floor makes them apply a later checkpoint.
         storage.broadcastDirectives(change instanceof CreateJob || change instanceof ChangePlacement);
         broadcastDirectives(job);
+        edits.handleCommit(job, change);
         update();
     }
 
@@ -186,7 +202,7 @@ final class JobController {
         workers.updateAdmissions(job);
         long revision = job == null ? 0 : job.revision();
         if (revision != proposedRevision || context.clock.hasElapsed(proposalNanos, context.timeouts.proposal())) {
-            Change change = job == null ? scheduler.planCreation() : planChange(job);
+            Change change = job == null ? planCreation() : planChange(job);
             if (change != null) {
                 proposedRevision = revision;
                 proposalNanos = context.clock.getNanos();
@@ -203,6 +219,14 @@ final class JobController {
         }
     }
 
+    /** A job whose import is unfinished must not start on empty state. */
+    private @Nullable Change planCreation() {
+        if (ImportNames.isImportName(jobName)) {
+            return edits.planCreation();
+        }
+        return hasImport() ? null : scheduler.planCreation();
+    }
+
     /** Rare changes come first, so that a steady supply of checkpoints cannot starve them. */
     private @Nullable Change planChange(JobRecord job) {
         if (job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
@@ -212,10 +236,16 @@ final class JobController {
         return Stream.<Supplier<@Nullable Change>>of(
                         () -> planLogLoss(job, checkpoints),
                         () -> scheduler.planFailure(job, checkpoints),
-                        () -> scheduler.planAttempt(job, checkpoints, isStopRequested()),
+                        () -> deletion == null || deletion.isDone() ? null : new Change.DeleteJob(),
+                        () -> edits.planEdit(job, checkpoints),
+                        () -> edits.isHoldingAttempt(job)
+                                ? null
+                                : scheduler.planAttempt(job, checkpoints, isStopRequested()),
                         () -> placements.planPlacement(job),
-                        () -> pins.planRelease(job),
-                        () -> job.lifecycle().isActive() ? planCheckpoint(job, checkpoints) : null)
+                        () -> pins.planChange(job),
+                        () -> job.lifecycle().isActive() && !edits.hasEditor()
+                                ? planCheckpoint(job, checkpoints)
+                                : null)
                 .map(Supplier::get)
                 .filter(Objects::nonNull)
                 .findFirst()
@@ -260,7 +290,7 @@ final class JobController {
         if (job.lifecycle().phase() == Lifecycle.Phase.STOPPED) {
             stopRequests.completeRequests(job);
         }
-        if (stopRequests.hasRequest() || pins.hasRequest()) {
+        if (stopRequests.hasRequest() || job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
             Failure failure = job.lifecycle().failure();
             failRequests(new IllegalArgumentException("job='%s' takes no checkpoints, because it has %s"
                     .formatted(
@@ -271,6 +301,9 @@ final class JobController {
     private void failRequests(RuntimeException cause) {
         stopRequests.failRequests(cause);
         pins.failRequests(cause);
+        if (deletion != null) {
+            deletion.completeExceptionally(cause);
+        }
     }
 
     private void broadcastDirectives(JobRecord job) {

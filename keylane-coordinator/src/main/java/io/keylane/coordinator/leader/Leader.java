@@ -6,9 +6,11 @@ import io.keylane.coordinator.admin.ClusterResponse;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.log.ReplicatedLog;
+import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.DecommissionNode;
 import io.keylane.coordinator.state.ClusterState;
 import io.keylane.coordinator.state.Command;
+import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
@@ -16,10 +18,13 @@ import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import io.keylane.protocol.message.EditMessage.EditDirective;
+import io.keylane.protocol.message.EditMessage.EditRequest;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.MessageHandler;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -66,6 +71,8 @@ public final class Leader implements MessageHandler {
             claimWorker(senderName, registration.jobName()).handleRegistration(registration);
         } else if (message instanceof LoadReport report && controllers.containsKey(report.jobName())) {
             getController(report.jobName()).handleLoadReport(senderName, report);
+        } else if (message instanceof EditRequest request) {
+            handleEditRequest(senderName, request);
         }
     }
 
@@ -79,6 +86,14 @@ public final class Leader implements MessageHandler {
     public void handleCommit(Command command) {
         if (command.change() instanceof DecommissionNode) {
             storageAdmin.update();
+            return;
+        } else if (command.change() instanceof Change.DeleteJob || command.change() instanceof Change.FinishImport) {
+            dropController(command.jobName());
+            if (command.change() instanceof Change.FinishImport) {
+                // The workers register again, and are admitted against the new state.
+                dropController(ImportNames.toJobName(command.jobName()));
+                getController(ImportNames.toJobName(command.jobName()));
+            }
             return;
         }
         JobController controller = getController(command.jobName());
@@ -99,7 +114,7 @@ public final class Leader implements MessageHandler {
     }
 
     public ClusterResponse describeCluster() {
-        return storageAdmin.describeCluster(controllers.keySet().stream()
+        return storageAdmin.describeCluster(listJobNames().stream()
                 .map(this::getStatus)
                 .map(ClusterResponse.JobSummary::fromStatus)
                 .toList());
@@ -124,7 +139,28 @@ public final class Leader implements MessageHandler {
         return request;
     }
 
-    /** Pins the next checkpoint that completes. */
+    /** Deletes a job that has no workers, or its unfinished import, from all nodes. */
+    public CompletableFuture<Boolean> deleteJob(@Nullable String jobName, boolean isImport) {
+        JobController named = isImport ? findController(jobName) : requireController(jobName);
+        if (named == null || (isImport && !named.hasImport())) {
+            return CompletableFuture.completedFuture(false);
+        }
+        JobController controller = isImport ? getController(ImportNames.toImportName(named.jobName)) : named;
+        List<String> workerNames = controller.workers.getAdmitted().stream()
+                .map(WorkerSession::getName)
+                .toList();
+        if (!workerNames.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "job='%s' has the running workers %s, which would create it again. End them first"
+                            .formatted(controller.jobName, workerNames));
+        }
+        CompletableFuture<Boolean> deletion = new CompletableFuture<>();
+        controller.deletion = deletion;
+        controller.update();
+        return deletion;
+    }
+
+    /** Pins the next checkpoint, or the last completed one if the job completes none. */
     public CompletableFuture<PinnedCheckpoint> pinCheckpoint(@Nullable String jobName) {
         CompletableFuture<PinnedCheckpoint> request = new CompletableFuture<>();
         JobController controller = requireController(jobName);
@@ -139,11 +175,34 @@ public final class Leader implements MessageHandler {
     }
 
     public void releasePin(@Nullable String jobName, CheckpointId checkpoint) {
-        requireController(jobName).pins.endLease(checkpoint);
+        JobController controller = requireController(jobName);
+        controller.pins.endLease(getJob(controller), checkpoint);
+    }
+
+    private void handleEditRequest(String senderName, EditRequest request) {
+        EditDirective end = EditScheduler.findEnd(context.state, request);
+        if (end != null) {
+            context.sendMessage(senderName, end);
+            return;
+        }
+        JobController controller = getController(EditScheduler.getEditedJobName(request));
+        controller.edits.handleRequest(senderName, request, controller.findJob());
+        controller.update();
+    }
+
+    private void dropController(String jobName) {
+        JobController controller = controllers.remove(jobName);
+        if (controller != null) {
+            if (controller.deletion != null) {
+                controller.deletion.complete(true);
+            }
+            controller.close(new IllegalStateException("job='%s' has been deleted or replaced".formatted(jobName)));
+        }
     }
 
     private void handleTick() {
         context.clock.getNanos();
+        controllers.values().removeIf(JobController::isUnused);
         controllers.values().forEach(JobController::update);
         storageAdmin.update();
         tickAction = context.environment
@@ -158,11 +217,7 @@ public final class Leader implements MessageHandler {
                 controller.workers.removeWorker(workerName);
             }
         });
-        controllers
-                .values()
-                .removeIf(controller -> controller.findJob() == null
-                        && !controller.jobName.equals(jobName)
-                        && controller.workers.getSessions().isEmpty());
+        controllers.values().removeIf(controller -> controller.isUnused() && !controller.jobName.equals(jobName));
         return getController(jobName);
     }
 
@@ -171,15 +226,23 @@ public final class Leader implements MessageHandler {
     }
 
     private @Nullable JobController findController(@Nullable String jobName) {
-        if (jobName == null && controllers.size() <= 1) {
-            return controllers.values().stream().findFirst().orElse(null);
+        List<String> jobNames = listJobNames();
+        if (jobName == null && jobNames.size() <= 1) {
+            return jobNames.isEmpty() ? null : getController(jobNames.get(0));
         }
-        JobController controller = jobName == null ? null : controllers.get(jobName);
-        if (controller == null) {
-            throw new IllegalArgumentException("job='%s' must be one of %s"
-                    .formatted(Objects.requireNonNullElse(jobName, ""), controllers.keySet()));
+        if (jobName == null || !jobNames.contains(jobName)) {
+            throw new IllegalArgumentException(
+                    "job='%s' must be one of %s".formatted(Objects.requireNonNullElse(jobName, ""), jobNames));
         }
-        return controller;
+        return getController(jobName);
+    }
+
+    /** A job counts from the start of its import. */
+    private List<String> listJobNames() {
+        return controllers.keySet().stream()
+                .map(ImportNames::toJobName)
+                .distinct()
+                .toList();
     }
 
     private JobController requireController(@Nullable String jobName) {

@@ -2,9 +2,12 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.log.ReplicatedLog;
+import io.keylane.coordinator.planning.TaskAssigner;
 import io.keylane.coordinator.state.ClusterState;
-import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What all parts of one leadership share. */
@@ -40,8 +43,15 @@ final class LeaderContext {
         return ++sequenceNumber;
     }
 
-    void sendMessage(String nodeName, ControlMessage message) {
+    void sendMessage(String nodeName, Message message) {
         sentMessageCount.incrementAndGet();
         environment.getTransport().sendMessage(nodeName, message);
+    }
+
+    /** Returns the key group count of a new job that starts at {@code positions}. */
+    int chooseKeyGroupCount(List<SourcePosition> positions) {
+        return settings.keyGroupCount() == CoordinatorSettings.AUTOMATIC_KEY_GROUP_COUNT
+                ? TaskAssigner.chooseKeyGroupCount(positions)
+                : settings.keyGroupCount();
     }
 }

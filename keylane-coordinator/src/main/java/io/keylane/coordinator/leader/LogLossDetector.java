@@ -8,16 +8,20 @@ import org.jspecify.annotations.Nullable;
 /** Finds nodes that have acted on commands that the leader's log lacks, for one job. */
 final class LogLossDetector {
     private final StorageRegistry storage;
+
+    /** Reports up to this attempt are of deleted or replaced jobs of the same name. */
+    private final int retiredAttempt;
     /** The latest report of a worker that was ahead of the log, to be compared again at each revision. */
     private @Nullable WorkerReport reportAhead;
 
-    LogLossDetector(StorageRegistry storage) {
+    LogLossDetector(StorageRegistry storage, int retiredAttempt) {
+        this.retiredAttempt = retiredAttempt;
         this.storage = storage;
     }
 
     /** Returns whether {@code report} is ahead of the log, and so must not be used. */
     boolean checkReport(WorkerReport report, @Nullable JobRecord job) {
-        if (!isAhead(report, job)) {
+        if (report.attempt() <= retiredAttempt || !isAhead(report, job)) {
             return false;
         }
         reportAhead = report;

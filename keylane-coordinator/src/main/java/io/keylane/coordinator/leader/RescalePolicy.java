@@ -33,7 +33,7 @@ final class RescalePolicy {
     /** Returns whether the attempt's workers all leave and none replaces them, which stops the job. */
     boolean isJobAbandoned(JobRecord job) {
         return job.lifecycle().isActive()
-                && job.attempt().number() > 0
+                && !job.attempt().workers().isEmpty()
                 && workers.getStaying().isEmpty()
                 && !workers.getAdmitted().isEmpty();
     }
@@ -44,7 +44,7 @@ final class RescalePolicy {
                 && session.isAdmitted
                 && !session.isMemberOf(job)
                 && job.lifecycle().isActive()
-                && job.attempt().number() > 0
+                && !job.attempt().workers().isEmpty()
                 && load.needsWarmUp(job)
                 && (session.warmUpNanos < 0
                         || context.clock.hasElapsed(session.warmUpNanos, context.timeouts.joinDelay()));

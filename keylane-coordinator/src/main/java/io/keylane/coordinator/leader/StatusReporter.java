@@ -40,8 +40,9 @@ final class StatusReporter {
         String leader = context.environment.getEndpoint().name();
         if (controller == null || job == null) {
             int expectedCount = Math.max(Placement.REPLICA_COUNT, context.settings.expectedStorageNodeCount());
-            String reason =
-                    controller == null || controller.workers.getAdmitted().isEmpty()
+            String reason = controller != null && controller.hasImport()
+                    ? "Waiting for the end of an import. If none runs, repeat it, or run \"keylane state discard-import\""
+                    : controller == null || controller.workers.getAdmitted().isEmpty()
                             ? "Waiting for a worker"
                             : "Waiting for storage nodes: %d of %d are available"
                                     .formatted(
@@ -78,7 +79,7 @@ final class StatusReporter {
                 leader,
                 context.term,
                 context.state.getHistory(job.name()).findLastCompleted(),
-                job.recoveryPoint().publishedEpoch(),
+                controller.getTracker(job).getVisibleEpoch(job),
                 job.placement().getShardCount(),
                 job.placement().version(),
                 shards.underReplicatedCount(),
@@ -116,7 +117,9 @@ final class StatusReporter {
                 ? "%d shards have fewer than %d available replicas"
                         .formatted(shards.withoutQuorumCount(), Placement.WRITE_QUORUM)
                 : tracker.describeDelay(job.decidedEpoch() + 1);
-        if (job.attempt().number() == 0) {
+        if (controller.edits.hasEditor()) {
+            return new Condition(JobState.RESTARTING, "A command is changing the stored state");
+        } else if (job.attempt().workers().isEmpty()) {
             return new Condition(
                     JobState.STARTING,
                     "Waiting for workers: %d of %d have registered"

@@ -1,5 +1,6 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.coordinator.planning.PlacementPlanner;
 import io.keylane.coordinator.planning.StorageNodeView;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
@@ -10,6 +11,7 @@ import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
+import io.keylane.protocol.message.EditMessage.JobDeletion;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,6 +67,11 @@ final class StorageRegistry {
         }
         sendPlacements(report);
         sendDirective(report);
+        for (StorageJobReport jobReport : report.jobs()) {
+            if (context.state.isDeleted(jobReport.jobId())) {
+                context.sendMessage(report.endpoint().name(), new JobDeletion(jobReport.jobId()));
+            }
+        }
     }
 
     void handleDisconnect(String nodeName) {
@@ -85,6 +92,16 @@ final class StorageRegistry {
                 sendDirective(report);
             }
         }
+    }
+
+    /** Returns the placement of a new job, or null while it must wait for more nodes. */
+    @Nullable
+    Placement planFirstPlacement(int keyGroupCount, boolean hasGracePeriodElapsed) {
+        List<StorageNodeView> views =
+                getViews(null).stream().filter(StorageNodeView::acceptsShards).toList();
+        boolean isReady = views.size() >= Placement.REPLICA_COUNT
+                && (hasGracePeriodElapsed || views.size() >= context.settings.expectedStorageNodeCount());
+        return isReady ? PlacementPlanner.createPlacement(keyGroupCount, views) : null;
     }
 
     /** Returns the nodes of {@code job}'s placement in its order, then all other nodes. */

@@ -1,10 +1,9 @@
 package io.keylane.coordinator.leader;
 
-import io.keylane.coordinator.CoordinatorSettings;
-import io.keylane.coordinator.planning.TaskAssigner;
 import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.RegistrationRefusal;
 import io.keylane.protocol.message.ControlMessage.RegistrationRequest;
@@ -28,6 +27,9 @@ final class WorkerRegistry {
     private final Map<String, WorkerSession> sessions = new TreeMap<>();
     /** Keeps a delayed registration of a replaced process from replacing its successor. */
     private final Map<String, Long> replacedIncarnations = new HashMap<>();
+
+    /** The stored state that all admitted processes can read. */
+    private StateCatalog admissionCatalog = StateCatalog.EMPTY;
 
     WorkerRegistry(LeaderContext context) {
         this.context = context;
@@ -128,6 +130,13 @@ final class WorkerRegistry {
 
     /** Withdraws the admission of dead processes, and admits or refuses the waiting ones. */
     void updateAdmissions(@Nullable JobRecord job) {
+        if (job != null && !job.storedCatalog().equals(admissionCatalog)) {
+            admissionCatalog = job.storedCatalog();
+            // The last checkpoint of a replaced version may complete after its successor was admitted.
+            sessions.values()
+                    .forEach(session -> session.isAdmitted &= session.registration == null
+                            || admissionCatalog.findConflict(session.registration.schemas()) == null);
+        }
         sessions.values()
                 .removeIf(session -> session.isLeaving()
                         && !session.detector.isAlive()
@@ -160,12 +169,9 @@ final class WorkerRegistry {
     }
 
     int getKeyGroupCount(WorkerRegistration registration, @Nullable JobRecord job) {
-        if (job != null) {
-            return job.placement().getShardCount();
-        }
-        return context.settings.keyGroupCount() == CoordinatorSettings.AUTOMATIC_KEY_GROUP_COUNT
-                ? TaskAssigner.chooseKeyGroupCount(registration.startPositions())
-                : context.settings.keyGroupCount();
+        return job != null
+                ? job.placement().getShardCount()
+                : context.chooseKeyGroupCount(registration.startPositions());
     }
 
     private void decideAdmission(WorkerSession session, WorkerRegistration registration, @Nullable JobRecord job) {
@@ -177,7 +183,7 @@ final class WorkerRegistry {
                             .formatted(registration.taskCount(), keyGroupCount));
             return;
         }
-        String schemaConflict = job == null ? null : job.catalog().findConflict(registration.schemas());
+        String schemaConflict = job == null ? null : job.storedCatalog().findConflict(registration.schemas());
         if (schemaConflict != null) {
             refuseWorker(session, schemaConflict);
             return;

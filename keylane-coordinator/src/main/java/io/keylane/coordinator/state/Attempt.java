@@ -22,6 +22,11 @@ public record Attempt(
     /** Precedes the first attempt. */
     static final Attempt NONE = new Attempt(0, "", false, List.of(), new int[0], List.of(), 0);
 
+    /** Returns an attempt without workers: that of an editor, or what precedes the first one of a job. */
+    Attempt withoutWorkers(int newNumber) {
+        return new Attempt(newNumber, "", false, List.of(), new int[0], List.of(), streamCount);
+    }
+
     public int getTaskCount() {
         return workers.stream().mapToInt(worker -> worker.tasks().length).sum();
     }

@@ -18,7 +18,12 @@ public sealed interface Change {
             ChangePlacement.class,
             HaltJob.class,
             ReleasePin.class,
-            DecommissionNode.class);
+            DecommissionNode.class,
+            AddPin.class,
+            StartEdit.class,
+            CommitEdit.class,
+            FinishImport.class,
+            DeleteJob.class);
 
     record CreateJob(String instanceId, Placement placement) implements Change {}
 
@@ -54,7 +59,23 @@ public sealed interface Change {
     /** Ends the checkpoints of the current attempt. */
     record HaltJob(Lifecycle lifecycle, List<CheckpointSummary> declined) implements Change {}
 
+    /** Pins the last completed checkpoint. A checkpoint has one pin per client. */
+    record AddPin() implements Change {}
+
     record ReleasePin(CheckpointId checkpoint) implements Change {}
+
+    /** Starts an attempt without workers, in which an editor writes. All committed output has been published. */
+    record StartEdit(long editorId, List<CheckpointSummary> declined) implements Change {}
+
+    /** The commit point of an editor's epochs, which have no output and move no source. */
+    record CommitEdit(CheckpointId checkpoint, int placementVersion, String progress) implements Change {}
+
+    /** Renames an import's job to its real name, in place of an existing job if {@code replacesJob}. */
+    record FinishImport(
+            boolean replacesJob, StateCatalog catalog, List<SourcePosition> positions, long[] keyGroupWatermarks)
+            implements Change {}
+
+    record DeleteJob() implements Change {}
 
     /** Changes the {@link StorageMembership}, whose revision its command expects. That command names no job. */
     record DecommissionNode(String nodeName, boolean isDecommissioned) implements Change {}

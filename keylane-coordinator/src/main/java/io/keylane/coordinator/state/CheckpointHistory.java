@@ -47,6 +47,9 @@ public final class CheckpointHistory {
     }
 
     void recordChange(Change change) {
+        if (change instanceof Change.StartEdit start) {
+            start.declined().forEach(this::addSummary);
+        }
         if (change instanceof CompleteCheckpoint completion) {
             addSummary(summarizeCompletion(completion));
         } else if (change instanceof DeclineCheckpoints decline) {

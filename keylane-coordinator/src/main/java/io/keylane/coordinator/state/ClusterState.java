@@ -20,14 +20,20 @@ public final class ClusterState {
     public record JobSnapshot(JobRecord job, List<CheckpointSummary> history) {}
 
     /** The stored form of the state, after the format version. */
-    public record Snapshot(StorageMembership storageMembership, List<JobSnapshot> jobs) {}
+    public record Snapshot(
+            StorageMembership storageMembership,
+            int highestJobId,
+            Map<String, Integer> retiredAttempts,
+            List<JobSnapshot> jobs) {}
 
     private static final Serializer<Snapshot> SNAPSHOT_SERIALIZER = Serializers.forStrictRecord(Snapshot.class);
 
     private final Map<String, JobRecord> jobs = new TreeMap<>();
     private final Map<String, CheckpointHistory> histories = new HashMap<>();
 
+    private final Map<String, Integer> retiredAttempts = new TreeMap<>();
     private StorageMembership storageMembership = StorageMembership.INITIAL;
+    private int highestJobId;
 
     public StorageMembership getStorageMembership() {
         return storageMembership;
@@ -39,6 +45,16 @@ public final class ClusterState {
 
     public Collection<JobRecord> getJobs() {
         return Collections.unmodifiableCollection(jobs.values());
+    }
+
+    /** Returns whether a job had this id, which no other job will get. */
+    public boolean isDeleted(int jobId) {
+        return jobId > 0 && jobId <= highestJobId && jobs.values().stream().noneMatch(job -> job.jobId() == jobId);
+    }
+
+    /** Returns the last attempt of the deleted or replaced jobs of this name, or 0. */
+    public int getRetiredAttempt(String jobName) {
+        return retiredAttempts.getOrDefault(jobName, 0);
     }
 
     public CheckpointHistory getHistory(String jobName) {
@@ -58,14 +74,20 @@ public final class ClusterState {
             if (!(command.change() instanceof CreateJob creation)) {
                 return false;
             }
-            addJob(JobRecord.create(jobs.size() + 1, jobName, creation), List.of());
+            addJob(JobRecord.create(++highestJobId, jobName, creation, getRetiredAttempt(jobName)), List.of());
             return true;
         }
         if (command.expectedRevision() != job.revision() || !job.permitsChange(command.change())) {
             return false;
         }
-        jobs.put(jobName, job.applyChange(command.change()));
-        getHistory(jobName).recordChange(command.change());
+        if (command.change() instanceof Change.FinishImport finish) {
+            return finishImport(job, finish);
+        } else if (command.change() instanceof Change.DeleteJob) {
+            removeJob(jobName);
+        } else {
+            jobs.put(jobName, job.applyChange(command.change()));
+            getHistory(jobName).recordChange(command.change());
+        }
         return true;
     }
 
@@ -75,7 +97,7 @@ public final class ClusterState {
                 .toList();
         ByteWriter writer = new ByteWriter();
         Command.writeFormatVersion(writer);
-        SNAPSHOT_SERIALIZER.write(new Snapshot(storageMembership, snapshots), writer);
+        SNAPSHOT_SERIALIZER.write(new Snapshot(storageMembership, highestJobId, retiredAttempts, snapshots), writer);
         return writer.toByteArray();
     }
 
@@ -85,6 +107,8 @@ public final class ClusterState {
         ClusterState state = new ClusterState();
         Snapshot stored = SNAPSHOT_SERIALIZER.read(reader);
         state.storageMembership = stored.storageMembership();
+        state.highestJobId = stored.highestJobId();
+        state.retiredAttempts.putAll(stored.retiredAttempts());
         stored.jobs().forEach(snapshot -> state.addJob(snapshot.job(), snapshot.history()));
         return state;
     }
@@ -94,5 +118,24 @@ public final class ClusterState {
         summaries.forEach(history::addSummary);
         jobs.put(job.name(), job);
         histories.put(job.name(), history);
+    }
+
+    private boolean finishImport(JobRecord imported, Change.FinishImport finish) {
+        String jobName = ImportNames.toJobName(imported.name());
+        if (jobs.containsKey(jobName) && !finish.replacesJob()) {
+            return false;
+        }
+        removeJob(imported.name());
+        removeJob(jobName);
+        addJob(imported.finishImport(finish, getRetiredAttempt(jobName)), List.of());
+        return true;
+    }
+
+    private void removeJob(String jobName) {
+        JobRecord job = jobs.remove(jobName);
+        histories.remove(jobName);
+        if (job != null && !ImportNames.isImportName(jobName)) {
+            retiredAttempts.put(jobName, job.attempt().number());
+        }
     }
 }

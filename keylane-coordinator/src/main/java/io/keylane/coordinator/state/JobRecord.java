@@ -20,7 +20,10 @@ import java.util.List;
  * The replicated state of one job. Immutable.
  *
  * @param instanceId random, so that a job that is created again under its old name has other output streams
- * @param revision the number of commands applied to the job
+ * @param revision grows with each command; two job ids share none, so no command outlives the job that it was meant for
+ * @param catalog that of the attempt
+ * @param storedCatalog that of the last completed checkpoint; a job version that completes none leaves no trace in it
+ * @param editProgress where an unfinished import continues
  * @param decidedEpoch the highest epoch of the attempt that is completed or declined; initially the parent's epoch
  */
 public record JobRecord(
@@ -29,24 +32,49 @@ public record JobRecord(
         String instanceId,
         long revision,
         StateCatalog catalog,
+        StateCatalog storedCatalog,
+        String editProgress,
         Placement placement,
         Attempt attempt,
         RecoveryPoint recoveryPoint,
         long decidedEpoch,
         Lifecycle lifecycle,
         List<CheckpointId> pins) {
+    /** A job can apply 100 commands per second for 300 years. */
+    private static final int REVISION_BITS = 40;
 
-    static JobRecord create(int jobId, String name, CreateJob creation) {
+    /** {@code retiredAttempt} is the last attempt of earlier jobs of this name, whose workers may still run. */
+    static JobRecord create(int jobId, String name, CreateJob creation, int retiredAttempt) {
         return new JobRecord(
                 jobId,
                 name,
                 creation.instanceId(),
-                1,
-                new StateCatalog(List.of()),
+                (long) jobId << REVISION_BITS,
+                StateCatalog.EMPTY,
+                StateCatalog.EMPTY,
+                "",
                 creation.placement(),
-                Attempt.NONE,
+                Attempt.NONE.withoutWorkers(retiredAttempt),
                 RecoveryPoint.createInitial(creation.placement().getShardCount()),
                 0,
+                Lifecycle.INITIAL,
+                List.of());
+    }
+
+    /** Returns the job that this import becomes. Its next attempt follows all that its name has had. */
+    JobRecord finishImport(Change.FinishImport finish, int retiredAttempt) {
+        return new JobRecord(
+                jobId,
+                ImportNames.toJobName(name),
+                instanceId,
+                revision + 1,
+                finish.catalog(),
+                finish.catalog(),
+                "",
+                placement,
+                attempt.withoutWorkers(Math.max(attempt.number(), retiredAttempt) + 1),
+                recoveryPoint.withImportedInput(finish),
+                decidedEpoch,
                 Lifecycle.INITIAL,
                 List.of());
     }
@@ -102,12 +130,20 @@ public record JobRecord(
                     && completion.placementVersion() >= recoveryPoint.placementVersion();
         } else if (change instanceof ChangePlacement update) {
             return update.placement().version() == placement.version() + 1;
+        } else if (change instanceof Change.CommitEdit commit) {
+            return commit.checkpoint().attempt() == attempt.number()
+                    && commit.checkpoint().epoch() > decidedEpoch
+                    && commit.placementVersion() >= recoveryPoint.placementVersion();
+        } else if (change instanceof Change.FinishImport finish) {
+            return ImportNames.isImportName(name) && finish.keyGroupWatermarks().length == placement.getShardCount();
         }
         return !(change instanceof CreateJob);
     }
 
     JobRecord applyChange(Change change) {
         StateCatalog newCatalog = catalog;
+        StateCatalog newStoredCatalog = storedCatalog;
+        String newEditProgress = editProgress;
         Placement newPlacement = placement;
         Attempt newAttempt = attempt;
         RecoveryPoint newRecoveryPoint = recoveryPoint;
@@ -123,6 +159,7 @@ public record JobRecord(
             newDecidedEpoch = getCompleted().epoch();
             newLifecycle = lifecycle.activate();
         } else if (change instanceof CompleteCheckpoint completion) {
+            newStoredCatalog = catalog;
             newRecoveryPoint = recoveryPoint.advanceTo(completion, attempt);
             newDecidedEpoch = completion.checkpoint().epoch();
             if (completion.isPinned()) {
@@ -140,6 +177,17 @@ public record JobRecord(
             }
         } else if (change instanceof ReleasePin release) {
             newPins.remove(release.checkpoint());
+        } else if (change instanceof Change.AddPin) {
+            newPins.add(getCompleted());
+        } else if (change instanceof Change.StartEdit) {
+            newCatalog = storedCatalog;
+            newAttempt = attempt.withoutWorkers(attempt.number() + 1);
+            newRecoveryPoint = recoveryPoint.withAllOutputPublished();
+            newDecidedEpoch = getCompleted().epoch();
+        } else if (change instanceof Change.CommitEdit commit) {
+            newEditProgress = commit.progress();
+            newRecoveryPoint = recoveryPoint.advanceTo(commit);
+            newDecidedEpoch = commit.checkpoint().epoch();
         }
         return new JobRecord(
                 jobId,
@@ -147,6 +195,8 @@ public record JobRecord(
                 instanceId,
                 revision + 1,
                 newCatalog,
+                newStoredCatalog,
+                newEditProgress,
                 newPlacement,
                 newAttempt,
                 newRecoveryPoint,

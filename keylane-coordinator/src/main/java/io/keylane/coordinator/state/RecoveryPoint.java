@@ -57,6 +57,29 @@ public record RecoveryPoint(
                 findFinalEpoch(completion));
     }
 
+    /** Returns the recovery point at an editor's commit. */
+    RecoveryPoint advanceTo(Change.CommitEdit commit) {
+        return new RecoveryPoint(
+                commit.checkpoint(),
+                positions,
+                keyGroupWatermarks,
+                commit.placementVersion(),
+                List.of(),
+                commit.checkpoint().epoch(),
+                finalEpoch);
+    }
+
+    RecoveryPoint withImportedInput(Change.FinishImport finish) {
+        return new RecoveryPoint(
+                checkpoint,
+                finish.positions(),
+                finish.keyGroupWatermarks(),
+                placementVersion,
+                List.of(),
+                checkpoint.epoch(),
+                0);
+    }
+
     RecoveryPoint withPositions(List<SourcePosition> newPositions) {
         return new RecoveryPoint(
                 checkpoint,

@@ -1,7 +1,8 @@
 package io.keylane.protocol.message;
 
 /** A message between two nodes. Every protocol tolerates loss, duplication and reordering. */
-public sealed interface Message permits ControlMessage, ExchangeMessage, RaftMessage, RepairMessage, StorageMessage {
+public sealed interface Message
+        permits ControlMessage, EditMessage, ExchangeMessage, RaftMessage, RepairMessage, StorageMessage {
     /** Returns whether the message travels on a separate connection, so that it does not delay small messages. */
     default boolean isBulk() {
         return false;

@@ -1,0 +1,88 @@
+package io.keylane.protocol.message;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateCatalog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages with which a tool changes stored state. The tool, or editor, gets an attempt of its own, which fences all
+ * workers, and stages and commits epochs as a worker does. An import edits a separate job that replaces the real one in
+ * a single commit. No key or value passes through the coordinators.
+ */
+public sealed interface EditMessage extends Message {
+    /**
+     * Makes an edit an import.
+     *
+     * @param instanceId the instance id of the job, unless an unfinished import continues
+     * @param keyGroupCount 0 to choose it as for a new job with {@code positions}
+     * @param replacesJob whether a job of the same name may exist
+     */
+    record ImportPlan(
+            String instanceId,
+            int keyGroupCount,
+            List<SourcePosition> positions,
+            StateCatalog catalog,
+            boolean replacesJob) {}
+
+    /** An epoch that has a quorum. {@code progress} is opaque, and tells a later editor where to continue. */
+    record StagedEdit(long epoch, int placementVersion, String progress) {}
+
+    /**
+     * Sent to all coordinators every 100 ms, and when it changes.
+     *
+     * @param editorId random
+     * @param jobId as granted, or 0; so is {@code attempt}
+     * @param staged the latest epoch to commit
+     * @param finalWatermarks non-null once all is committed, to end the edit; for an import, each key group's watermark
+     */
+    record EditRequest(
+            String jobName,
+            long editorId,
+            @Nullable ImportPlan importPlan,
+            int jobId,
+            int attempt,
+            @Nullable StagedEdit staged,
+            long @Nullable [] finalWatermarks)
+            implements EditMessage {}
+
+    /** The editor's attempt, and the committed state of its job. */
+    record EditGrant(
+            int jobId,
+            String instanceId,
+            int attempt,
+            CheckpointId completed,
+            String progress,
+            StateCatalog catalog,
+            Placement placement) {}
+
+    enum EditStatus {
+        WAITING,
+        GRANTED,
+        FINISHED,
+        /** A later attempt exists. The committed epochs remain, and a new editor can continue. */
+        FENCED,
+        REFUSED
+    }
+
+    /** Answers a request. {@code grant} is non-null exactly if the status is GRANTED. */
+    record EditDirective(
+            long editorId,
+            EditStatus status,
+            String reason,
+            @Nullable EditGrant grant) implements EditMessage {}
+
+    /** Tells a storage node to delete all that it has of a job. Job ids are never reused. */
+    record JobDeletion(int jobId) implements EditMessage {}
+
+    /**
+     * Asks a storage node to remove from its disk what a job has deleted or overwritten in {@code shards} up to
+     * {@code checkpoint}. Repeated until the response says that it is complete.
+     */
+    record PurgeRequest(long purgeId, int jobId, CheckpointId checkpoint, int[] shards) implements EditMessage {}
+
+    /** {@code waitReason} is empty if the purge is complete. */
+    record PurgeResponse(long purgeId, String waitReason) implements EditMessage {}
+}
