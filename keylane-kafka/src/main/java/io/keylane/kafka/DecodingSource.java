@@ -62,6 +62,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
         }
 
         @Override
+        public void reportPartitionCount(int count) {
+            output.reportPartitionCount(count);
+        }
+
+        @Override
         public void endPartition(int partition) {
             output.endPartition(partition);
         }

@@ -206,7 +206,8 @@ final class SourceDriver {
                     watermark = Math.min(
                             watermark,
                             hasIdleTimeout
-                                    ? IdleWatermarks.encodeWatermark(state.watermark, state.isIdle())
+                                    ? IdleWatermarks.encodeWatermark(
+                                            state.watermark, state.isIdle() && !state.isWatermarkHeld)
                                     : state.watermark);
                 }
             }
