@@ -62,7 +62,7 @@ public abstract class NodeCommand implements Callable<Integer> {
             throw new StartupException("The system property keylane.command-file is not set; run bin/keylane");
         }
         var node = new NodeConfiguration(role, configurationFile, overrides);
-        List<String> command = Installation.getCurrent().createNodeCommand(node, jvmOptions, jobClassPath);
+        List<String> command = Installation.getCurrent().createNodeCommand(node, 1, jvmOptions, jobClassPath);
         Files.writeString(Path.of(commandFile), String.join("\0", command) + "\0");
         return 0;
     }

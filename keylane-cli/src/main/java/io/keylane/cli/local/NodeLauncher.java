@@ -99,8 +99,8 @@ final class NodeLauncher {
         jvmOptions.addAll(node.jvmOptions());
 
         ClusterManifest manifest = directory.readManifest();
-        List<String> command =
-                installation.createNodeCommand(directory.describeNode(node), jvmOptions, manifest.jobClassPath());
+        List<String> command = installation.createNodeCommand(
+                directory.describeNode(node), manifest.nodes().size(), jvmOptions, manifest.jobClassPath());
         Process process = DetachedProcess.startProcess(command, logFile);
         LocalNode launchedNode = node.withProcess(ProcessIdentity.identifyProcess(process.pid()));
         try {

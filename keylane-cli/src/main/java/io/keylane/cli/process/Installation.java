@@ -18,13 +18,14 @@ public record Installation(Path homeDirectory) {
     }
 
     /** Returns the command line of a node. Only a worker has jobs and {@code jobClassPath} on its class path. */
-    public List<String> createNodeCommand(NodeConfiguration node, List<String> jvmOptions, List<String> jobClassPath) {
+    public List<String> createNodeCommand(
+            NodeConfiguration node, int localNodeCount, List<String> jvmOptions, List<String> jobClassPath) {
         List<String> classPath = new ArrayList<>(List.of(getJars("lib")));
         if (node.role() == Role.WORKER) {
             classPath.add(getJars("jobs"));
             classPath.addAll(jobClassPath);
         }
-        List<String> command = createJavaCommand(JvmOptions.selectOptions(node, jvmOptions), classPath);
+        List<String> command = createJavaCommand(JvmOptions.selectOptions(node, localNodeCount, jvmOptions), classPath);
         command.add(NodeMain.class.getName());
         command.addAll(NodeMain.formatArguments(node));
         return command;

@@ -36,8 +36,12 @@ final class JvmOptions {
         return options;
     }
 
-    /** A collector or a maximum heap size in {@code userOptions} replaces the whole corresponding group of defaults. */
-    static List<String> selectOptions(NodeConfiguration node, List<String> userOptions) {
+    /**
+     * A collector or a maximum heap size in {@code userOptions} replaces the whole corresponding group of defaults.
+     *
+     * @param localNodeCount the nodes that are known to share this machine, including {@code node}
+     */
+    static List<String> selectOptions(NodeConfiguration node, int localNodeCount, List<String> userOptions) {
         List<String> options = new ArrayList<>();
         if (node.role() == Role.COORDINATOR) {
             // Saves a third of a coordinator's CPU time (journal/raft-transport.md).
@@ -50,7 +54,7 @@ final class JvmOptions {
             options.addAll(selectCollector(node.role()));
         }
         if (userOptions.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
-            options.addAll(selectHeap(node.role(), node.loadConfiguration()));
+            options.addAll(selectHeap(node.role(), node.loadConfiguration(), localNodeCount));
         }
         options.addAll(userOptions);
         return options;
@@ -73,30 +77,42 @@ final class JvmOptions {
         return options;
     }
 
-    private static List<String> selectHeap(Role role, Configuration configuration) {
+    private static List<String> selectHeap(Role role, Configuration configuration, int localNodeCount) {
         return switch (role) {
             case COORDINATOR -> List.of("-Xms128m", "-Xmx1g", "-Xmn48m");
             // Beside the cache: staged segments, repair pages and responses.
             // G1 needs free regions during its marking. With a fixed young generation, it also keeps reusing the same
             // regions: the first access to a page can take longer than the rest of a pause.
             case STORAGE ->
-                sizeHeap(configuration.get(StorageRole.CACHE) * 5 / 4 + 768 * MEBIBYTE, STORAGE_YOUNG_MEBIBYTES);
+                sizeHeap(
+                        configuration.get(StorageRole.CACHE) * 5 / 4 + 768 * MEBIBYTE,
+                        STORAGE_YOUNG_MEBIBYTES,
+                        localNodeCount);
             // Beside the cache: evicted entries until a full collection, pending records, segments and outboxes.
             case WORKER ->
                 sizeHeap(
                         3 * configuration.get(WorkerConfiguration.STATE_CACHE)
                                 + (2L + configuration.get(WorkerConfiguration.TASKS)) * 192 * MEBIBYTE,
-                        WORKER_YOUNG_MEBIBYTES);
+                        WORKER_YOUNG_MEBIBYTES,
+                        localNodeCount);
         };
     }
 
-    /** A fixed size avoids a full collection at each expansion. Pages that are never used do not become resident. */
-    private static List<String> sizeHeap(long oldGenerationBytes, long maxYoungMebibytes) {
+    /**
+     * A fixed size avoids a full collection at each expansion. Page faults would double the pauses while the old generation
+     * grows (journal/latency.md), so the heap is made resident at the start if the machine has the memory.
+     */
+    private static List<String> sizeHeap(long oldGenerationBytes, long maxYoungMebibytes, int localNodeCount) {
         long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         long youngMebibytes =
                 Math.max(64, Math.min(maxYoungMebibytes, memoryBytes / MEMORY_PER_YOUNG_GENERATION / MEBIBYTE));
         long heapMebibytes = youngMebibytes + Math.min(oldGenerationBytes, memoryBytes / 4 * 3) / MEBIBYTE;
-        return List.of("-Xms" + heapMebibytes + "m", "-Xmx" + heapMebibytes + "m", "-Xmn" + youngMebibytes + "m");
+        List<String> options = new ArrayList<>(
+                List.of("-Xms" + heapMebibytes + "m", "-Xmx" + heapMebibytes + "m", "-Xmn" + youngMebibytes + "m"));
+        if (heapMebibytes * MEBIBYTE * localNodeCount <= memoryBytes / 2) {
+            options.add("-XX:+AlwaysPreTouch");
+        }
+        return options;
     }
 }

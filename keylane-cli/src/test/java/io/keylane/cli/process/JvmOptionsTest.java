@@ -21,12 +21,20 @@ class JvmOptionsTest {
     @Test
     void omitsDefaultsThatConflictWithUserOptions() throws IOException {
         List<String> userOptions = List.of("-XX:+UseG1GC", "-Xmx200m");
-        assertThat(JvmOptions.selectOptions(describeWorker("128MiB"), userOptions))
+        assertThat(JvmOptions.selectOptions(describeWorker("128MiB"), 1, userOptions))
                 .containsExactly("-XX:InlineSmallCode=800", "-XX:FreqInlineSize=120", "-XX:+UseG1GC", "-Xmx200m");
     }
 
+    @Test
+    void makesHeapResidentOnlyIfAllLocalNodesFitInMemory() throws IOException {
+        assertThat(JvmOptions.selectOptions(describeWorker("4MiB"), 1, List.of()))
+                .contains("-XX:+AlwaysPreTouch");
+        assertThat(JvmOptions.selectOptions(describeWorker("4MiB"), 100_000, List.of()))
+                .doesNotContain("-XX:+AlwaysPreTouch");
+    }
+
     private long getHeapMebibytes(String stateCache) throws IOException {
-        return JvmOptions.selectOptions(describeWorker(stateCache), List.of()).stream()
+        return JvmOptions.selectOptions(describeWorker(stateCache), 1, List.of()).stream()
                 .filter(option -> option.startsWith("-Xmx"))
                 .mapToLong(option -> Long.parseLong(option.replaceAll("\\D", "")))
                 .sum();
