@@ -83,8 +83,10 @@ final class ExchangeInput {
     }
 
     private void admitControl(Control control) {
-        window.addControlAction(control.action());
-        if (control.isBarrier()) {
+        if (!control.isBarrier()) {
+            window.addWatermark(control.action());
+        } else {
+            window.addBarrier(control.action());
             currentEpoch++;
             while (!deferredChunks.isEmpty()) {
                 elements.addFirst(deferredChunks.removeLast());

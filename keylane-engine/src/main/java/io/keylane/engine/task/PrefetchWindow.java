@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Batches a task's input between its arrival and the in-flight tracker. A record leaves when its reads have returned, or
- * at the latest after a fixed delay, so a slow read holds up other keys for no longer than that. Watermarks and
- * barriers keep their position.
+ * at the latest after a fixed delay, so a slow read holds up other keys for no longer than that. A barrier keeps its
+ * position. A watermark that still waits when a barrier arrives moves behind it, once: the reads of its timers would start
+ * after all others of the epoch, and delay the checkpoint by a whole round trip.
  *
  * <p>Most records then run in arrival order, which is also their order in memory, and need no key queue.
  *
@@ -28,6 +29,8 @@ final class PrefetchWindow {
 
         @Nullable
         Runnable controlAction;
+
+        boolean isMovableWatermark;
 
         Group(long deadlineNanos) {
             this.deadlineNanos = deadlineNanos;
@@ -56,9 +59,26 @@ final class PrefetchWindow {
         getOpenGroup().records.addLast(record);
     }
 
-    void addControlAction(Runnable action) {
-        getOpenGroup().controlAction = action;
-        openGroup = null;
+    /** A later watermark's action must cover this one. */
+    void addWatermark(Runnable action) {
+        addControlAction(action).isMovableWatermark = true;
+    }
+
+    void addBarrier(Runnable action) {
+        Runnable lastWatermark = null;
+        boolean isBehindRecords = false;
+        for (Group group : groups) {
+            isBehindRecords |= !group.records.isEmpty();
+            if (group.isMovableWatermark && isBehindRecords) {
+                lastWatermark = group.controlAction;
+                group.controlAction = null;
+            }
+            group.isMovableWatermark = false;
+        }
+        addControlAction(action);
+        if (lastWatermark != null) {
+            addControlAction(lastWatermark);
+        }
     }
 
     boolean isEmpty() {
@@ -98,6 +118,13 @@ final class PrefetchWindow {
             batch.add(group.records.removeFirst());
         }
         return !batch.isEmpty();
+    }
+
+    private Group addControlAction(Runnable action) {
+        Group group = getOpenGroup();
+        group.controlAction = action;
+        openGroup = null;
+        return group;
     }
 
     private Group getOpenGroup() {
