@@ -60,13 +60,20 @@ final class HedgePolicy {
 
     /** Returns whether a hedge may be sent. One that leaves an avoided node for a healthy one is free. */
     boolean admitHedge(NodeHealth previousNode, NodeHealth nextNode) {
-        if (!settings.isHedgingEnabled()) {
-            return false;
-        }
-        if (previousNode.isAvoided() && !nextNode.isAvoided()) {
-            return true;
-        }
-        if (tokenCount < TOKENS_PER_HEDGE) {
+        return settings.isHedgingEnabled() && ((previousNode.isAvoided() && !nextNode.isAvoided()) || admitHedge());
+    }
+
+    boolean admitHedge() {
+        return takeTokens(0);
+    }
+
+    /** Returns whether a hedge may go to a second replica at the same time, which only an unused budget allows. */
+    boolean admitSecondHedge() {
+        return takeTokens(MAX_TOKENS / 2);
+    }
+
+    private boolean takeTokens(int reservedTokenCount) {
+        if (!settings.isHedgingEnabled() || tokenCount < reservedTokenCount + TOKENS_PER_HEDGE) {
             return false;
         }
         tokenCount -= TOKENS_PER_HEDGE;

@@ -86,6 +86,14 @@ final class ReplicaWriter {
         }
     }
 
+    /** Sends the unacknowledged segments of {@code epoch} once more, unless the node also lacks an earlier epoch. */
+    void hedgeEpoch(StagedEpoch epoch) {
+        if (assignedIndexes.stream().allMatch(localIndex -> hasAcknowledged(localIndex, epoch.getEpoch() - 1))) {
+            meters.recordSegmentBytes(
+                    sendSegments(epoch, assignedIndexes, context.settings().maxRequestBytes()), true);
+        }
+    }
+
     void checkTimeout(Iterable<StagedEpoch> epochs, long nowNanos) {
         if (nowNanos - waitStartNanos >= timeoutNanos && resendSegments(epochs, nowNanos, timeoutNanos)) {
             waitStartNanos = nowNanos;

@@ -227,9 +227,21 @@ final class RequestTable<T> {
             hedgeCount++;
             slot.isHedged = true;
             resendRequest(slot, nodeId);
+            if (slot.transmission == 1 && !previousNode.isAvoided()) {
+                sendSecondHedge(slot);
+            }
         }
         slot.timeoutCount = Math.min(slot.timeoutCount + 1, QUEUE_COUNT - 1);
         requeueSlot(slot, nowNanos);
+    }
+
+    /** An epoch has so many reads that some are slow on two replicas, and it waits for the slowest. */
+    private void sendSecondHedge(Slot<T> slot) {
+        int nodeId = selector.selectNextNode(slot.shard, slot.lastNodeId, true);
+        if (!selector.getNode(nodeId).isAvoided() && policy.admitSecondHedge()) {
+            hedgeCount++;
+            resendRequest(slot, nodeId);
+        }
     }
 
     private void resendRequest(Slot<T> slot, int nodeId) {

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stages one task's epochs on the replicas and learners of its shards, and reports each epoch when all its segments have
- * a quorum under the current placement. Thread ownership: the task's loop.
+ * a quorum under the current placement. An epoch that is slow to reach its quorum is hedged: while a replica is down,
+ * each epoch needs both others, and would otherwise have the latency tail of each.
+ *
+ * <p>Thread ownership: the task's loop.
  */
 final class SegmentStager {
     private static final int CHECKS_PER_RETRY_TIMEOUT = 3;
@@ -38,6 +41,7 @@ final class SegmentStager {
     private final ClientContext context;
     private final ClientMeters meters;
     private final int[] shards;
+    private final HedgePolicy hedgePolicy;
     private final Map<String, ReplicaWriter> writersByNode = new LinkedHashMap<>();
     private final List<ReplicaSet> replicaSets = new ArrayList<>();
 
@@ -48,12 +52,14 @@ final class SegmentStager {
     private CheckpointId lastCheckpoint;
     private int placementVersion;
     private EventLoop.@Nullable ScheduledAction timer;
+    private EventLoop.@Nullable ScheduledAction hedgeTimer;
 
     /** {@code shards} are the task's shards in ascending order. */
     SegmentStager(ClientContext context, ClientMeters meters, int[] shards, CheckpointId parent, Placement placement) {
         this.context = context;
         this.meters = meters;
         this.shards = shards;
+        this.hedgePolicy = new HedgePolicy(context.settings());
         this.lastCheckpoint = parent;
         updatePlacement(placement);
     }
@@ -82,6 +88,10 @@ final class SegmentStager {
         retainedEpochs.addLast(stagedEpoch);
         undurableEpochs.addLast(stagedEpoch);
         writersByNode.values().forEach(writer -> writer.sendEpoch(stagedEpoch));
+        hedgePolicy.recordRequest();
+        if (undurableEpochs.size() == 1) {
+            scheduleHedge();
+        }
         scheduleTimeoutCheck();
     }
 
@@ -138,6 +148,7 @@ final class SegmentStager {
         if (timer != null) {
             timer.cancel();
         }
+        scheduleHedge();
     }
 
     private static void checkSize(StorageMessage.Segment segment) {
@@ -171,7 +182,27 @@ final class SegmentStager {
             if (!replicaSets.stream().allMatch(replicaSet -> replicaSet.hasQuorum(epoch))) {
                 return;
             }
-            undurableEpochs.removeFirst().onDurable().accept(placementVersion);
+            StagedEpoch durableEpoch = undurableEpochs.removeFirst();
+            hedgePolicy.recordLatency(context.loop().getNanos() - durableEpoch.stagedNanos());
+            scheduleHedge();
+            durableEpoch.onDurable().accept(placementVersion);
+        }
+    }
+
+    /** Replaces the hedge timer with one for the oldest epoch without a quorum, if there is any. */
+    private void scheduleHedge() {
+        if (hedgeTimer != null) {
+            hedgeTimer.cancel();
+            hedgeTimer = null;
+        }
+        StagedEpoch epoch = undurableEpochs.peekFirst();
+        if (epoch != null) {
+            long delayNanos = hedgePolicy.getHedgeDelayNanos() - (context.loop().getNanos() - epoch.stagedNanos());
+            hedgeTimer = context.loop().schedule(Math.max(0, delayNanos), () -> {
+                if (hedgePolicy.admitHedge()) {
+                    writersByNode.values().forEach(writer -> writer.hedgeEpoch(epoch));
+                }
+            });
         }
     }
 

@@ -80,6 +80,13 @@ class StateClientReadTest {
     }
 
     @Test
+    void hedgesOnBothOtherReplicasWhileTheBudgetIsUnused() {
+        fixture.runLoad(3000);
+        // With one hedge at a time, about 14 of these reads would be slow twice.
+        assertThat(fixture.runLoad(10_000)).filteredOn(millis -> millis >= 25).hasSizeLessThan(3);
+    }
+
+    @Test
     void sendsNoHedgeIfDisabled() {
         var plainFixture = new ClientFixture(1, ClientSettings.DEFAULT.withReads(32_768, false));
 

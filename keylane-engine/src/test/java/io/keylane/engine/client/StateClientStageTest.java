@@ -88,6 +88,24 @@ class StateClientStageTest {
     }
 
     @Test
+    void hedgesSlowAcknowledgmentsWhileOneReplicaIsDown() {
+        setStatus(Status.UNAVAILABLE, 2);
+        int epochCount = 2000;
+        int slowEpochCount = 0;
+        for (long epoch = 11; epoch < 11 + epochCount; epoch++) {
+            stageEpoch(epoch, 100);
+            fixture.cluster.runFor(Duration.ofMillis(40));
+            slowEpochCount += durableEpochs.size() == epoch - 10 ? 0 : 1;
+            fixture.cluster.runFor(Duration.ofMillis(60));
+            fixture.client.completeCheckpoint(epoch);
+        }
+        // Without hedges, 2.4% of the epochs wait 50 ms.
+        assertThat(slowEpochCount).isLessThan(epochCount / 400);
+        assertThat(getStageRequests(0)).hasSizeLessThan(epochCount * 11 / 10);
+        assertThat(getStageRequests(2)).hasSize(epochCount);
+    }
+
+    @Test
     void sendsToLearnerWithoutCountingIt() {
         setStatus(Status.UNAVAILABLE, 1, 2);
         stageEpoch(11, 100);
