@@ -26,6 +26,7 @@
     <module>keylane-cli</module>
     <module>keylane-simulation</module>
     <module>examples/fraud</module>
+    <module>examples/tutorial</module>
     <module>benchmarks/checker</module>
     <module>keylane-chaos</module>
     <module>benchmarks/runner</module>
@@ -284,6 +285,10 @@
               </configuration>
             </execution>
           </executions>
+        </plugin>
+        <plugin>
+          <artifactId>maven-install-plugin</artifactId>
+          <version>3.1.4</version>
         </plugin>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>

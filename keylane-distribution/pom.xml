@@ -10,7 +10,7 @@
 
   <artifactId>keylane-distribution</artifactId>
   <packaging>pom</packaging>
-  <description>Assembles the installable directory target/keylane.</description>
+  <description>Assembles the installable directory target/keylane and, on install, its archive.</description>
 
   <dependencies>
     <dependency>
@@ -25,6 +25,10 @@
     <dependency>
       <groupId>io.keylane</groupId>
       <artifactId>keylane-example-fraud</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-files</artifactId>
     </dependency>
     <!-- The checker's build collects its own dependencies, which keeps the broker out of lib/. -->
     <dependency>
@@ -58,6 +62,23 @@
               <finalName>keylane</finalName>
               <appendAssemblyId>false</appendAssemblyId>
               <attach>false</attach>
+            </configuration>
+          </execution>
+          <!-- Compression takes several seconds, which a build for ./keylane or for tests need not wait for. -->
+          <execution>
+            <id>archive</id>
+            <phase>install</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <descriptors>
+                <descriptor>src/assembly/archive.xml</descriptor>
+              </descriptors>
+              <finalName>keylane-${project.version}</finalName>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+              <tarLongFileMode>posix</tarLongFileMode>
             </configuration>
           </execution>
         </executions>

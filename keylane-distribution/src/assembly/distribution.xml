@@ -20,6 +20,15 @@
       <directory>../benchmarks/checker/workloads</directory>
       <outputDirectory>checker/workloads</outputDirectory>
     </fileSet>
+    <!-- The project that "keylane new" copies. -->
+    <fileSet>
+      <directory>../examples/tutorial/src</directory>
+      <outputDirectory>template/src</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>../examples/tutorial/template</directory>
+      <outputDirectory>template</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>

@@ -5,7 +5,9 @@ import io.keylane.cli.command.CheckpointsCommand;
 import io.keylane.cli.command.ClusterCommand;
 import io.keylane.cli.command.DemoCommand;
 import io.keylane.cli.command.InitCommand;
+import io.keylane.cli.command.NewCommand;
 import io.keylane.cli.command.NodeCommand;
+import io.keylane.cli.command.RunCommand;
 import io.keylane.cli.command.StateCommand;
 import io.keylane.cli.command.StatusCommand;
 import io.keylane.node.StartupException;
@@ -26,6 +28,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
         description = "Runs and inspects Keylane clusters.",
         subcommands = {
             DemoCommand.class,
+            NewCommand.class,
+            RunCommand.class,
             ClusterCommand.class,
             StatusCommand.class,
             CheckpointsCommand.class,

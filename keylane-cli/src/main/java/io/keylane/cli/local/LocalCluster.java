@@ -196,7 +196,7 @@ public final class LocalCluster {
     }
 
     /** Validates everything that can be validated without a node, then writes the cluster's files. */
-    private ClusterManifest prepareCluster(ClusterSpec spec) throws IOException {
+    ClusterManifest prepareCluster(ClusterSpec spec) throws IOException {
         ClusterManifest previous = directory.hasManifest() ? readManifest() : null;
         if (previous != null
                 && !Polling.waitUntil(NodeLauncher.GRACEFUL_EXIT_TIMEOUT, () -> previous.findLiveNodes()

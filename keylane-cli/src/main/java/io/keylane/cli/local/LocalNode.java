@@ -5,6 +5,7 @@ import io.keylane.cli.process.ProcessIdentity;
 import io.keylane.cli.process.Role;
 import io.keylane.node.StartupException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -49,6 +50,10 @@ public record LocalNode(
 
     int getIndex() {
         return Integer.parseInt(name.substring(name.lastIndexOf('-') + 1));
+    }
+
+    LocalNode withLogFile(Path file) {
+        return new LocalNode(name, role, pid, startTime, ports, dataDirectory, file.toString(), jvmOptions);
     }
 
     int getPort() {

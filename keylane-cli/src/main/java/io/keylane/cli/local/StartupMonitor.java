@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
 final class StartupMonitor {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
     /** A job that failed before this start stays FAILED until the leader has committed a new attempt. */
-    private static final Duration FAILURE_CONFIRMATION_DELAY = Duration.ofSeconds(5);
+    static final Duration FAILURE_CONFIRMATION_DELAY = Duration.ofSeconds(5);
 
     private final ClusterClient client;
     private final List<LocalNode> nodes;

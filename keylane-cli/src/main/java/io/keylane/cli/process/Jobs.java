@@ -51,7 +51,7 @@ public final class Jobs {
     }
 
     /** The loader stays open, because the graph's serializers load classes until the process ends. */
-    private static ClassLoader createClassLoader(List<String> classPath) {
+    public static URLClassLoader createClassLoader(List<String> classPath) {
         URL[] urls = new URL[classPath.size()];
         try {
             for (int index = 0; index < urls.length; index++) {

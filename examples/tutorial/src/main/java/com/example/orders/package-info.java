@@ -1,0 +1,5 @@
+/** Finds the orders that are not paid in time. */
+@NullMarked
+package com.example.orders;
+
+import org.jspecify.annotations.NullMarked;
