@@ -27,6 +27,7 @@
     <module>keylane-simulation</module>
     <module>examples/fraud</module>
     <module>examples/tutorial</module>
+    <module>examples/nexmark</module>
     <module>benchmarks/checker</module>
     <module>keylane-chaos</module>
     <module>benchmarks/runner</module>

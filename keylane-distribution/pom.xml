@@ -30,6 +30,11 @@
       <groupId>io.keylane</groupId>
       <artifactId>keylane-files</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-example-nexmark</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- The checker's build collects its own dependencies, which keeps the broker out of lib/. -->
     <dependency>
       <groupId>io.keylane</groupId>

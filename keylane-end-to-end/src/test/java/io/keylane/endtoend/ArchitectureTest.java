@@ -29,7 +29,9 @@ class ArchitectureTest {
         "coordinator, coordinator node protocol api",
         "worker, worker engine node protocol api",
         "kafka, kafka api",
-        "examples, examples kafka api",
+        "json, json api",
+        "files, files json api",
+        "examples, examples kafka files json api",
         "cli, cli coordinator storage worker engine node protocol api"
     })
     void dependsOnlyOnLowerModules(String module, String allowedModules) {

@@ -2,6 +2,7 @@ package io.keylane.testing;
 
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.protocol.Failure;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries what goes wrong inside the simulated cluster to the test. */
@@ -14,9 +15,21 @@ final class JobErrors {
         this.seed = seed;
     }
 
-    /** Keeps an exception of the job's code, because the engine reports only its text. */
-    void recordException(Throwable exception) {
-        lastException = exception instanceof OperatorException ? exception.getCause() : exception;
+    /** Calls the job's code. It keeps an exception, because the engine reports only its text. */
+    <T> T callRecorded(Supplier<T> call) {
+        try {
+            return call.get();
+        } catch (RuntimeException | Error exception) {
+            lastException = exception instanceof OperatorException ? exception.getCause() : exception;
+            throw exception;
+        }
+    }
+
+    void runRecorded(Runnable action) {
+        callRecorded(() -> {
+            action.run();
+            return action;
+        });
     }
 
     void recordFailure(Failure failure) {

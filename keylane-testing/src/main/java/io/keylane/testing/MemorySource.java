@@ -96,12 +96,7 @@ final class MemorySource implements Source<Object> {
             output.advanceOffset(partition, offset + 1L);
             return false;
         }
-        try {
-            output.emitRecord(partition, offset, entry);
-        } catch (RuntimeException exception) {
-            errors.recordException(exception);
-            throw exception;
-        }
+        errors.runRecorded(() -> output.emitRecord(partition, offset, entry));
         return true;
     }
 

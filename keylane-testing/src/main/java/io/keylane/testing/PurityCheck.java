@@ -5,14 +5,11 @@ import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
 import io.keylane.api.state.State;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Wraps a keyed function, and reports a body that is not a pure function of its arguments. The engine runs a body
@@ -52,15 +49,14 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
         ObjectSnapshot before = captureArguments(input);
         ObjectSnapshot arrivalResult = probeBody(body);
         reportDifference(methodName, "it changes", before, captureArguments(input));
-        Callback<O> callback = callRecorded(
-                () -> Objects.requireNonNull(body.apply(reader), "The keyed function returned no callback"));
+        Callback<O> callback = new ObservedCallback<>(
+                errors.callRecorded(
+                        () -> Objects.requireNonNull(body.apply(reader), "The keyed function returned no callback")),
+                errors);
         return context -> {
             reportDifference(
                     methodName, "a second call with the same arguments differs in", arrivalResult, probeBody(body));
-            callRecorded(() -> {
-                callback.run(context);
-                return callback;
-            });
+            callback.run(context);
         };
     }
 
@@ -75,9 +71,9 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
     /** Runs the body on a reader that only records the requests. */
     private ObjectSnapshot probeBody(Function<StateReader, Callback<O>> body) {
         List<List<Object>> reads = new ArrayList<>();
-        StateReader reader = createProxy(StateReader.class, (proxy, method, arguments) -> {
+        StateReader reader = Proxies.createProxy(StateReader.class, (proxy, method, arguments) -> {
             reads.add(arguments == null ? List.of() : Arrays.asList(arguments));
-            return createProxy(method.getReturnType(), (future, futureMethod, futureArguments) -> {
+            return Proxies.createProxy(method.getReturnType(), (future, futureMethod, futureArguments) -> {
                 throw new IllegalStateException("A read has no value in the body");
             });
         });
@@ -94,15 +90,6 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
         return snapshot;
     }
 
-    private <T> T callRecorded(Supplier<T> call) {
-        try {
-            return call.get();
-        } catch (RuntimeException | Error exception) {
-            errors.recordException(exception);
-            throw exception;
-        }
-    }
-
     private void reportDifference(String methodName, String description, ObjectSnapshot first, ObjectSnapshot second) {
         String difference = first.findDifference(second);
         if (difference != null) {
@@ -112,9 +99,5 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
                             .formatted(methodName, operatorName, description, difference),
                     null);
         }
-    }
-
-    private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 }

@@ -3,6 +3,8 @@ package io.keylane.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.api.function.AsyncCall;
+import io.keylane.api.function.CallFuture;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
@@ -12,7 +14,10 @@ import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
 import io.keylane.testing.TestJob.Event;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -149,6 +154,55 @@ class JobHarnessTest {
             }
         });
         assertThatThrownBy(() -> harness.upgradeJob(changedJob)).hasMessageContainingAll("refused", "state='total'");
+    }
+
+    @Test
+    void firesProcessingTimeTimersByTheManualClock() {
+        JobHarness harness = JobHarness.builder(new TestJob(() -> new Counter() {
+                    @Override
+                    public Callback<Object> processRecord(String key, Event event, StateReader reader) {
+                        return context -> context.setProcessingTimer(
+                                context.getProcessingTime()
+                                        + Duration.ofDays(30).toMillis(),
+                                "");
+                    }
+                }))
+                .setProcessingTime(5)
+                .start();
+        harness.addRecords("events", new Event("a", 1));
+
+        harness.advanceProcessingTime(Duration.ofDays(30).minusMillis(1));
+        harness.crashAndRestore();
+        assertThat(harness.getOutput(Long.class)).isEmpty();
+        harness.advanceProcessingTime(Duration.ofMillis(1));
+        assertThat(harness.getOutput(Long.class))
+                .containsExactly(Duration.ofDays(30).toMillis() + 5);
+    }
+
+    @Test
+    void waitsForCallsThatOtherThreadsComplete() {
+        var delayedExecutor = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
+        var slowCall = new AsyncCall<String, String>(
+                "slow",
+                key -> CompletableFuture.supplyAsync(() -> key + "!", delayedExecutor),
+                Duration.ofSeconds(60),
+                1);
+        var lostCall =
+                new AsyncCall<String, String>("lost", key -> new CompletableFuture<>(), Duration.ofMillis(10), 1);
+        JobHarness harness = JobHarness.builder(new TestJob(() -> new Counter() {
+                    @Override
+                    public Callback<Object> processRecord(String key, Event event, StateReader reader) {
+                        return context -> context.continueWith(second -> {
+                            CallFuture<String> response =
+                                    second.callAsync(event.timeMillis() == 1 ? slowCall : lostCall, key);
+                            second.continueWith(third -> third.emit(response.getOrDefault("timeout")));
+                        });
+                    }
+                }))
+                .start();
+        harness.addRecords("events", new Event("a", 1), new Event("a", 2));
+
+        assertThat(harness.getOutput(String.class)).containsExactly("a!", "timeout");
     }
 
     private static List<Count> runWithSeed(long seed) {
