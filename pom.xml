@@ -26,6 +26,7 @@
     <module>keylane-cli</module>
     <module>keylane-simulation</module>
     <module>examples/fraud</module>
+    <module>examples/merchants</module>
     <module>examples/tutorial</module>
     <module>examples/nexmark</module>
     <module>benchmarks/checker</module>

@@ -76,10 +76,13 @@ public final class DataStream<T> {
         return new DataStream<>(graph, graph.addNode(inputs, new Operation.Union()), null);
     }
 
-    /** Partitions the stream by key. Two keys are equal if their serialized bytes are equal. */
+    /**
+     * Partitions the stream by key. Two keys are equal if their serialized bytes are equal. After another keyed operator,
+     * each key still receives its records in source order.
+     */
     public <K> KeyedStream<K, T> keyBy(
             Function<? super T, ? extends K> keySelector, Serializer<K> keySerializer, Serializer<T> recordSerializer) {
-        requireNoKeyedInput("keyBy");
+
         return new KeyedStream<>(this, keySelector, keySerializer, recordSerializer, null);
     }
 
@@ -104,16 +107,12 @@ public final class DataStream<T> {
             throw new IllegalArgumentException(
                     "maxOutOfOrderness=%s must not be negative".formatted(maxOutOfOrderness));
         }
-        requireNoKeyedInput("withEventTime");
+        if (node.keyedDepth() > 0) {
+            throw new IllegalArgumentException("withEventTime after a keyed operator is not supported");
+        }
         if (node.findSourceIndexes().stream().anyMatch(sourceIndex -> graph.findEventTime(sourceIndex) != null)) {
             throw new IllegalArgumentException("withEventTime may be called only once per source");
         }
         return addOperation(new Operation.EventTime<T>(eventTimeMillis, maxOutOfOrderness.toMillis(), idleTimeout));
-    }
-
-    private void requireNoKeyedInput(String methodName) {
-        if (node.keyedDepth() > 0) {
-            throw new IllegalArgumentException(methodName + " after a keyed operator is not supported");
-        }
     }
 }

@@ -71,10 +71,10 @@ class JobGraphTest {
     }
 
     @Test
-    void refusesKeyByAndEventTimeAfterKeyedOperator() {
+    void refusesEventTimeAfterKeyedOperator() {
         DataStream<String> output =
                 keyByValue(input).process("keyed", new Identity(List.of())).map(String::strip);
-        assertThatThrownBy(() -> keyByValue(output)).hasMessageContaining("keyBy after a keyed operator");
+
         assertThatThrownBy(() -> output.withEventTime(String::length, Duration.ZERO))
                 .hasMessageContaining("withEventTime after");
     }

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class EpochQueue {
     private final DurabilityListener listener;
     private final @Nullable ByteWriter[] shardWriters;
     private final ArrayDeque<StagedEpoch> stagedEpochs = new ArrayDeque<>();
+    private UnaryOperator<byte[]> outboxFilter = UnaryOperator.identity();
     private Epoch oldestEpoch;
     private Epoch openEpoch;
     private @Nullable ByteWriter spareOutbox;
@@ -57,6 +59,11 @@ public final class EpochQueue {
         shardWriters = new ByteWriter[shards[shards.length - 1] + 1];
         oldestEpoch = createEpoch(parentEpoch + 1);
         openEpoch = oldestEpoch;
+    }
+
+    /** Makes {@code filter} replace the outbox of each drained epoch, before that is staged. */
+    public void setOutboxFilter(UnaryOperator<byte[]> filter) {
+        outboxFilter = filter;
     }
 
     /** Returns the epoch after the last aligned barrier. */
@@ -144,7 +151,7 @@ public final class EpochQueue {
         stagedBytes += epoch.getByteCount();
         stagedEntryCount += cache.copyDirtyEntries(epoch.getDirtyEntries(), this::getShardWriter);
         stagedEntryCount += epoch.getTimerChanges().writeEntries(this::getShardWriter);
-        byte[] outbox = epoch.getOutbox().toByteArray();
+        byte[] outbox = outboxFilter.apply(epoch.getOutbox().toByteArray());
         spareOutbox = epoch.getOutbox();
         spareOutbox.truncate(0);
 

@@ -1,5 +1,6 @@
 package io.keylane.engine.exchange;
 
+import io.keylane.engine.task.ExchangeReceiver;
 import io.keylane.engine.task.TaskListener;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
@@ -56,6 +57,7 @@ public final class Exchange {
             Environment environment,
             ControlMessage.Assignment assignment,
             int workerIndex,
+            int exchangeIndex,
             List<? extends ExchangeReceiver> localTasks,
             ExchangeSettings baseSettings,
             long outputCreditBytes) {
@@ -73,7 +75,7 @@ public final class Exchange {
         long firstEpoch = assignment.parent().epoch() + 1;
         sendAligner = new EpochAligner(localTasks.size(), firstEpoch, new SendListener());
         receiveAligner = new EpochAligner(workers.size(), firstEpoch, new ReceiveListener());
-        var sender = new ExchangeMessage.Sender(assignment.jobId(), assignment.attempt(), workerIndex);
+        var sender = new ExchangeMessage.Sender(assignment.jobId(), assignment.attempt(), workerIndex, exchangeIndex);
         for (int peerIndex = 0; peerIndex < workers.size(); peerIndex++) {
             addPeer(environment, sender, peerIndex);
         }

@@ -1,5 +1,6 @@
 package io.keylane.engine.exchange;
 
+import io.keylane.engine.task.ExchangeReceiver;
 import java.util.Arrays;
 import java.util.List;
 

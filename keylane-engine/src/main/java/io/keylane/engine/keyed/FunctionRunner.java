@@ -70,6 +70,7 @@ final class FunctionRunner {
         context.bind(invocation, writeSet);
         loader.setRunningInvocation(invocation);
         outboxTarget.setWriter(writeSet.output);
+        outboxTarget.setInvocation(invocation);
         try {
             try {
                 callback.run(context);

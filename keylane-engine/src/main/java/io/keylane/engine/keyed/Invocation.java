@@ -1,6 +1,7 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.api.function.Callback;
+import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.protocol.format.StorageKeys;
@@ -75,6 +76,9 @@ public final class Invocation {
     @Nullable
     DeferredWork deferredWork;
 
+    /** The position of a record in the order of a chained job; null in other jobs, and for a timer. */
+    private byte @Nullable [] origin;
+
     public Invocation(
             OperatorKey key, Epoch epoch, Object input, int partition, long offset, int senderIndex, int byteCount) {
         this.key = key;
@@ -84,6 +88,28 @@ public final class Invocation {
         this.offset = offset;
         this.senderIndex = senderIndex;
         this.byteCount = byteCount;
+    }
+
+    public int getPartition() {
+        return partition;
+    }
+
+    public long getOffset() {
+        return offset;
+    }
+
+    public byte[] getOrigin() {
+        return origin == null ? new byte[0] : origin;
+    }
+
+    public void setOrigin(byte @Nullable [] recordOrigin) {
+        origin = recordOrigin;
+    }
+
+    /** Writes bytes that identify the operator and the key. */
+    public void writeOperatorKey(ByteWriter writer) {
+        writer.writeVarLong(key.operator.id);
+        writer.writeBytes(key.bytes);
     }
 
     public boolean hasAllReads() {

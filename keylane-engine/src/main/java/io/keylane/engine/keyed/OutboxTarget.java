@@ -1,22 +1,34 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.api.connector.Sink;
 import io.keylane.api.serialization.ByteWriter;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the sinks of a task which buffer belongs to the record or timer that is running. */
 public final class OutboxTarget {
     private ByteWriter writer = new ByteWriter(0);
+    private @Nullable Invocation invocation;
 
     public void setWriter(ByteWriter outboxWriter) {
         writer = outboxWriter;
     }
 
+    void setInvocation(Invocation runningInvocation) {
+        invocation = runningInvocation;
+    }
+
+    /** Returns the record or timer whose callback is running. */
+    public Invocation getInvocation() {
+        return Objects.requireNonNull(invocation);
+    }
+
     /** Appends {@code record} in the outbox format, or nothing if it is refused. */
-    public <T> void writeRecord(Sink<T> sink, T record) {
+    public <T> void writeRecord(BiConsumer<T, ByteWriter> encoder, T record) {
         int oldSize = writer.getSize();
         int start = writer.beginSized();
         try {
-            sink.encodeRecord(record, writer);
+            encoder.accept(record, writer);
             SizeLimits.checkValueSize("output record", writer.endSized(start));
         } catch (RuntimeException | Error exception) {
             writer.truncate(oldSize);

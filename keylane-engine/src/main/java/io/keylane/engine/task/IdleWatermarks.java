@@ -9,7 +9,7 @@ import io.keylane.api.function.Timer;
  *
  * <p>Only a job with an idle timeout uses this. Its watermarks saturate 36 million years from 1970.
  */
-final class IdleWatermarks {
+public final class IdleWatermarks {
     private static final long MAX_MAGNITUDE = 1L << 60;
 
     /** The encoding of an idle watermark of 0. */
@@ -25,7 +25,7 @@ final class IdleWatermarks {
         return isIdle ? IDLE_ORIGIN - Math.max(-MAX_MAGNITUDE, limited) : limited;
     }
 
-    static long decodeWatermark(long encoded) {
+    public static long decodeWatermark(long encoded) {
         if (encoded <= MAX_MAGNITUDE || encoded > IDLE_ORIGIN + MAX_MAGNITUDE) {
             return encoded;
         }

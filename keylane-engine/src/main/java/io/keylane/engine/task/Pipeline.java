@@ -7,6 +7,7 @@ import io.keylane.api.function.Output;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
+import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.keyed.KeyedOperator;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.protocol.StateCatalog;
@@ -15,12 +16,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the operations of a job graph, so that a record passes through the stateless ones by direct calls. */
 final class Pipeline {
     private final JobGraph graph;
     private final StateCatalog catalog;
+    private final @Nullable Stage stage;
     private final SourceDriver sources;
     private final RecordRouter router;
     private final OutboxTarget outboxTarget;
@@ -29,31 +33,60 @@ final class Pipeline {
     private Pipeline(
             JobGraph graph,
             StateCatalog catalog,
+            @Nullable Stage stage,
             SourceDriver sources,
             RecordRouter router,
             OutboxTarget outboxTarget) {
         this.graph = graph;
         this.catalog = catalog;
+        this.stage = stage;
         this.sources = sources;
         this.router = router;
         this.outboxTarget = outboxTarget;
     }
 
-    /** Registers the graph's sources with {@code sources} and its keyed operators with {@code router}. */
+    /** Registers the graph's sources with {@code sources} and its keyed operators with {@code router}, as far as they are in {@code stage}. */
     @SuppressWarnings("unchecked")
     static void connectGraph(
             JobGraph graph,
             StateCatalog catalog,
+            @Nullable Stage stage,
             SourceDriver sources,
             RecordRouter router,
             OutboxTarget outboxTarget) {
-        Pipeline pipeline = new Pipeline(graph, catalog, sources, router, outboxTarget);
+        Pipeline pipeline = new Pipeline(graph, catalog, stage, sources, router, outboxTarget);
         for (GraphNode node : graph.getNodes()) {
-            if (node.operation() instanceof Operation.Read<?> read) {
+            if (node.operation() instanceof Operation.Read<?> read && (stage == null || stage.getIndex() == 0)) {
                 sources.addSource(
-                        (Operation.Read<Object>) read, graph.findEventTime(node.index()), pipeline.createOutput(node));
+                        (Operation.Read<Object>) read,
+                        graph.findEventTime(node.index()),
+                        pipeline.createSourceOutput(node));
+            } else if (node.operation() instanceof Operation.Process<?, ?, ?> process && stage != null) {
+                if (node.keyedDepth() == stage.getIndex()) {
+                    pipeline.addOperator(node);
+                } else {
+                    router.addForeignOperator(catalog.getStateId(process.name(), ""));
+                }
             }
         }
+    }
+
+    private Output<Object> createSourceOutput(GraphNode source) {
+        Output<Object> output = createOutput(source);
+        if (stage == null) {
+            return output;
+        }
+        Consumer<Object> consumer = record -> {
+            stage.beginSourceRecord(source.index(), sources.getCurrentPartition(), sources.getCurrentOffset());
+            output.emit(record);
+        };
+        return new FanOut(List.of(consumer), Map.of());
+    }
+
+    @SuppressWarnings("unchecked")
+    private RecordRouter.Route addOperator(GraphNode node) {
+        return router.addOperator(new KeyedOperator(
+                (Operation.Process<Object, Object, Object>) node.operation(), catalog, createOutput(node)));
     }
 
     private Output<Object> createOutput(GraphNode node) {
@@ -83,8 +116,16 @@ final class Pipeline {
 
     @SuppressWarnings("unchecked")
     private Consumer<Object> createConsumer(GraphNode node) {
-        Output<Object> output = createOutput(node);
         Operation operation = node.operation();
+        if (operation instanceof Operation.Process && stage != null) {
+            return createOutboxConsumer(stage.createOperatorEncoder(node, outboxTarget));
+        }
+        if (operation instanceof Operation.Process) {
+            RecordRouter.Route route = addOperator(node);
+            return record -> router.routeRecord(
+                    route, record, sources.getEpoch(), sources.getCurrentPartition(), sources.getCurrentOffset());
+        }
+        Output<Object> output = createOutput(node);
         if (operation instanceof Operation.FlatMap) {
             FlatMapFunction<Object, Object> function = ((Operation.FlatMap<Object, Object>) operation).function();
             return record -> function.processRecord(record, output);
@@ -100,14 +141,13 @@ final class Pipeline {
                 output.emit(record);
             };
         }
-        if (operation instanceof Operation.Process) {
-            RecordRouter.Route route = router.addOperator(
-                    new KeyedOperator((Operation.Process<Object, Object, Object>) operation, catalog, output));
-            return record -> router.routeRecord(
-                    route, record, sources.getEpoch(), sources.getCurrentPartition(), sources.getCurrentOffset());
-        }
+
         Sink<Object> sink = ((Operation.Write<Object>) operation).sink();
-        return record -> outboxTarget.writeRecord(sink, record);
+        return createOutboxConsumer(stage == null ? sink::encodeRecord : stage.createSinkEncoder(sink));
+    }
+
+    private Consumer<Object> createOutboxConsumer(BiConsumer<Object, ByteWriter> encoder) {
+        return record -> outboxTarget.writeRecord(encoder, record);
     }
 
     private record FanOut(

@@ -9,21 +9,13 @@ import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.keyed.KeyedOperator;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OperatorKey;
-import io.keylane.engine.keyed.SizeLimits;
 import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.message.ExchangeMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
-/**
- * Passes each keyed record to the task that owns its key: directly if that is this task, otherwise in a chunk.
- *
- * <pre>
- * chunk: repeated (operator index, key length, key, partition, offset, record length, record)
- * </pre>
- */
+/** Passes each keyed record to the task that owns its key: directly if that is this task, otherwise in a chunk. */
 final class RecordRouter {
     /** A local record is serialized only this often, to estimate the memory of pending records. */
     private static final int SIZE_SAMPLE_INTERVAL = 64;
@@ -48,11 +40,14 @@ final class RecordRouter {
     private final List<Route> routes = new ArrayList<>();
     private final ByteWriter[] chunkWriters;
     private final long[] recordCountsByKeyGroup;
-    private final ByteWriter scratchWriter = new ByteWriter();
+    private final ChunkRecordEncoder encoder = new ChunkRecordEncoder();
+    private final boolean hasOrigins;
     private final ByteReader valueReader = new ByteReader(new byte[0]);
     private long bufferedBytes;
 
-    RecordRouter(int taskIndex, int[] keyGroupOwners, KeyedExecutor executor, PrefetchWindow window) {
+    RecordRouter(
+            int taskIndex, int[] keyGroupOwners, KeyedExecutor executor, PrefetchWindow window, boolean hasOrigins) {
+        this.hasOrigins = hasOrigins;
         this.window = window;
         this.taskIndex = taskIndex;
         this.keyGroupOwners = keyGroupOwners;
@@ -69,31 +64,32 @@ final class RecordRouter {
         return route;
     }
 
+    void addForeignOperator(int operatorId) {
+        executor.addForeignOperator(operatorId);
+    }
+
     void routeRecord(Route route, Object record, Epoch epoch, int partition, long offset) {
         Operation.Process<Object, Object, Object> operation = route.operator.getOperation();
-        Object key = Objects.requireNonNull(operation.keySelector().apply(record), "The key selector returned null");
-        scratchWriter.truncate(0);
-        operation.keySerializer().write(key, scratchWriter);
-        int keyLength = scratchWriter.getSize();
-        SizeLimits.checkKeySize("key", keyLength);
-        int keyHash = KeyGroups.hashKey(scratchWriter.getArray(), 0, keyLength);
+        Object key = encoder.encodeKey(operation, record);
+        int keyHash = encoder.getKeyHash();
         int owner = keyGroupOwners[keyHash % keyGroupOwners.length];
         if (owner != taskIndex) {
-            serializeRecord(route, record);
-            appendToChunk(chunkWriters[owner], route, keyLength, partition, offset);
+            encoder.encodeRecord(operation, record);
+            ByteWriter chunk = chunkWriters[owner];
+            int oldSize = chunk.getSize();
+            encoder.writeToChunk(chunk, route.index, partition, offset);
+            bufferedBytes += chunk.getSize() - oldSize;
             return;
         }
-        byte[] keyBytes = scratchWriter.toByteArray();
+        byte[] keyBytes = encoder.copyKey();
         Object input = record;
         boolean needsCopy = !operation.recordSerializer().isImmutable();
         if (needsCopy || --route.recordsUntilSample <= 0) {
-            int recordLength = serializeRecord(route, record);
+            int recordLength = encoder.encodeRecord(operation, record);
             route.recordsUntilSample = SIZE_SAMPLE_INTERVAL;
             route.estimatedRecordBytes = Math.max(recordLength, route.estimatedRecordBytes / 8 * 7);
             if (needsCopy) {
-                input = operation
-                        .recordSerializer()
-                        .read(valueReader.reset(scratchWriter.getArray(), keyLength, recordLength));
+                input = operation.recordSerializer().read(encoder.readRecord(valueReader));
             }
         }
         OperatorKey operatorKey = new OperatorKey(route.operator, keyBytes, keyHash, keyGroupOwners.length);
@@ -106,7 +102,7 @@ final class RecordRouter {
                         partition,
                         offset,
                         Invocation.NO_SENDER,
-                        keyLength + route.estimatedRecordBytes),
+                        keyBytes.length + route.estimatedRecordBytes),
                 operation.keySerializer().isImmutable()
                         ? key
                         : operation.keySerializer().fromBytes(keyBytes));
@@ -118,10 +114,11 @@ final class RecordRouter {
         KeyedOperator operator = routes.get(chunk.readVarInt()).operator;
         Operation.Process<Object, Object, Object> operation = operator.getOperation();
         byte[] keyBytes = chunk.readSizedBytes();
-        int partition = chunk.readVarInt();
-        long offset = chunk.readVarLong();
+        int partition = chunk.readVarInt() - 1;
+        long offset = chunk.readVarLong() - 1;
         int recordLength = chunk.readVarInt();
         int recordOffset = chunk.skipBytes(recordLength);
+        byte[] origin = hasOrigins ? chunk.readSizedBytes() : null;
         Object key;
         Object input;
         try {
@@ -133,9 +130,10 @@ final class RecordRouter {
         int keyHash = KeyGroups.hashKey(keyBytes, 0, keyBytes.length);
         OperatorKey operatorKey = new OperatorKey(operator, keyBytes, keyHash, keyGroupOwners.length);
         recordCountsByKeyGroup[keyHash % keyGroupOwners.length]++;
-        window.addRecord(
-                new Invocation(operatorKey, epoch, input, partition, offset, senderIndex, chunk.getPosition() - start),
-                key);
+        Invocation invocation =
+                new Invocation(operatorKey, epoch, input, partition, offset, senderIndex, chunk.getPosition() - start);
+        invocation.setOrigin(origin);
+        window.addRecord(invocation, key);
     }
 
     long getRecordCount(int keyGroup) {
@@ -157,24 +155,5 @@ final class RecordRouter {
             }
         }
         return chunks;
-    }
-
-    /** Appends the record to {@code scratchWriter}, after its key, and returns its length. */
-    private int serializeRecord(Route route, Object record) {
-        int start = scratchWriter.getSize();
-        route.operator.getOperation().recordSerializer().write(record, scratchWriter);
-        int recordLength = scratchWriter.getSize() - start;
-        SizeLimits.checkValueSize("keyed record", recordLength);
-        return recordLength;
-    }
-
-    private void appendToChunk(ByteWriter chunk, Route route, int keyLength, int partition, long offset) {
-        int oldSize = chunk.getSize();
-        chunk.writeVarLong(route.index);
-        chunk.writeSizedBytes(scratchWriter.getArray(), 0, keyLength);
-        chunk.writeVarLong(partition);
-        chunk.writeVarLong(offset);
-        chunk.writeSizedBytes(scratchWriter.getArray(), keyLength, scratchWriter.getSize() - keyLength);
-        bufferedBytes += chunk.getSize() - oldSize;
     }
 }

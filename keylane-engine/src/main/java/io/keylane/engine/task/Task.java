@@ -21,6 +21,7 @@ import io.keylane.protocol.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Thread ownership: the task's loop, except for the constructor.
  */
-public final class Task implements TaskInput {
+public final class Task implements TaskInput, ExchangeReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(Task.class);
     private static final int MAX_ADMISSIONS_PER_ROUND = 1024;
     private static final int MAX_RECORDS_PER_POLL = 128;
@@ -43,6 +44,7 @@ public final class Task implements TaskInput {
     private static final int TYPICAL_RECORD_BYTES = 64;
 
     private final int attempt;
+    private final boolean isSourceStage;
     private final TaskLimits limits;
     private final EventLoop loop;
     private final StateClient client;
@@ -76,6 +78,7 @@ public final class Task implements TaskInput {
     private long emittedWatermark = Long.MIN_VALUE;
     private long completedEpoch;
 
+    /** {@code stage} is null unless the task runs one stage of a chained job. */
     public Task(
             int taskIndex,
             ControlMessage.Assignment assignment,
@@ -85,11 +88,13 @@ public final class Task implements TaskInput {
             StateClient client,
             TaskListener listener,
             TaskEnvironment environment,
+            @Nullable Stage stage,
             MeterRegistry registry) {
         this.limits = limits;
         this.loop = loop;
         this.client = client;
         this.listener = listener;
+        isSourceStage = stage != null && stage.getIndex() == 0;
         attempt = assignment.attempt();
         outputCreditBytes = limits.outputCreditBytes();
         completedEpoch = assignment.parent().epoch();
@@ -99,17 +104,21 @@ public final class Task implements TaskInput {
                 .filter(shard -> owners[shard] == taskIndex)
                 .toArray();
         OutboxTarget outboxTarget = new OutboxTarget();
-        meters = new TaskMeters(registry, taskIndex);
+        long[] keyGroupWatermarks = stage == null ? assignment.keyGroupWatermarks() : stage.getKeyGroupWatermarks();
+        meters = new TaskMeters(registry, taskIndex, stage);
         inputCredits = new InputCredits(assignment.workers().size(), limits.outputCreditBytes(), listener);
         cache = new StateCache(limits.stateCacheBytes(), completedEpoch);
         timers = new TimerService(
                 client,
                 shards,
-                assignment.keyGroupWatermarks(),
+                keyGroupWatermarks,
                 assignment.parent(),
                 limits.stateCacheBytes() / 4,
                 this::scheduleRound);
         epochs = new EpochQueue(completedEpoch, shards, cache, timers, client, this::acknowledgeEpoch);
+        if (stage != null) {
+            epochs.setOutboxFilter(stage::splitOutbox);
+        }
         services = new FunctionServices(
                 new CollectionCache(cache, client, assignment.parent(), limits.stateCacheBytes() / 4),
                 new CallScheduler(loop, !environment.isWarmUp()),
@@ -122,7 +131,7 @@ public final class Task implements TaskInput {
                 client,
                 services,
                 outboxTarget,
-                assignment.keyGroupWatermarks(),
+                keyGroupWatermarks,
                 keyMonitor,
                 new ExecutorListener());
         if (!limits.isPrefetchEnabled()) {
@@ -141,7 +150,7 @@ public final class Task implements TaskInput {
                 epochs,
                 executor,
                 client);
-        router = new RecordRouter(taskIndex, owners, executor, window);
+        router = new RecordRouter(taskIndex, owners, executor, window, stage != null);
         inputs = new ExchangeInput(epochs, executor, router, window, limits.pendingRecordBytes());
         timerAdmission = new TimerAdmission(
                 executor, limits.timersPerEpoch(), MAX_ADMISSIONS_PER_ROUND, budgets::canAdmitNewWork);
@@ -150,7 +159,7 @@ public final class Task implements TaskInput {
         idlePartitions = new IdlePartitions(loop);
         sources = new SourceDriver(
                 taskIndex, assignment.partitions(), idlePartitions, epochs.getOpenEpoch(), outboxTarget);
-        connectGraph = () -> Pipeline.connectGraph(graph, assignment.catalog(), sources, router, outboxTarget);
+        connectGraph = () -> Pipeline.connectGraph(graph, assignment.catalog(), stage, sources, router, outboxTarget);
     }
 
     @Override
@@ -176,6 +185,11 @@ public final class Task implements TaskInput {
                 sources.switchEpoch(epochs.getEpoch(sources.getEpoch().getNumber() + 1));
             }
         });
+    }
+
+    @Override
+    public ExchangeReceiver getReceiver(int exchangeIndex) {
+        return this;
     }
 
     @Override
@@ -362,9 +376,9 @@ public final class Task implements TaskInput {
         long oldRecordCount = sources.getRecordCount();
         while (mayHaveSourceRecords
                 && sources.getRecordCount() - oldRecordCount < MAX_ADMISSIONS_PER_ROUND
-                && outputCreditBytes > router.getBufferedBytes()
+                && getFreeCreditBytes() > 0
                 && budgets.canAdmitNewWork()) {
-            long creditRecordCount = 1 + (outputCreditBytes - router.getBufferedBytes()) / TYPICAL_RECORD_BYTES;
+            long creditRecordCount = 1 + getFreeCreditBytes() / TYPICAL_RECORD_BYTES;
             int maxRecordCount =
                     (int) Math.min(creditRecordCount, Math.min(MAX_RECORDS_PER_POLL, budgets.getFreeRecordCount()));
             if (!sources.pollRecords(maxRecordCount)) {
@@ -373,6 +387,12 @@ public final class Task implements TaskInput {
             }
         }
         return (int) (sources.getRecordCount() - oldRecordCount);
+    }
+
+    /** The sources of a chained job keep their records in the outbox until the barrier. */
+    private long getFreeCreditBytes() {
+        return outputCreditBytes
+                - (isSourceStage ? sources.getEpoch().getOutbox().getSize() : router.getBufferedBytes());
     }
 
     private void emitOutput(boolean closesEpoch) {
@@ -402,7 +422,9 @@ public final class Task implements TaskInput {
         meters.addGauge("keylane.task.cache.bytes", () -> cache.getByteCount() + budgets.getReservedCacheBytes());
         meters.addGauge("keylane.task.calls.in.flight", services.getCalls()::getRunningCount);
         meters.addCounter("keylane.task.call.timeouts", services.getCalls()::getTimeoutCount);
-        meters.addGauge("keylane.task.watermark", () -> timers.getCursor().watermark());
+        if (!isSourceStage) {
+            meters.addGauge("keylane.task.watermark", () -> timers.getCursor().watermark());
+        }
     }
 
     private final class ExecutorListener implements KeyedExecutor.Listener {

@@ -50,4 +50,17 @@ public record TaskLimits(
     public static TaskLimits createDefault(long stateCacheBytes) {
         return new TaskLimits(stateCacheBytes, 16 << 20, 16 << 20, 2 << 20, 2_500, 4_000_000, 16_000_000);
     }
+
+    public TaskLimits withStateCacheBytes(long byteCount) {
+        return new TaskLimits(
+                byteCount,
+                pendingRecordBytes,
+                epochBytes,
+                outputCreditBytes,
+                timersPerEpoch,
+                batchDelayNanos,
+                prefetchWindowNanos,
+                drainTimeNanos,
+                isPrefetchEnabled);
+    }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The meters of one task. They read its fields without synchronization, so a value may be slightly old. */
 final class TaskMeters {
@@ -22,9 +23,10 @@ final class TaskMeters {
 
     private final Timer watermarkLatency;
 
-    TaskMeters(MeterRegistry registry, int taskIndex) {
+    TaskMeters(MeterRegistry registry, int taskIndex, @Nullable Stage stage) {
         this.registry = registry;
-        this.tags = Tags.of("task", Integer.toString(taskIndex));
+        Tags taskTags = Tags.of("task", Integer.toString(taskIndex));
+        this.tags = stage == null ? taskTags : taskTags.and("stage", Integer.toString(stage.getIndex()));
         watermarkLatency = Timer.builder("keylane.task.watermark.latency")
                 .description(
                         "The time from a watermark's arrival until its timers and all earlier records have finished")

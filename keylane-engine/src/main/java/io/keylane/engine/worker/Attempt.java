@@ -1,9 +1,11 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.client.ClientContext;
 import io.keylane.engine.client.PageReader;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.output.Publisher;
+import io.keylane.engine.task.ExchangeReceiver;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.engine.task.TaskListener;
 import io.keylane.protocol.Failure;
@@ -37,7 +39,10 @@ final class Attempt {
     private final Runnable onReportChanged;
     private final List<TaskHandle> tasks = new ArrayList<>();
     private final Map<Integer, TaskHandle> tasksByIndex = new LinkedHashMap<>();
-    private final Exchange exchange;
+
+    /** One, unless the job has chained keyed operators. */
+    private final List<Exchange> exchanges = new ArrayList<>();
+
     private final PageReader outboxReader;
     private final Publisher publisher;
     private final EpochCollector collector;
@@ -58,13 +63,31 @@ final class Attempt {
         this.assignment = assignment;
         this.onReportChanged = onReportChanged;
         WorkerSettings settings = context.settings();
+        int exchangeCount = TaskFactory.countExchanges(context.job().graphs().get(0));
         for (int taskIndex : assignment.workers().get(workerIndex).tasks()) {
-            var task = new TaskHandle(context, assignment, tasks.size(), taskIndex, new TaskEvents(tasks.size()));
+            int localIndex = tasks.size();
+            List<TaskEvents> listeners = IntStream.range(0, exchangeCount)
+                    .mapToObj(exchangeIndex -> new TaskEvents(localIndex, exchangeIndex))
+                    .toList();
+            var task = new TaskHandle(context, assignment, localIndex, taskIndex, listeners);
             tasks.add(task);
             tasksByIndex.put(taskIndex, task);
         }
         long outputCreditBytes = settings.taskLimits().outputCreditBytes();
-        exchange = new Exchange(environment, assignment, workerIndex, tasks, settings.exchange(), outputCreditBytes);
+        while (exchanges.size() < exchangeCount) {
+            int exchangeIndex = exchanges.size();
+            List<ExchangeReceiver> receivers = tasks.stream()
+                    .map(task -> task.createReceiver(exchangeIndex))
+                    .toList();
+            exchanges.add(new Exchange(
+                    environment,
+                    assignment,
+                    workerIndex,
+                    exchangeIndex,
+                    receivers,
+                    settings.exchange(),
+                    outputCreditBytes));
+        }
         var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), PUBLISHER_CLIENT_INDEX);
         outboxReader = new PageReader(
                 new ClientContext(environment.getMainLoop(), environment.getTransport(), client, settings.client()),
@@ -123,7 +146,7 @@ final class Attempt {
 
     void handleExchangeMessage(ExchangeMessage message) {
         if (isSameAttempt(message.sender().jobId(), message.sender().attempt())) {
-            exchange.handleMessage(message);
+            exchanges.get(message.sender().exchangeIndex()).handleMessage(message);
         }
     }
 
@@ -174,14 +197,14 @@ final class Attempt {
     }
 
     boolean isBackpressured() {
-        return exchange.isBackpressured();
+        return exchanges.stream().anyMatch(Exchange::isBackpressured);
     }
 
     /** Ends the attempt. {@code onTaskClosed} runs later, once per task; their number is returned. */
     int close(Runnable onTaskClosed) {
         isClosed = true;
         tasks.forEach(task -> task.close(onTaskClosed));
-        exchange.close();
+        exchanges.forEach(Exchange::close);
         publisher.close();
         return tasks.size();
     }
@@ -198,10 +221,11 @@ final class Attempt {
         if (epoch > triggeredEpoch) {
             return "";
         }
-        String missingBarrier = exchange.describeMissingBarrier(epoch);
-        return missingBarrier != null
-                ? missingBarrier
-                : tasks.get(collector.findMissingTask()).describeWait(epoch);
+        return exchanges.stream()
+                .map(exchange -> exchange.describeMissingBarrier(epoch))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseGet(() -> tasks.get(collector.findMissingTask()).describeWait(epoch));
     }
 
     private void addTaskCheckpoint(int localIndex, TaskCheckpoint checkpoint) {
@@ -264,8 +288,10 @@ final class Attempt {
     /** Moves one task's events from its loop to the main loop. */
     private final class TaskEvents implements TaskListener {
         private final int localIndex;
+        private final int exchangeIndex;
 
-        TaskEvents(int localIndex) {
+        TaskEvents(int localIndex, int exchangeIndex) {
+            this.exchangeIndex = exchangeIndex;
             this.localIndex = localIndex;
         }
 
@@ -273,17 +299,19 @@ final class Attempt {
         public void emitOutput(
                 long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, boolean closesEpoch) {
             List<ExchangeMessage.RecordChunk> ownedChunks = List.copyOf(chunks);
-            executeUnlessClosed(() -> exchange.emitOutput(localIndex, epoch, ownedChunks, watermark, closesEpoch));
+            executeUnlessClosed(() ->
+                    exchanges.get(exchangeIndex).emitOutput(localIndex, epoch, ownedChunks, watermark, closesEpoch));
         }
 
         @Override
         public void returnInputCredit(int senderIndex, long byteCount) {
-            executeUnlessClosed(() -> exchange.returnInputCredit(localIndex, senderIndex, byteCount));
+            executeUnlessClosed(
+                    () -> exchanges.get(exchangeIndex).returnInputCredit(localIndex, senderIndex, byteCount));
         }
 
         @Override
         public void setInputWindow(long byteCount) {
-            executeUnlessClosed(() -> exchange.setInputWindow(localIndex, byteCount));
+            executeUnlessClosed(() -> exchanges.get(exchangeIndex).setInputWindow(localIndex, byteCount));
         }
 
         @Override

@@ -1,9 +1,9 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.client.ClientContext;
 import io.keylane.engine.client.RemoteStateClient;
-import io.keylane.engine.exchange.ExchangeReceiver;
-import io.keylane.engine.task.Task;
+import io.keylane.engine.task.ExchangeReceiver;
 import io.keylane.engine.task.TaskEnvironment;
 import io.keylane.engine.task.TaskInput;
 import io.keylane.engine.task.TaskListener;
@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The main loop's view of one task and its storage client. Each call is queued for the task's loop, in order. */
-final class TaskHandle implements ExchangeReceiver {
+final class TaskHandle {
     private record RunningTask(TaskInput task, RemoteStateClient client) {}
 
     private final WorkerContext context;
@@ -37,7 +37,7 @@ final class TaskHandle implements ExchangeReceiver {
             ControlMessage.Assignment assignment,
             int slotIndex,
             int taskIndex,
-            TaskListener listener) {
+            List<? extends TaskListener> listeners) {
         this.context = context;
         this.assignment = assignment;
         this.slotIndex = slotIndex;
@@ -45,7 +45,7 @@ final class TaskHandle implements ExchangeReceiver {
         EventLoop slotLoop = context.taskLoops().get(slotIndex);
         mailbox = new Mailbox(slotLoop, context.settings().deliveryIntervalNanos());
         loop = new MailboxFirstLoop(slotLoop, mailbox);
-        mailbox.addAction(() -> createTask(listener), false);
+        mailbox.addAction(() -> createTask(listeners), false);
     }
 
     /** Starts the task. Earlier calls are delivered afterwards. */
@@ -53,24 +53,28 @@ final class TaskHandle implements ExchangeReceiver {
         mailbox.start();
     }
 
-    @Override
-    public void receiveChunk(int senderIndex, ExchangeMessage.RecordChunk chunk) {
-        callTask(target -> target.task().receiveChunk(senderIndex, chunk), false);
-    }
+    ExchangeReceiver createReceiver(int exchangeIndex) {
+        return new ExchangeReceiver() {
+            @Override
+            public void receiveChunk(int senderIndex, ExchangeMessage.RecordChunk chunk) {
+                callTask(target -> target.task().getReceiver(exchangeIndex).receiveChunk(senderIndex, chunk), false);
+            }
 
-    @Override
-    public void receiveWatermark(long watermark) {
-        callTask(target -> target.task().receiveWatermark(watermark), false);
-    }
+            @Override
+            public void receiveWatermark(long watermark) {
+                callTask(target -> target.task().getReceiver(exchangeIndex).receiveWatermark(watermark), false);
+            }
 
-    @Override
-    public void receiveBarrier(long epoch) {
-        callTask(target -> target.task().receiveBarrier(epoch), true);
-    }
+            @Override
+            public void receiveBarrier(long epoch) {
+                callTask(target -> target.task().getReceiver(exchangeIndex).receiveBarrier(epoch), true);
+            }
 
-    @Override
-    public void grantOutputCredit(long byteCount) {
-        callTask(target -> target.task().grantOutputCredit(byteCount), false);
+            @Override
+            public void grantOutputCredit(long byteCount) {
+                callTask(target -> target.task().getReceiver(exchangeIndex).grantOutputCredit(byteCount), false);
+            }
+        };
     }
 
     void triggerCheckpoint(long epoch) {
@@ -145,7 +149,7 @@ final class TaskHandle implements ExchangeReceiver {
                 isUrgent);
     }
 
-    private void createTask(TaskListener listener) {
+    private void createTask(List<? extends TaskListener> listeners) {
         int[] owners = assignment.keyGroupOwners();
         int[] shards = IntStream.range(0, owners.length)
                 .filter(shard -> owners[shard] == taskIndex)
@@ -157,16 +161,16 @@ final class TaskHandle implements ExchangeReceiver {
                 context.settings().client());
         var client = new RemoteStateClient(
                 clientContext, shards, assignment.parent(), assignment.placement(), context.registry());
-        TaskInput task = new Task(
+        var environment = new TaskEnvironment(context.environment()::getEpochMillis, context.isWarmUp());
+        var factory = new TaskFactory(
                 taskIndex,
                 assignment,
                 context.job().graphs().get(slotIndex),
                 context.settings().taskLimits(),
                 loop,
-                client,
-                listener,
-                new TaskEnvironment(context.environment()::getEpochMillis, context.isWarmUp()),
+                environment,
                 context.registry());
+        TaskInput task = factory.createTask(client, listeners);
         running = new RunningTask(task, client);
         task.start();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.task.ExchangeReceiver;
 import io.keylane.engine.worker.TestAssignments;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage;
@@ -174,7 +175,7 @@ class ExchangeTest {
                 localTasks.add(new FakeTask(taskIndex, localTasks.size(), workerCount * tasksPerWorker, budgetBytes));
             }
             SimulatedNode node = cluster.startNode("worker-" + workerIndex);
-            var exchange = new Exchange(node, assignment, workerIndex, localTasks, settings, budgetBytes);
+            var exchange = new Exchange(node, assignment, workerIndex, 0, localTasks, settings, budgetBytes);
             node.getTransport().setHandler((senderName, message) -> exchange.handleMessage((ExchangeMessage) message));
             localTasks.forEach(task -> task.exchange = exchange);
             tasks.addAll(localTasks);

@@ -6,11 +6,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 
-/** Combines the watermarks and barriers of all senders for one task, as {@link TaskInput} requires them. */
+/** Combines the watermarks and barriers of all senders for one task, as {@link ExchangeReceiver} requires them. */
 final class BarrierAligner {
     private record Progress(long watermark, boolean closesEpoch) {}
 
-    private final TaskInput task;
+    private final ExchangeReceiver task;
     private final List<Queue<Progress>> heldProgress = new ArrayList<>();
     private final long[] senderWatermarks;
     private final boolean[] hasClosedEpoch;
@@ -18,7 +18,7 @@ final class BarrierAligner {
     private long epoch;
     private long watermark = Long.MIN_VALUE;
 
-    BarrierAligner(TaskInput task, int senderCount, long firstEpoch) {
+    BarrierAligner(ExchangeReceiver task, int senderCount, long firstEpoch) {
         this.task = task;
         this.epoch = firstEpoch;
         this.senderWatermarks = new long[senderCount];

@@ -34,6 +34,7 @@ final class FakeStateClient implements StateClient {
     private long floorEpoch;
     private long lastStagedEpoch;
     private boolean isClosed;
+    private long requestCount;
 
     FakeStateClient(
             VersionedStorage storage,
@@ -53,6 +54,7 @@ final class FakeStateClient implements StateClient {
 
     @Override
     public void readEntry(Read read) {
+        requestCount++;
         long readFloorEpoch = floorEpoch;
         queuedReads.add(() -> answerLater(timing.readNanos(), () -> {
             byte[] cell =
@@ -78,6 +80,7 @@ final class FakeStateClient implements StateClient {
     @Override
     public void scanEntries(
             int shard, CheckpointId floor, byte[] fromKey, byte[] toKey, int maxEntryCount, PageCallback callback) {
+        requestCount++;
         answerLater(timing.scanNanos(), () -> {
             long epoch = drawEpoch(floor.epoch());
             long applyingEpoch = Math.min(epoch + chooseOne(random, 0, 0, 1), committedEpoch.getAsLong());
@@ -106,6 +109,11 @@ final class FakeStateClient implements StateClient {
     @Override
     public void close() {
         isClosed = true;
+    }
+
+    /** Returns the number of reads and scans. */
+    long getRequestCount() {
+        return requestCount;
     }
 
     StagedEpoch removeStagedEpoch(long epoch) {

@@ -3,6 +3,7 @@ package io.keylane.engine.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.JobGraph;
+import io.keylane.engine.chain.TaskFactory;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage.Assignment;
@@ -18,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Stands in for a worker with one task. Its channels keep the order of each sender, and nothing more. */
-final class TaskHost implements TaskListener {
+final class TaskHost {
     final SimpleMeterRegistry registry = new SimpleMeterRegistry();
     final FakeStateClient client;
     final Map<Long, TaskCheckpoint> checkpoints = new HashMap<>();
@@ -27,10 +28,9 @@ final class TaskHost implements TaskListener {
 
     private final int taskIndex;
     private final TaskCluster cluster;
-    private final Task task;
-    private final BarrierAligner aligner;
+    private final TaskInput task;
+    private final List<ExchangeEnd> exchangeEnds = new ArrayList<>();
     private final OrderedChannel controlChannel;
-    private final List<OrderedChannel> inputChannels = new ArrayList<>();
     private long acknowledgedEpoch;
 
     TaskHost(int taskIndex, Assignment assignment, JobGraph graph, EventLoop loop, TaskCluster cluster) {
@@ -38,22 +38,22 @@ final class TaskHost implements TaskListener {
         this.taskIndex = taskIndex;
         this.cluster = cluster;
         this.client = new FakeStateClient(cluster.storage, cluster::getCompletedEpoch, loop, random, cluster.timing);
-        this.task = new Task(
-                taskIndex,
-                assignment,
-                graph,
-                cluster.limits,
-                loop,
-                client,
-                this,
-                new TaskEnvironment(
-                        () -> SimulatedNode.START_EPOCH_MILLIS + cluster.simulation.getNanos() / 1_000_000, false),
-                registry);
         this.acknowledgedEpoch = assignment.parent().epoch();
-        this.aligner = new BarrierAligner(task, assignment.workers().size(), acknowledgedEpoch + 1);
         this.controlChannel = new OrderedChannel(loop, random, cluster.timing.commitNanos());
-        for (int sender = 0; sender < assignment.workers().size(); sender++) {
-            inputChannels.add(new OrderedChannel(loop, random, cluster.timing.exchangeNanos()));
+        while (exchangeEnds.size() < TaskFactory.countExchanges(graph)) {
+            exchangeEnds.add(new ExchangeEnd(exchangeEnds.size()));
+        }
+        var environment = new TaskEnvironment(
+                () -> SimulatedNode.START_EPOCH_MILLIS + cluster.simulation.getNanos() / 1_000_000, false);
+        this.task = new TaskFactory(taskIndex, assignment, graph, cluster.limits, loop, environment, registry)
+                .createTask(client, exchangeEnds);
+        for (ExchangeEnd end : exchangeEnds) {
+            end.aligner = new BarrierAligner(
+                    task.getReceiver(end.index), assignment.workers().size(), acknowledgedEpoch + 1);
+            assignment
+                    .workers()
+                    .forEach(sender ->
+                            end.inputChannels.add(new OrderedChannel(loop, random, cluster.timing.exchangeNanos())));
         }
         loop.execute(task::start);
     }
@@ -70,43 +70,57 @@ final class TaskHost implements TaskListener {
         return acknowledgedEpoch;
     }
 
-    @Override
-    public void emitOutput(long epoch, List<RecordChunk> chunks, long watermark, boolean closesEpoch) {
-        for (RecordChunk chunk : chunks) {
-            TaskHost receiver = cluster.getHosts().get(chunk.task());
-            receiver.inputChannels.get(taskIndex).send(() -> receiver.task.receiveChunk(taskIndex, chunk));
+    private final class ExchangeEnd implements TaskListener {
+        private final int index;
+        private final List<OrderedChannel> inputChannels = new ArrayList<>();
+        private BarrierAligner aligner;
+
+        ExchangeEnd(int index) {
+            this.index = index;
         }
-        for (TaskHost receiver : cluster.getHosts()) {
-            receiver.inputChannels
-                    .get(taskIndex)
-                    .send(() -> receiver.aligner.receiveProgress(taskIndex, watermark, closesEpoch));
+
+        @Override
+        public void emitOutput(long epoch, List<RecordChunk> chunks, long watermark, boolean closesEpoch) {
+            for (RecordChunk chunk : chunks) {
+                TaskHost receiver = cluster.getHosts().get(chunk.task());
+                receiver.exchangeEnds.get(index).inputChannels.get(taskIndex).send(() -> receiver.task
+                        .getReceiver(index)
+                        .receiveChunk(taskIndex, chunk));
+            }
+            for (TaskHost receiver : cluster.getHosts()) {
+                receiver.exchangeEnds.get(index).inputChannels.get(taskIndex).send(() -> receiver.exchangeEnds
+                        .get(index)
+                        .aligner
+                        .receiveProgress(taskIndex, watermark, closesEpoch));
+            }
         }
-    }
 
-    @Override
-    public void returnInputCredit(int senderIndex, long byteCount) {
-        cluster.getHosts().get(senderIndex).callTask(sender -> sender.grantOutputCredit(byteCount));
-    }
+        @Override
+        public void returnInputCredit(int senderIndex, long byteCount) {
+            cluster.getHosts().get(senderIndex).callTask(sender -> sender.getReceiver(index)
+                    .grantOutputCredit(byteCount));
+        }
 
-    @Override
-    public void setInputWindow(long byteCount) {
-        inputWindowBytes = byteCount;
-    }
+        @Override
+        public void setInputWindow(long byteCount) {
+            inputWindowBytes = byteCount;
+        }
 
-    @Override
-    public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
-        assertThat(checkpoint.epoch()).as("acknowledged epoch").isEqualTo(++acknowledgedEpoch);
-        checkpoints.put(checkpoint.epoch(), checkpoint);
-        cluster.scheduleCommit();
-    }
+        @Override
+        public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
+            assertThat(checkpoint.epoch()).as("acknowledged epoch").isEqualTo(++acknowledgedEpoch);
+            checkpoints.put(checkpoint.epoch(), checkpoint);
+            cluster.scheduleCommit();
+        }
 
-    @Override
-    public void requestCheckpoint() {
-        cluster.triggerCheckpoint();
-    }
+        @Override
+        public void requestCheckpoint() {
+            cluster.triggerCheckpoint();
+        }
 
-    @Override
-    public void reportFailure(Failure failure) {
-        cluster.handleFailure(failure);
+        @Override
+        public void reportFailure(Failure failure) {
+            cluster.handleFailure(failure);
+        }
     }
 }

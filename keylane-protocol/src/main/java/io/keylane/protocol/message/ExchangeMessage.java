@@ -9,8 +9,8 @@ public sealed interface ExchangeMessage extends Message {
     /** Returns the number of frames that the sender has received in order from the receiver of this message. */
     long receivedFrameCount();
 
-    /** Identifies a worker by its index in the assignment of an attempt. */
-    record Sender(int jobId, int attempt, int workerIndex) {}
+    /** Identifies a worker by its index in the assignment of an attempt, and one exchange of a chained job. */
+    record Sender(int jobId, int attempt, int workerIndex, int exchangeIndex) {}
 
     /** Serialized keyed records of one epoch for one task. */
     record RecordChunk(int task, long epoch, byte[] records) {}

@@ -1,0 +1,289 @@
+package io.keylane.engine.chain;
+
+import io.keylane.api.JobGraph;
+import io.keylane.api.function.Timer;
+import io.keylane.api.graph.Operation;
+import io.keylane.engine.client.StateClient;
+import io.keylane.engine.keyed.OperatorException;
+import io.keylane.engine.task.ExchangeReceiver;
+import io.keylane.engine.task.Stage;
+import io.keylane.engine.task.Task;
+import io.keylane.engine.task.TaskCheckpoint;
+import io.keylane.engine.task.TaskInput;
+import io.keylane.engine.task.TaskListener;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.KeyReport;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.ExchangeMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task of a job with chained keyed operators. Each {@link Stage} is a {@link Task} with its own cache, timers and
+ * watermark. Exchange n feeds stage n + 1.
+ *
+ * <pre>
+ * stage 0 (sources) -> exchange 0 -> sort -> stage 1 -> exchange 1 -> sort -> stage 2
+ * </pre>
+ *
+ * A stage sends the records of an epoch once it has drained that epoch, and the next stage sorts them by {@link
+ * Origins origin} once it has them from all tasks. Meanwhile, earlier stages run later epochs. When the last stage has
+ * drained an epoch, the writes and output of all stages are staged together.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+final class ChainedTask implements TaskInput {
+    /** A stage runs one epoch while the next one is collected, and the window covers both. */
+    private static final int EPOCHS_PER_WINDOW = 2;
+
+    private final StateClient client;
+    private final List<? extends TaskListener> listeners;
+    private final TaskFactory factory;
+    private final StageWatermarks watermarks;
+    private final StageRouter router;
+    private final SegmentMerger merger;
+    private final List<StageInput> inputs = new ArrayList<>();
+    private final List<Receiver> receivers = new ArrayList<>();
+
+    /** Other threads read it for statistics. */
+    private final List<Task> stages = new CopyOnWriteArrayList<>();
+
+    private final long[] creditBytes;
+
+    /** The calls before the stages exist; null afterwards. */
+    private @Nullable List<Runnable> earlyCalls = new ArrayList<>();
+
+    private final ArrayDeque<List<SourcePosition>> durablePositions = new ArrayDeque<>();
+    private long sourceCreditBytes;
+    private boolean isClosed;
+
+    ChainedTask(TaskFactory factory, StateClient client, List<? extends TaskListener> listeners) {
+        int taskIndex = factory.taskIndex();
+        ControlMessage.Assignment assignment = factory.assignment();
+        JobGraph graph = factory.graph();
+        this.client = client;
+        this.listeners = listeners;
+        this.factory = factory;
+        watermarks = new StageWatermarks(taskIndex, assignment, graph);
+        router = new StageRouter(taskIndex, assignment.keyGroupOwners(), listeners.size());
+        merger = new SegmentMerger(client, watermarks, listeners.size());
+        creditBytes = new long[listeners.size()];
+        Arrays.fill(creditBytes, factory.limits().outputCreditBytes());
+        sourceCreditBytes = factory.limits().outputCreditBytes();
+        boolean hasIdleTimeout = graph.getOperations(Operation.EventTime.class).stream()
+                .anyMatch(eventTime -> eventTime.idleTimeout() != null);
+        for (TaskListener listener : listeners) {
+            receivers.add(new Receiver(inputs.size()));
+            inputs.add(new StageInput(taskIndex, listener, inputs.isEmpty() && hasIdleTimeout));
+        }
+    }
+
+    @Override
+    public void start() {
+        watermarks.loadWatermarks(client, () -> runGuarded(this::startStages));
+    }
+
+    @Override
+    public void triggerCheckpoint(long epoch) {
+        callStages(() -> stages.forEach(stage -> stage.triggerCheckpoint(epoch)));
+    }
+
+    @Override
+    public ExchangeReceiver getReceiver(int exchangeIndex) {
+        return receivers.get(exchangeIndex);
+    }
+
+    @Override
+    public long getRecordCount(int keyGroup) {
+        return stages.stream()
+                .mapToLong(stage -> stage.getRecordCount(keyGroup))
+                .sum();
+    }
+
+    @Override
+    public List<KeyReport> getKeyReports() {
+        return stages.stream().flatMap(stage -> stage.getKeyReports().stream()).toList();
+    }
+
+    @Override
+    public void completeCheckpoint(long epoch) {
+        callStages(() -> {
+            client.completeCheckpoint(epoch);
+            stages.forEach(stage -> stage.completeCheckpoint(epoch));
+        });
+    }
+
+    @Override
+    public void setPaused(boolean paused) {
+        callStages(() -> stages.forEach(stage -> stage.setPaused(paused)));
+    }
+
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            stages.forEach(TaskInput::close);
+            client.close();
+        }
+    }
+
+    private void startStages() {
+        watermarks.decodeWatermarks();
+        for (int index = 0; index <= inputs.size(); index++) {
+            StageEvents events = new StageEvents(index);
+            stages.add(factory.createStage(
+                    new StageOutput(index, factory.graph(), watermarks.getWatermarks(index), router),
+                    new StageClient(index > 0, factory.loop(), client, events::handleDrainedEpoch),
+                    events));
+        }
+        stages.forEach(TaskInput::start);
+        List<Runnable> calls = Objects.requireNonNull(earlyCalls);
+        earlyCalls = null;
+        calls.forEach(this::runGuarded);
+    }
+
+    private void callStages(Runnable call) {
+        if (earlyCalls != null) {
+            earlyCalls.add(call);
+        } else {
+            runGuarded(call);
+        }
+    }
+
+    private void runGuarded(Runnable action) {
+        try {
+            if (!isClosed) {
+                action.run();
+            }
+        } catch (Throwable exception) {
+            failTask(OperatorException.describeFailure(exception));
+        }
+    }
+
+    private void failTask(Failure failure) {
+        if (!isClosed) {
+            close();
+            listeners.get(0).reportFailure(failure);
+        }
+    }
+
+    /** Whatever a stage has drained is sent, so only the sources can wait for credit. They get the lowest. */
+    private void updateSourceCredit() {
+        long lowestBytes = Arrays.stream(creditBytes).min().orElseThrow();
+        stages.get(0).grantOutputCredit(lowestBytes - sourceCreditBytes);
+        sourceCreditBytes = lowestBytes;
+    }
+
+    private final class Receiver implements ExchangeReceiver {
+        private final int index;
+
+        Receiver(int index) {
+            this.index = index;
+        }
+
+        @Override
+        public void receiveChunk(int senderIndex, ExchangeMessage.RecordChunk chunk) {
+            inputs.get(index).addChunk(senderIndex, chunk);
+        }
+
+        @Override
+        public void receiveWatermark(long watermark) {
+            callStages(() -> inputs.get(index).setWatermark(watermark));
+        }
+
+        @Override
+        public void receiveBarrier(long epoch) {
+            callStages(() -> inputs.get(index).deliverEpoch(epoch, stages.get(index + 1)));
+        }
+
+        @Override
+        public void grantOutputCredit(long byteCount) {
+            creditBytes[index] += byteCount;
+            callStages(ChainedTask.this::updateSourceCredit);
+        }
+    }
+
+    /** Passes on what one stage reports. */
+    private final class StageEvents implements TaskListener {
+        private final int index;
+
+        /** The source watermark at each barrier of an epoch that has not drained. */
+        private final ArrayDeque<Long> sourceWatermarks = new ArrayDeque<>();
+
+        private long sentWatermark = Long.MIN_VALUE;
+
+        StageEvents(int index) {
+            this.index = index;
+        }
+
+        @Override
+        public void emitOutput(
+                long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, boolean closesEpoch) {
+            if (index == 0 && closesEpoch) {
+                sourceWatermarks.addLast(watermark);
+                stages.get(0).receiveBarrier(epoch);
+            }
+        }
+
+        @Override
+        public void returnInputCredit(int senderIndex, long byteCount) {
+            inputs.get(index - 1).addFinishedBytes(byteCount);
+        }
+
+        @Override
+        public void setInputWindow(long byteCount) {
+            if (index > 0) {
+                listeners.get(index - 1).setInputWindow(EPOCHS_PER_WINDOW * byteCount);
+            }
+        }
+
+        @Override
+        public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
+            if (index == 0) {
+                durablePositions.addLast(checkpoint.positions());
+            } else if (index == inputs.size()) {
+                listeners
+                        .get(0)
+                        .acknowledgeEpoch(new TaskCheckpoint(
+                                checkpoint.epoch(),
+                                checkpoint.placementVersion(),
+                                durablePositions.removeFirst(),
+                                checkpoint.watermark(),
+                                checkpoint.outbox()));
+            }
+        }
+
+        @Override
+        public void requestCheckpoint() {
+            listeners.get(0).requestCheckpoint();
+        }
+
+        @Override
+        public void reportFailure(Failure failure) {
+            failTask(failure);
+        }
+
+        void handleDrainedEpoch(StageClient.DrainedEpoch drained) {
+            merger.addEpoch(index, drained);
+            if (index == inputs.size()) {
+                return;
+            }
+            if (index == 0) {
+                sentWatermark = sourceWatermarks.removeFirst();
+            } else if (!inputs.get(index - 1).isEnded() || drained.watermark() >= Timer.END_OF_INPUT_MILLIS) {
+                // After the end of the input, processing-time timers fire last, and their output must not be late.
+                sentWatermark = drained.watermark();
+            }
+            List<ExchangeMessage.RecordChunk> chunks = router.takeChunks(index + 1, drained.epoch());
+            chunks.forEach(chunk -> creditBytes[index] -= chunk.records().length);
+            listeners.get(index).emitOutput(drained.epoch(), chunks, sentWatermark, true);
+            updateSourceCredit();
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package io.keylane.engine.chain;
+
+import io.keylane.engine.client.StateClient;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/**
+ * One stage's view of its task's storage client. The {@link ChainedTask} stages epochs, releases them and closes the
+ * client. The source stage has no state, so its scans for timers are answered here.
+ */
+record StageClient(boolean hasState, EventLoop loop, StateClient client, Consumer<DrainedEpoch> onDrained)
+        implements StateClient {
+    /** The arguments of {@link #stageEpoch}. */
+    record DrainedEpoch(long epoch, long watermark, List<StorageMessage.Segment> segments, IntConsumer onDurable) {}
+
+    @Override
+    public void readEntry(Read read) {
+        client.readEntry(read);
+    }
+
+    @Override
+    public void flushReads() {
+        client.flushReads();
+    }
+
+    @Override
+    public void setReadFloor(CheckpointId floor) {
+        client.setReadFloor(floor);
+    }
+
+    @Override
+    public void scanEntries(
+            int shard, CheckpointId floor, byte[] fromKey, byte[] toKey, int maxEntryCount, PageCallback callback) {
+        if (hasState) {
+            client.scanEntries(shard, floor, fromKey, toKey, maxEntryCount, callback);
+        } else {
+            loop.execute(() -> callback.handlePage(new byte[0], true));
+        }
+    }
+
+    @Override
+    public void stageEpoch(long epoch, long watermark, List<StorageMessage.Segment> segments, IntConsumer onDurable) {
+        onDrained.accept(new DrainedEpoch(epoch, watermark, segments, onDurable));
+    }
+
+    @Override
+    public void completeCheckpoint(long epoch) {}
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,119 @@
+package io.keylane.engine.chain;
+
+import io.keylane.api.function.Timer;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.task.ExchangeReceiver;
+import io.keylane.engine.task.IdleWatermarks;
+import io.keylane.engine.task.TaskListener;
+import io.keylane.protocol.message.ExchangeMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Collects the records of each epoch for one stage, and delivers them in the order of their origins, followed by the
+ * epoch's watermark. A sender gets its credit back when the stage has finished the whole epoch.
+ */
+final class StageInput {
+    private record ReceivedChunk(int senderIndex, byte[] records) {}
+
+    /** The origin of a record within {@code chunk}. The record follows it. */
+    private record SortKey(byte[] chunk, int fromOffset, int toOffset) implements Comparable<SortKey> {
+        @Override
+        public int compareTo(SortKey other) {
+            return Arrays.compareUnsigned(chunk, fromOffset, toOffset, other.chunk, other.fromOffset, other.toOffset);
+        }
+    }
+
+    /** The credit that is due once the stage has finished {@code deliveredBytes} in total. */
+    private record EpochCredit(long deliveredBytes, Map<Integer, Long> bytesBySender) {}
+
+    private final int taskIndex;
+    private final TaskListener listener;
+    private final boolean isEncoded;
+    private final Map<Long, List<ReceivedChunk>> chunksByEpoch = new HashMap<>();
+    private final ArrayDeque<EpochCredit> credits = new ArrayDeque<>();
+    private long watermark = Long.MIN_VALUE;
+    private long deliveredBytes;
+    private long finishedBytes;
+    private boolean isEnded;
+
+    /** {@code isEncoded} tells whether the watermarks are in the encoding of {@link IdleWatermarks}. */
+    StageInput(int taskIndex, TaskListener listener, boolean isEncoded) {
+        this.isEncoded = isEncoded;
+        this.taskIndex = taskIndex;
+        this.listener = listener;
+    }
+
+    void addChunk(int senderIndex, ExchangeMessage.RecordChunk chunk) {
+        chunksByEpoch
+                .computeIfAbsent(chunk.epoch(), unused -> new ArrayList<>())
+                .add(new ReceivedChunk(senderIndex, chunk.records()));
+    }
+
+    void setWatermark(long newWatermark) {
+        watermark = isEncoded ? IdleWatermarks.decodeWatermark(newWatermark) : newWatermark;
+    }
+
+    /** Returns whether the stage has received the watermark that ends bounded input. */
+    boolean isEnded() {
+        return isEnded;
+    }
+
+    void deliverEpoch(long epoch, ExchangeReceiver stage) {
+        List<ReceivedChunk> chunks = chunksByEpoch.remove(epoch);
+        if (chunks != null) {
+            deliverRecords(epoch, sortRecords(chunks), stage);
+            Map<Integer, Long> bytesBySender = new TreeMap<>();
+            chunks.forEach(chunk -> bytesBySender.merge(chunk.senderIndex(), (long) chunk.records().length, Long::sum));
+            credits.addLast(new EpochCredit(deliveredBytes, bytesBySender));
+        }
+        isEnded |= watermark == Timer.END_OF_INPUT_MILLIS;
+        stage.receiveWatermark(watermark);
+        stage.receiveBarrier(epoch);
+    }
+
+    void addFinishedBytes(long byteCount) {
+        finishedBytes += byteCount;
+        while (!credits.isEmpty() && credits.getFirst().deliveredBytes() <= finishedBytes) {
+            credits.removeFirst().bytesBySender().forEach(listener::returnInputCredit);
+        }
+    }
+
+    private static List<SortKey> sortRecords(List<ReceivedChunk> chunks) {
+        List<SortKey> keys = new ArrayList<>();
+        for (ReceivedChunk chunk : chunks) {
+            for (ByteReader reader = new ByteReader(chunk.records()); reader.getRemainingBytes() > 0; ) {
+                int originOffset = reader.skipBytes(reader.readVarInt());
+                keys.add(new SortKey(chunk.records(), originOffset, reader.getPosition()));
+                reader.skipBytes(reader.readVarInt());
+            }
+        }
+        Collections.sort(keys);
+        return keys;
+    }
+
+    /** Writes each record followed by its origin. */
+    private void deliverRecords(long epoch, List<SortKey> keys, ExchangeReceiver stage) {
+        ByteWriter writer = new ByteWriter();
+        ByteReader reader = new ByteReader(new byte[0]);
+        for (int index = 0; index < keys.size(); index++) {
+            SortKey key = keys.get(index);
+            int recordLength = reader.reset(key.chunk(), key.toOffset(), key.chunk().length - key.toOffset())
+                    .readVarInt();
+            writer.writeBytes(key.chunk(), reader.getPosition(), recordLength);
+            writer.writeSizedBytes(key.chunk(), key.fromOffset(), key.toOffset() - key.fromOffset());
+            if (writer.getSize() >= StageRouter.MAX_CHUNK_BYTES || index == keys.size() - 1) {
+                deliveredBytes += writer.getSize();
+                stage.receiveChunk(0, new ExchangeMessage.RecordChunk(taskIndex, epoch, writer.toByteArray()));
+                writer.truncate(0);
+            }
+        }
+    }
+}

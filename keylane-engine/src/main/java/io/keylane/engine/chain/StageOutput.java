@@ -1,0 +1,112 @@
+package io.keylane.engine.chain;
+
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.Sink;
+import io.keylane.api.graph.GraphNode;
+import io.keylane.api.graph.Operation;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.keyed.Invocation;
+import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.task.ChunkRecordEncoder;
+import io.keylane.engine.task.Stage;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the outputs of one stage to its outbox, so that they share the atomicity, the epoch and the byte budget of
+ * their record's other effects. {@link StageRouter} reads them.
+ *
+ * <pre>
+ * for a sink:     0, the sink's bytes
+ * for a stage:    stage, origin of the cause (sized; empty for a timer), operator id and key of the cause (sized),
+ *                 record in the format of chunks (sized), key hash (4)
+ * </pre>
+ */
+final class StageOutput implements Stage {
+    static final int SINK_TAG = 0;
+
+    private final int index;
+    private final JobGraph graph;
+    private final long[] keyGroupWatermarks;
+    private final StageRouter router;
+    private final ByteWriter sourceOrigin = new ByteWriter();
+    private final ChunkRecordEncoder encoder = new ChunkRecordEncoder();
+    private int sourcePartition;
+    private long sourceOffset;
+
+    StageOutput(int index, JobGraph graph, long[] keyGroupWatermarks, StageRouter router) {
+        this.index = index;
+        this.graph = graph;
+        this.keyGroupWatermarks = keyGroupWatermarks;
+        this.router = router;
+    }
+
+    @Override
+    public int getIndex() {
+        return index;
+    }
+
+    @Override
+    public long[] getKeyGroupWatermarks() {
+        return keyGroupWatermarks;
+    }
+
+    @Override
+    public void beginSourceRecord(int sourceIndex, int partition, long offset) {
+        sourcePartition = partition;
+        sourceOffset = offset;
+        sourceOrigin.truncate(0);
+        Origins.writePath(sourceOrigin, sourceIndex, partition, offset);
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public BiConsumer<Object, ByteWriter> createOperatorEncoder(GraphNode operator, OutboxTarget outboxTarget) {
+        var operation = (Operation.Process<Object, Object, Object>) operator.operation();
+        int operatorIndex = graph.getKeyedOperators(operator.keyedDepth()).stream()
+                .map(GraphNode::index)
+                .toList()
+                .indexOf(operator.index());
+        return (record, writer) -> {
+            Invocation cause = index == 0 ? null : outboxTarget.getInvocation();
+            writer.writeVarLong(operator.keyedDepth());
+            writeCause(cause, writer);
+            encoder.encodeKey(operation, record);
+            encoder.encodeRecord(operation, record);
+            int start = writer.beginSized();
+            encoder.writeToChunk(
+                    writer,
+                    operatorIndex,
+                    cause == null ? sourcePartition : cause.getPartition(),
+                    cause == null ? sourceOffset : cause.getOffset());
+            writer.endSized(start);
+            writer.writeInt(encoder.getKeyHash());
+        };
+    }
+
+    @Override
+    public BiConsumer<Object, ByteWriter> createSinkEncoder(Sink<Object> sink) {
+        return (record, writer) -> {
+            writer.writeVarLong(SINK_TAG);
+            sink.encodeRecord(record, writer);
+        };
+    }
+
+    @Override
+    public byte[] splitOutbox(byte[] outbox) {
+        return router.splitOutbox(index, outbox);
+    }
+
+    private void writeCause(@Nullable Invocation cause, ByteWriter writer) {
+        if (cause == null) {
+            writer.writeSizedBytes(sourceOrigin.getArray(), 0, sourceOrigin.getSize());
+            writer.writeVarLong(0);
+        } else {
+            byte[] origin = cause.getOrigin();
+            writer.writeSizedBytes(origin, 0, origin.length);
+            int start = writer.beginSized();
+            cause.writeOperatorKey(writer);
+            writer.endSized(start);
+        }
+    }
+}

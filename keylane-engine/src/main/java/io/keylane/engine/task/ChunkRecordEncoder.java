@@ -1,0 +1,63 @@
+package io.keylane.engine.task;
+
+import io.keylane.api.graph.Operation;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.keyed.SizeLimits;
+import io.keylane.protocol.format.KeyGroups;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Serializes one keyed record at a time, in the format of chunks.
+ *
+ * <pre>
+ * record: operator index, key length, key, partition + 1, offset + 1, record length, record
+ * </pre>
+ *
+ * The output of a timer has the partition and offset -1. In a chained job, the record's origin follows.
+ */
+public final class ChunkRecordEncoder {
+    /** The key, then the record. */
+    private final ByteWriter writer = new ByteWriter();
+
+    private int keyLength;
+
+    /** Serializes the key of {@code record}, and returns that key. */
+    public Object encodeKey(Operation.Process<Object, Object, Object> operation, Object record) {
+        Object key = Objects.requireNonNull(operation.keySelector().apply(record), "The key selector returned null");
+        writer.truncate(0);
+        operation.keySerializer().write(key, writer);
+        keyLength = writer.getSize();
+        SizeLimits.checkKeySize("key", keyLength);
+        return key;
+    }
+
+    /** Serializes the record after {@link #encodeKey}, and returns its length. */
+    public int encodeRecord(Operation.Process<Object, Object, Object> operation, Object record) {
+        operation.recordSerializer().write(record, writer);
+        SizeLimits.checkValueSize("keyed record", writer.getSize() - keyLength);
+        return writer.getSize() - keyLength;
+    }
+
+    public int getKeyHash() {
+        return KeyGroups.hashKey(writer.getArray(), 0, keyLength);
+    }
+
+    public void writeToChunk(ByteWriter chunk, int operatorIndex, int partition, long offset) {
+        chunk.writeVarLong(operatorIndex);
+        chunk.writeSizedBytes(writer.getArray(), 0, keyLength);
+        chunk.writeVarLong(partition + 1L);
+        chunk.writeVarLong(offset + 1);
+        chunk.writeSizedBytes(writer.getArray(), keyLength, writer.getSize() - keyLength);
+    }
+
+    byte[] copyKey() {
+        return Arrays.copyOf(writer.getArray(), keyLength);
+    }
+
+    /** Points {@code reader} at the serialized record. */
+    ByteReader readRecord(ByteReader reader) {
+        return reader.reset(writer.getArray(), keyLength, writer.getSize() - keyLength);
+    }
+}

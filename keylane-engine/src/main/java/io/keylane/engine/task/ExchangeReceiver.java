@@ -1,0 +1,24 @@
+package io.keylane.engine.task;
+
+import io.keylane.protocol.message.ExchangeMessage;
+
+/** The end of one exchange at a task. The methods must not call back. */
+public interface ExchangeReceiver {
+    /** Delivers records. A chunk may arrive before the barriers of earlier epochs. */
+    void receiveChunk(int senderIndex, ExchangeMessage.RecordChunk chunk);
+
+    /**
+     * Delivers the job's watermark, in the epoch after the last barrier. It must derive only from records of that
+     * epoch or earlier ones, and all chunks with such records must have been delivered.
+     */
+    void receiveWatermark(long watermark);
+
+    /** Delivers the aligned barrier of the next epoch, after all chunks of that epoch. */
+    void receiveBarrier(long epoch);
+
+    /**
+     * Lets the task emit {@code byteCount} more chunk bytes, or fewer if it is negative. It starts with {@link
+     * TaskLimits#outputCreditBytes}.
+     */
+    void grantOutputCredit(long byteCount);
+}

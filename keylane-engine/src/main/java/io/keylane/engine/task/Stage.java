@@ -1,0 +1,29 @@
+package io.keylane.engine.task;
+
+import io.keylane.api.connector.Sink;
+import io.keylane.api.graph.GraphNode;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.keyed.OutboxTarget;
+import java.util.function.BiConsumer;
+
+/**
+ * The part of a job with chained keyed operators that one {@link Task} runs. Stage 0 has the sources, and stage n the
+ * keyed operators whose {@link GraphNode#keyedDepth} is n. Records for later stages leave through the outbox.
+ */
+public interface Stage {
+    int getIndex();
+
+    /** Returns the watermark of this stage's operators in each key group, at the attempt's parent checkpoint. */
+    long[] getKeyGroupWatermarks();
+
+    /** Precedes the outputs of a source record. {@code sourceIndex} is the index of its graph node. */
+    void beginSourceRecord(int sourceIndex, int partition, long offset);
+
+    /** Returns the encoder of outbox records for the keyed {@code operator}, which belongs to a later stage. */
+    BiConsumer<Object, ByteWriter> createOperatorEncoder(GraphNode operator, OutboxTarget outboxTarget);
+
+    BiConsumer<Object, ByteWriter> createSinkEncoder(Sink<Object> sink);
+
+    /** Takes the outbox of the next drained epoch, and returns the outbox to stage in its position. */
+    byte[] splitOutbox(byte[] outbox);
+}

@@ -1,0 +1,77 @@
+package io.keylane.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.JobGraph;
+import io.keylane.engine.model.InputLog;
+import io.keylane.engine.task.TaskScenario.Event;
+import io.keylane.protocol.testing.SimulatedCluster;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class IdleSourceTest {
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(8);
+
+    private final InputLog<Event> input = new InputLog<>(2);
+    private final TaskCluster cluster = new TaskCluster(
+            new SimulatedCluster(1), this::buildGraph, 1, TaskScenario.DEFAULT_LIMITS, TaskTiming.DEFAULT);
+
+    @Test
+    void ignoresIdlePartitionUntilItsNextRecord() {
+        cluster.startAttempt(1);
+        sendEachSecond(0, 101, 107);
+        assertThat(getWatermark()).isEqualTo(Long.MIN_VALUE);
+
+        sendEachSecond(0, 108, 111);
+        assertThat(getWatermark()).isEqualTo(110);
+
+        sendEachSecond(1, 115, 115);
+        sendEachSecond(0, 120, 121);
+        assertThat(getWatermark()).isEqualTo(114);
+    }
+
+    @Test
+    void advancesToLatestWatermarkIfEarliestPartitionBecomesIdleLast() {
+        cluster.startAttempt(1);
+        sendEachSecond(0, 500, 500);
+        sendEachSecond(1, 101, 102);
+        assertThat(getWatermark()).isEqualTo(101);
+
+        cluster.simulation.runFor(IDLE_TIMEOUT.multipliedBy(2));
+
+        assertThat(getWatermark()).isEqualTo(499);
+    }
+
+    @Test
+    void doesNotCountTimeUnderBackpressure() {
+        cluster.startAttempt(1);
+        sendEachSecond(0, 500, 500);
+        sendEachSecond(1, 101, 101);
+        cluster.getHosts().get(0).callTask(task -> task.setPaused(true));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        sendEachSecond(1, 102, 102);
+
+        cluster.simulation.runFor(IDLE_TIMEOUT.multipliedBy(10));
+        cluster.getHosts().get(0).callTask(task -> task.setPaused(false));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(getWatermark()).isEqualTo(101);
+    }
+
+    private void sendEachSecond(int partition, long firstTimeMillis, long lastTimeMillis) {
+        for (long timeMillis = firstTimeMillis; timeMillis <= lastTimeMillis; timeMillis++) {
+            input.appendRecord(partition, new Event("key", timeMillis, ""));
+            cluster.simulation.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    private long getWatermark() {
+        return cluster.storage.getWatermark(0);
+    }
+
+    private JobGraph buildGraph() {
+        JobGraph graph = new JobGraph();
+        graph.readFrom("input", input).withEventTime(Event::timeMillis, Duration.ZERO, IDLE_TIMEOUT);
+        return graph;
+    }
+}

@@ -1,0 +1,64 @@
+package io.keylane.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.function.Timer;
+import io.keylane.engine.task.TaskScenario.LambdaFunction;
+import io.keylane.protocol.testing.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ProcessingTimerTest {
+    /** An event's time is its timer's delay. A timer with the tag "periodic" sets its successor. */
+    private final TaskScenario scenario = new TaskScenario(
+            new LambdaFunction<>(
+                    List.of(),
+                    (event, reader) -> context -> context.setProcessingTimer(
+                            SimulatedNode.START_EPOCH_MILLIS + event.timeMillis(), event.text()),
+                    (timer, reader) -> context -> {
+                        context.emit(timer.tag() + " " + (timer.timeMillis() - SimulatedNode.START_EPOCH_MILLIS));
+                        if (timer.tag().equals("periodic")) {
+                            context.setProcessingTimer(timer.timeMillis() + 10_000, timer.tag());
+                        }
+                    }),
+            TaskLimits.createDefault(20_000),
+            TaskTiming.DEFAULT);
+
+    @Test
+    void firesOnceAtItsTimeAfterRecovery() {
+        scenario.sendEvent("key", 10_000, "periodic");
+        scenario.commitInput();
+
+        for (int attempt = 0; attempt < 5; attempt++) {
+            scenario.cluster.startAttempt(1 + attempt % 2);
+            scenario.cluster.simulation.runFor(Duration.ofSeconds(7));
+        }
+
+        assertThat(scenario.outputs).containsExactly("periodic 10000", "periodic 20000", "periodic 30000");
+    }
+
+    @Test
+    void firesMoreTimersThanFitInMemoryInTimeOrder() {
+        List<Integer> delays = IntStream.range(60_000, 63_000).boxed().toList();
+        delays.forEach(delay -> scenario.sendEvent("key", 122_999 - delay, "once"));
+
+        scenario.runUntil(() -> scenario.outputs.size() >= delays.size());
+
+        assertThat(scenario.outputs)
+                .isEqualTo(delays.stream().map(delay -> "once " + delay).toList());
+        assertThat(scenario.readStoredEntries()).isEmpty();
+    }
+
+    @Test
+    void firesPendingTimersBeforeBoundedInputFinishes() {
+        scenario.sendEvent("key", 1_000_000_000, "periodic");
+        scenario.input.endPartition(0);
+
+        scenario.runUntil(() -> IntStream.range(0, 4)
+                .allMatch(shard -> scenario.cluster.storage.getWatermark(shard) == Timer.END_OF_INPUT_MILLIS));
+
+        assertThat(scenario.outputs).containsExactly("periodic 1000000000");
+    }
+}

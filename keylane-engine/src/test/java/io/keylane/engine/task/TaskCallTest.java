@@ -1,0 +1,109 @@
+package io.keylane.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.function.AsyncCall;
+import io.keylane.api.function.CallFuture;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.MapState;
+import io.keylane.engine.call.CallScheduler;
+import io.keylane.engine.task.TaskScenario.LambdaFunction;
+import io.keylane.protocol.testing.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TaskCallTest {
+    private static final MapState<String, String> MAP = MapState.declare("map", Serializers.STRING, Serializers.STRING);
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private final List<String> requests = new ArrayList<>();
+    private final Map<String, CompletableFuture<String>> responses = new HashMap<>();
+    private final AsyncCall<String, String> call = new AsyncCall<>("model", this::startCall, TIMEOUT, 2);
+
+    /** The call follows a dependent read, which makes the key's blocked records run ahead. */
+    private final TaskScenario scenario =
+            new TaskScenario(new LambdaFunction<>(List.of(MAP), (event, reader) -> first -> {
+                first.read(MAP, event.text());
+                first.continueWith(second -> {
+                    CallFuture<String> response = second.callAsync(call, event.text());
+                    second.continueWith(third -> third.emit(
+                            event.key().equals("strict") ? response.get() : response.getOrDefault("fallback")));
+                });
+            }));
+
+    @Test
+    void holdsKeyUntilResponseAndCallsOncePerRecord() {
+        scenario.sendEvent("a", 0, "a1");
+        scenario.sendEvent("a", 0, "a2");
+        scenario.sendEvent("a", 0, "a3");
+        scenario.sendEvent("b", 0, "b1");
+        runBriefly();
+        assertThat(requests).containsExactlyInAnyOrder("a1", "b1");
+
+        for (String request : List.of("b1", "a1", "a2", "a3")) {
+            responses.get(request).complete("scored " + request);
+            runBriefly();
+        }
+        scenario.commitInput();
+
+        assertThat(requests).hasSize(4);
+        assertThat(scenario.outputs).containsExactly("scored b1", "scored a1", "scored a2", "scored a3");
+    }
+
+    @Test
+    void limitsConcurrencyAndStartsTimeoutWithCall() {
+        IntStream.range(0, 3).forEach(index -> scenario.sendEvent("key " + index, 0, "request " + index));
+        runBriefly();
+        assertThat(requests).hasSize(2);
+
+        scenario.cluster.simulation.runFor(TIMEOUT.multipliedBy(3).dividedBy(2));
+        assertThat(responses.get(requests.get(0))).isCancelled();
+        responses.get(requests.get(2)).complete("scored");
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).containsExactly("fallback", "fallback", "scored");
+    }
+
+    @Test
+    void failsTaskAndCancelsOtherCallsIfFailureIsNotCaught() {
+        scenario.sendEvent("strict", 0, "failing");
+        scenario.sendEvent("other", 0, "pending");
+        runBriefly();
+
+        responses.get("failing").completeExceptionally(new IllegalStateException("Model unavailable"));
+
+        assertThat(scenario.runUntilFailure().message()).contains("Call 'model' failed", "Model unavailable");
+        assertThat(responses.get("pending")).isCancelled();
+        assertThat(scenario.outputs).isEmpty();
+    }
+
+    @Test
+    void makesNoCallWhileDisabled() {
+        SimulatedCluster simulation = new SimulatedCluster(1);
+        List<Throwable> failures = new ArrayList<>();
+
+        new CallScheduler(simulation.startNode("worker").getMainLoop(), false)
+                .submitCall(call, "request", (response, failure) -> failures.add(failure));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(requests).isEmpty();
+        assertThat(failures).singleElement().isInstanceOf(CancellationException.class);
+    }
+
+    private CompletionStage<String> startCall(String request) {
+        requests.add(request);
+        return responses.computeIfAbsent(request, unused -> new CompletableFuture<>());
+    }
+
+    private void runBriefly() {
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+}

@@ -1,0 +1,145 @@
+package io.keylane.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.CollectionFuture;
+import io.keylane.api.state.ListState;
+import io.keylane.api.state.MapState;
+import io.keylane.api.state.Page;
+import io.keylane.engine.model.StoredEntry;
+import io.keylane.engine.task.TaskScenario.Event;
+import io.keylane.engine.task.TaskScenario.LambdaFunction;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TaskCollectionTest {
+    private static final ListState<String> LIST = ListState.declare("list", Serializers.STRING);
+    private static final MapState<Integer, String> MAP =
+            MapState.declare("map", Serializers.INTEGER, Serializers.STRING);
+    private static final int ELEMENT_COUNT = 20_000;
+
+    @Test
+    void appendsWithoutReadsOrScans() {
+        TaskScenario scenario = new TaskScenario(
+                new LambdaFunction<>(List.of(LIST), (event, reader) -> context -> context.append(LIST, event.text())));
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(1));
+        long requestCount = countRequests(scenario);
+
+        IntStream.range(0, 100).forEach(index -> scenario.sendEvent("key", 0, "element " + index));
+        scenario.commitInput();
+
+        assertThat(countRequests(scenario)).isEqualTo(requestCount);
+        assertThat(scenario.readStoredEntries())
+                .map(StoredEntry::value)
+                .isEqualTo(IntStream.range(0, 100)
+                        .mapToObj(index -> "element " + index)
+                        .toList());
+    }
+
+    @Test
+    void stopsScanningWhenVisitorReturnsFalse() {
+        TaskScenario scenario = startWithStoredMap();
+        long requestCount = countRequests(scenario);
+
+        scenario.sendEvent("key", 0, "9");
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).containsExactly("visited 10");
+        assertThat(countRequests(scenario) - requestCount).isEqualTo(1);
+    }
+
+    @Test
+    void iteratesAndClearsMapThatExceedsCache() {
+        TaskScenario scenario = startWithStoredMap();
+
+        scenario.sendEvent("key", 0, Integer.toString(ELEMENT_COUNT));
+        scenario.sendEvent("key", 0, "clear");
+        scenario.sendEvent("key", 0, Integer.toString(ELEMENT_COUNT));
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).containsExactly("visited " + ELEMENT_COUNT, "visited 0");
+        assertThat(scenario.readStoredEntries()).isEmpty();
+    }
+
+    @Test
+    void servesBusyKeyFromOneScan() {
+        TaskScenario scenario = new TaskScenario(new LambdaFunction<>(List.of(LIST), (event, reader) -> {
+            CollectionFuture<List<String>> elements = reader.readAll(LIST);
+            return context -> {
+                context.emit(Integer.toString(elements.get().size()));
+                if (elements.get().size() == 3) {
+                    context.clear(LIST);
+                } else {
+                    context.append(LIST, event.text());
+                }
+            };
+        }));
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(1));
+        long requestCount = countRequests(scenario);
+
+        for (int index = 0; index < 1000; index++) {
+            scenario.sendEvent("key", 0, "element");
+            scenario.cluster.simulation.runFor(Duration.ofMillis(1));
+        }
+        scenario.commitInput();
+
+        assertThat(scenario.outputs)
+                .isEqualTo(IntStream.range(0, 1000)
+                        .mapToObj(index -> Integer.toString(index % 4))
+                        .toList());
+        assertThat(countRequests(scenario) - requestCount).isEqualTo(1);
+    }
+
+    @Test
+    void refusesPageBeforeItsCallback() {
+        TaskScenario scenario = new TaskScenario(new LambdaFunction<>(
+                List.of(LIST),
+                (event, reader) ->
+                        context -> context.emit(context.readAll(LIST).get().toString())));
+
+        scenario.sendEvent("key", 0, "");
+
+        assertThat(scenario.runUntilFailure().message()).contains("use continueWith");
+    }
+
+    /** An event's text is "fill", "clear" or the map key at which an iteration stops. */
+    private static TaskScenario startWithStoredMap() {
+        LambdaFunction<String> function = new LambdaFunction<>(List.of(MAP), (event, reader) -> switch (event.text()) {
+            case "fill" ->
+                context -> IntStream.range(0, ELEMENT_COUNT).forEach(index -> context.put(MAP, index, "value"));
+            case "clear" -> context -> context.clear(MAP);
+            default -> visitEntries(event, reader);
+        });
+        TaskScenario scenario = new TaskScenario(function, TaskLimits.createDefault(100_000), TaskTiming.DEFAULT);
+        scenario.sendEvent("key", 0, "fill");
+        scenario.commitInput();
+        scenario.cluster.startAttempt(1);
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(1));
+        return scenario;
+    }
+
+    private static Callback<String> visitEntries(Event event, StateReader reader) {
+        CollectionFuture<Page<Map.Entry<Integer, String>>> page = reader.readPage(MAP, 7);
+        return context -> {
+            AtomicInteger visitCount = new AtomicInteger();
+            context.forEachElement(
+                    page.get(),
+                    (entry, current) -> {
+                        assertThat(entry.getKey()).isEqualTo(visitCount.getAndIncrement());
+                        return entry.getKey() < Integer.parseInt(event.text());
+                    },
+                    last -> last.emit("visited " + visitCount));
+        };
+    }
+
+    private static long countRequests(TaskScenario scenario) {
+        return scenario.cluster.getHosts().get(0).client.getRequestCount();
+    }
+}
