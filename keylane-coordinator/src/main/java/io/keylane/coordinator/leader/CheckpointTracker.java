@@ -79,14 +79,21 @@ final class CheckpointTracker {
         return !workers.isEmpty() && workers.stream().allMatch(worker -> worker.hasReported);
     }
 
-    void handleReport(int workerIndex, WorkerReport report, JobRecord job) {
-        workers.get(workerIndex).mergeReport(report, job.decidedEpoch());
+    /** Returns false if the report permits no new command or trigger. */
+    boolean handleReport(int workerIndex, WorkerReport report, JobRecord job) {
+        WorkerProgress worker = workers.get(workerIndex);
+        boolean isRoutine =
+                worker.isTakeoverComplete && report.failure() == null && !report.needsCheckpoint() && stopEpoch < 0;
+        boolean wasAwaited = worker.acknowledgedEpoch <= job.decidedEpoch();
+        worker.mergeReport(report, job.decidedEpoch());
         if (report.triggeredEpoch() > triggeredEpoch) {
             // Another leader triggered it, at an unknown time after the trigger of the last completed checkpoint.
             CheckpointSummary previous = context.state.getHistory(job.name()).findLastCompleted();
             triggeredEpoch = report.triggeredEpoch();
             triggers.put(triggeredEpoch, createTrigger(previous == null ? 0 : previous.triggerEpochMillis()));
         }
+        return !isRoutine
+                || (wasAwaited && workers.stream().allMatch(other -> other.acknowledgedEpoch > job.decidedEpoch()));
     }
 
     void handleCommit(JobRecord job) {

@@ -120,17 +120,22 @@ final class JobController {
         }
         JobRecord job = findJob();
         int workerIndex = job == null ? -1 : job.attempt().findWorker(workerName, report.incarnation());
+        // An update visits all workers, so the reports of a large job would cost quadratic time. The tick covers the
+        // rest.
+        boolean needsUpdate = true;
         if (!logLoss.checkReport(report, job) && job != null && workerIndex >= 0) {
             if (report.attempt() < job.attempt().number()) {
                 messenger.sendAssignment(workerName, job);
             } else {
-                getTracker(job).handleReport(workerIndex, report, job);
+                needsUpdate = getTracker(job).handleReport(workerIndex, report, job) || !session.isAdmitted;
                 if (report.placementVersion() < job.placement().version()) {
                     messenger.sendPlacement(workerName, job);
                 }
             }
         }
-        update();
+        if (needsUpdate) {
+            update();
+        }
         if (session.isAdmitted && context.clock.hasElapsed(session.lastDirectiveNanos, context.timeouts.tick())) {
             sendDirective(session, job);
         }

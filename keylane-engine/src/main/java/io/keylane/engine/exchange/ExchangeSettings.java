@@ -40,7 +40,8 @@ public record ExchangeSettings(
                 maxFrameBytes,
                 (long) (flushDelayNanos * factor),
                 (long) (watermarkIntervalNanos * factor),
-                retransmitTimeoutNanos,
+                // Acknowledgments then wait long enough for the next barrier to carry them.
+                Math.min((long) (retransmitTimeoutNanos * factor), maxRetransmitDelayNanos),
                 maxRetransmitDelayNanos);
     }
 }
