@@ -6,6 +6,7 @@ import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.simulation.check.PromiseChecker;
 import io.keylane.simulation.cluster.ClusterConfiguration;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.StorageHost;
@@ -100,6 +101,23 @@ class RescaleScenarioTest extends Scenario {
 
         assertThat(cluster.getJobRecord().placement().replicas()).containsOnly(3, 4, 5);
         assertThat(getAttempt()).isOne();
+    }
+
+    @Test
+    void runsSecondJobWhileFirstOneFails() {
+        startJob();
+        cluster.startSecondJob();
+        PromiseChecker second = cluster.getJobs().get(1).getChecker();
+        runWithInputUntil(() -> second.getPublishedCount() > 0);
+        cluster.getDestination().setAvailable(false);
+        runUntilNextAttempt();
+        long publishedCount = second.getPublishedCount();
+        runWithInput(Duration.ofSeconds(5));
+
+        assertThat(second.getPublishedCount()).isGreaterThan(publishedCount);
+        assertThat(second.findJob().attempt().number()).isOne();
+        cluster.getDestination().setAvailable(true);
+        cluster.waitUntilRecovered();
     }
 
     private void useBalancing(CoordinatorSettings.Balancing balancing) {

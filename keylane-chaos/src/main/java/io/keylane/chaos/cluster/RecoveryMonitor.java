@@ -107,6 +107,9 @@ public final class RecoveryMonitor {
                 return node.name() + " has not caught up";
             }
         }
+        if (!system.getClient().describeCluster().isBalanced()) {
+            return "further shards are about to move";
+        }
         return output.hasCaughtUp(System.currentTimeMillis() - MAX_OUTPUT_LAG.toMillis())
                 ? null
                 : "the output lags by more than %d s".formatted(MAX_OUTPUT_LAG.toSeconds());

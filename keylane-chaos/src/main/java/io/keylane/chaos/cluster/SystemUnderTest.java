@@ -85,6 +85,15 @@ public final class SystemUnderTest {
         nodeNames.forEach(cluster::killNode);
     }
 
+    /** Sends SIGTERM, and SIGKILL if the node outlives its own shutdown timeout. */
+    public void terminateNode(String nodeName) {
+        processMonitor.removeNode(nodeName);
+        ProcessIdentity process = findNode(nodeName).toProcess();
+        process.requestExit();
+        process.waitForExit(Duration.ofSeconds(30));
+        cluster.killNode(nodeName);
+    }
+
     public void startNode(String nodeName) {
         if (findNode(nodeName).role() != Role.WORKER) {
             processMonitor.addNode(cluster.startNode(nodeName));

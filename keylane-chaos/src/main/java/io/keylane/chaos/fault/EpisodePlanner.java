@@ -44,10 +44,15 @@ final class EpisodePlanner {
 
     private final Set<String> claimedNodes = new HashSet<>();
     private final Set<Role> rolesWithDataLoss = EnumSet.noneOf(Role.class);
+    /** Whether the episode already takes a storage node out of the placement. */
+    private boolean isStorageShrinking;
+    /** A loss would take the spare node for good, so it waits for the first decommissioning. */
+    private boolean needsSpareStorageNode;
 
     EpisodePlanner(long seed, List<FaultType> enabledTypes, Duration maxDuration, Map<String, Role> rolesByNode) {
         this.random = new Random(seed);
         this.enabledTypes = enabledTypes;
+        this.needsSpareStorageNode = enabledTypes.contains(FaultType.DECOMMISSION);
         this.maxDuration = maxDuration;
         this.rolesByNode = new TreeMap<>(rolesByNode);
     }
@@ -56,6 +61,7 @@ final class EpisodePlanner {
     List<Fault> planEpisode(String leaderName) {
         claimedNodes.clear();
         rolesWithDataLoss.clear();
+        isStorageShrinking = false;
         if (pendingTypes.isEmpty()) {
             pendingTypes.addAll(enabledTypes);
             Collections.shuffle(pendingTypes, random);
@@ -67,6 +73,8 @@ final class EpisodePlanner {
             List<String> nodeNames = selectNodes(type, leaderName);
             if (!nodeNames.isEmpty() && Collections.disjoint(nodeNames, claimedNodes)) {
                 claimedNodes.addAll(nodeNames);
+                needsSpareStorageNode &= type != FaultType.DECOMMISSION;
+                isStorageShrinking |= type == FaultType.DECOMMISSION || type == FaultType.STORAGE_NODE_LOSS;
                 faults.add(createFault(
                         type, nodeNames, Duration.ofMillis(index == 0 ? 0 : random.nextInt(MAX_DELAY_MILLIS))));
             }
@@ -86,14 +94,21 @@ final class EpisodePlanner {
                 storageNodes.stream()
                         .limit(1 + random.nextInt(Placement.REPLICA_COUNT))
                         .toList();
+            case TERMINATION -> selectNode(Role.WORKER, leaderName);
+            case DECOMMISSION ->
+                hasSpareStorageNode() && !isStorageShrinking ? selectNode(Role.STORAGE, leaderName) : List.of();
             case BROKER_RESTART -> List.of(BROKER);
             case QUORUM_LOSS -> storageNodes.size() < 2 ? List.of() : List.copyOf(storageNodes.subList(0, 2));
             case CLUSTER_CRASH -> List.copyOf(rolesByNode.keySet());
             case STORAGE_NODE_LOSS ->
-                Collections.frequency(rolesByNode.values(), Role.STORAGE) > Placement.REPLICA_COUNT
+                hasSpareStorageNode() && !isStorageShrinking && !needsSpareStorageNode
                         ? selectDisk(Role.STORAGE, leaderName)
                         : List.of();
         };
+    }
+
+    private boolean hasSpareStorageNode() {
+        return Collections.frequency(rolesByNode.values(), Role.STORAGE) > Placement.REPLICA_COUNT;
     }
 
     /** Prefers the leader among the coordinators. */

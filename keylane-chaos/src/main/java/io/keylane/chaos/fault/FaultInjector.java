@@ -3,7 +3,9 @@ package io.keylane.chaos.fault;
 import fraudchecker.util.Tasks;
 import io.keylane.chaos.cluster.EventLog;
 import io.keylane.chaos.cluster.SystemUnderTest;
+import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.process.Polling;
+import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +22,9 @@ public final class FaultInjector {
     public record QuorumLoss(long startEpochMillis, long endEpochMillis) {}
 
     private static final List<String> SPIKE_LATENCIES = List.of("fixed:50ms", "fixed:400ms", "uniform:1ms-2000ms");
+
+    /** Longer than any fault that keeps the coordinators from answering. */
+    private static final Duration ADMIN_TIMEOUT = Duration.ofHours(2);
 
     private final SystemUnderTest system;
     private final EventLog log;
@@ -54,6 +59,12 @@ public final class FaultInjector {
         }
         switch (fault.type()) {
             case KILL, WIPE, REWIND, CORRUPTION, QUORUM_LOSS, CLUSTER_CRASH -> restartNodes(fault);
+            case TERMINATION -> {
+                system.terminateNode(fault.nodeNames().get(0));
+                Polling.sleepFor(fault.duration());
+                system.startNode(fault.nodeNames().get(0));
+            }
+            case DECOMMISSION -> decommissionNode(fault);
             case PAUSE -> pauseNode(fault);
             case PARTITION -> partitionNode(fault, fault.peerNames(), fault.peerNames());
             case INBOUND_PARTITION -> partitionNode(fault, List.of(), fault.peerNames());
@@ -96,6 +107,17 @@ public final class FaultInjector {
         runConcurrently(fault.nodeNames().stream()
                 .map(name -> Executors.<Void>callable(() -> system.startNode(name), null))
                 .toList());
+    }
+
+    private void decommissionNode(Fault fault) {
+        ClusterClient client = system.getClient().withRetryTimeout(ADMIN_TIMEOUT);
+        try {
+            client.decommissionNode(fault.nodeNames().get(0), true);
+            Polling.sleepFor(fault.duration());
+        } catch (StartupException refusal) {
+            log.logEvent("Refused, because of another fault: " + refusal.getMessage());
+        }
+        client.decommissionNode(fault.nodeNames().get(0), false);
     }
 
     private void pauseNode(Fault fault) throws IOException {

@@ -6,6 +6,8 @@ import java.util.Locale;
 /** The kinds of fault. Each one except {@link #STORAGE_NODE_LOSS} ends after its duration. */
 public enum FaultType {
     KILL,
+    /** A worker gets SIGTERM, hands its tasks over and joins again. */
+    TERMINATION,
     PAUSE,
     PARTITION,
     /** The node receives nothing from its peers, but they receive its messages. */
@@ -21,6 +23,8 @@ public enum FaultType {
     QUORUM_LOSS,
     /** All nodes are killed. */
     CLUSTER_CRASH,
+    /** The shards of a storage node move to the others, and back after the duration. It needs a spare node. */
+    DECOMMISSION,
     /** A storage node and its disk never return. It needs a spare node. */
     STORAGE_NODE_LOSS;
 

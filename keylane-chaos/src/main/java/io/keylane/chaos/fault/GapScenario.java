@@ -42,6 +42,7 @@ public final class GapScenario implements Scenario {
             new Target(Role.COORDINATOR, FaultType.WIPE, 2000, false),
             new Target(Role.COORDINATOR, FaultType.REWIND, 2000, false),
             new Target(Role.WORKER, FaultType.KILL, 2000, true),
+            new Target(Role.WORKER, FaultType.TERMINATION, 2000, true),
             new Target(Role.WORKER, FaultType.PAUSE, 4000, true),
             new Target(Role.WORKER, FaultType.PARTITION, 4000, true));
 

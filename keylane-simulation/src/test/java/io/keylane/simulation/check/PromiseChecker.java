@@ -50,9 +50,11 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
 
     @Override
     public Message interceptMessage(String senderName, String receiverName, Message message) {
-        if (message instanceof StorageMessage.StageRequest request) {
+        if (message instanceof StorageMessage.StageRequest request
+                && hasJobId(request.client().jobId())) {
             staging.recordRequest(request);
-        } else if (message instanceof StorageMessage.StageResponse response) {
+        } else if (message instanceof StorageMessage.StageResponse response
+                && hasJobId(response.client().jobId())) {
             staging.recordResponse(senderName, response);
         }
         return message;
@@ -102,6 +104,10 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     /** Returns the latest committed revision of the job, or null before its creation. */
     public @Nullable JobRecord findJob() {
         return job;
+    }
+
+    public boolean hasJobId(int jobId) {
+        return job != null && job.jobId() == jobId;
     }
 
     public CheckpointId getCompleted() {

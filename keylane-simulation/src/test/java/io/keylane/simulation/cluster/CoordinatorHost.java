@@ -3,6 +3,7 @@ package io.keylane.simulation.cluster;
 import io.keylane.coordinator.Coordinator;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.leader.Leader;
+import io.keylane.engine.model.ProgramJob;
 import io.keylane.protocol.testing.SimulatedNode;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -29,14 +30,14 @@ public final class CoordinatorHost extends Host {
     }
 
     StatusResponse getStatus() {
-        return coordinator.getLeader().getStatus(null);
+        return coordinator.getLeader().getStatus(ProgramJob.NAME);
     }
 
     /** Makes {@code request} on the main loop, if this coordinator then leads a job. */
     <T> CompletableFuture<T> callLeader(Function<Leader, CompletableFuture<T>> request) {
         CompletableFuture<CompletableFuture<T>> response = new CompletableFuture<>();
         findNode().getMainLoop().execute(() -> {
-            if (coordinator.isLeader() && !coordinator.getState().getJobs().isEmpty()) {
+            if (coordinator.isLeader() && coordinator.getState().findJob(ProgramJob.NAME) != null) {
                 response.complete(request.apply(coordinator.getLeader()));
             }
         });

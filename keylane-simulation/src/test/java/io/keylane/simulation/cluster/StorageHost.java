@@ -99,7 +99,7 @@ public final class StorageHost extends Host {
 
     private void handleDiskCall(String methodName) {
         if (methodName.equals("syncFile") || methodName.equals("finishImport")) {
-            cluster.getChecker().getStaging().recordSync(getName());
+            cluster.getJobs().forEach(job -> job.getChecker().getStaging().recordSync(getName()));
         }
         if (writesUntilCrash > 0 && WRITE_METHOD_NAMES.contains(methodName) && --writesUntilCrash == 0) {
             if (random.nextBoolean()) {
@@ -119,7 +119,11 @@ public final class StorageHost extends Host {
             return;
         }
         CheckpointId checkpoint = store.getPosition(storeShard).checkpoint();
-        cluster.getChecker()
+        cluster.getJobs().stream()
+                .map(CheckedJob::getChecker)
+                .filter(checker -> checker.hasJobId(ShardReplica.getJobId(storeShard)))
+                .findFirst()
+                .orElseThrow()
                 .checkShard(getName(), ShardReplica.getIndex(storeShard), checkpoint, entries.toByteArray());
     }
 

@@ -6,12 +6,10 @@ import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.leader.Leader;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.testing.SimulatedLog;
-import io.keylane.engine.model.InputGenerator;
 import io.keylane.engine.model.InputLog;
 import io.keylane.engine.model.InputRecord;
 import io.keylane.engine.model.ProgramJob;
 import io.keylane.engine.model.PromiseViolation;
-import io.keylane.engine.model.SimulatedService;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
@@ -46,13 +44,13 @@ public final class TestCluster {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+    private static final int MAX_SECOND_BACKLOG_COUNT = 20;
+
     private final SimulatedCluster simulation;
     private final ClusterConfiguration configuration;
-    private final InputLog<InputRecord> input;
-    private final InputGenerator generator;
-    private final SimulatedDestination destination;
-    private final PromiseChecker checker;
-
+    private final CheckedJob mainJob;
+    private final List<CheckedJob> jobs = new ArrayList<>();
+    private final List<WorkerHost> secondJobWorkers = new ArrayList<>();
     private final SimulatedLog log;
     private final List<CoordinatorHost> coordinators;
     private final List<StorageHost> storageNodes = new ArrayList<>();
@@ -70,22 +68,15 @@ public final class TestCluster {
             SimulatedCluster simulation, ClusterConfiguration configuration, SimulatedDestination destination) {
         this.simulation = simulation;
         this.configuration = configuration;
-        this.input = new InputLog<>(configuration.partitionCount());
-        this.generator = new InputGenerator(input, simulation.createRandom());
-        this.destination = destination;
-        this.checker = new PromiseChecker(configuration.program(), input);
-
         List<String> coordinatorNames =
                 COORDINATOR_ENDPOINTS.stream().map(NodeEndpoint::name).toList();
         this.log = new SimulatedLog(simulation, coordinatorNames);
         this.coordinators = coordinatorNames.stream()
                 .map(name -> new CoordinatorHost(this, name))
                 .toList();
-        log.addCommitObserver(
-                command -> checker.checkRevision(log.getCommittedState().findJob(ProgramJob.NAME)));
-        destination.setReader(checker::checkVisibleOutputs);
         getNetwork().requireEndpoints();
-        getNetwork().addInterceptor(checker);
+        this.mainJob = new CheckedJob(this, ProgramJob.NAME, destination);
+        jobs.add(mainJob);
         if (LOG.isDebugEnabled()) {
             getNetwork().addInterceptor(this::logMessage);
         }
@@ -110,9 +101,23 @@ public final class TestCluster {
     }
 
     public WorkerHost addWorker() {
-        WorkerHost host = new WorkerHost(this, "worker-" + workers.size());
+        WorkerHost host = new WorkerHost(this, mainJob, "worker-" + workers.size());
         workers.add(host);
         return host;
+    }
+
+    /** Starts a second job on one worker, if there is none. The methods that name no job concern the first. */
+    public void startSecondJob() {
+        if (secondJobWorkers.isEmpty()) {
+            CheckedJob job = new CheckedJob(this, "second", new SimulatedDestination(simulation));
+            jobs.add(job);
+            secondJobWorkers.add(new WorkerHost(this, job, "second-worker"));
+            secondJobWorkers.get(0).start();
+        }
+    }
+
+    public List<CheckedJob> getJobs() {
+        return jobs;
     }
 
     /** Starts each host that is neither running nor retired. */
@@ -121,7 +126,11 @@ public final class TestCluster {
     }
 
     public void appendRecords(int recordCount) {
-        generator.appendRecords(recordCount);
+        mainJob.generator.appendRecords(recordCount);
+        jobs.stream()
+                .skip(1)
+                .filter(job -> job.input.countUnreadOffsets() < MAX_SECOND_BACKLOG_COUNT)
+                .forEach(job -> job.generator.appendRecords(recordCount));
     }
 
     /** Makes the next callback of any task throw an {@link Error}. */
@@ -144,29 +153,31 @@ public final class TestCluster {
     /** Pins the next checkpoint, and then starts to export it. */
     public CompletableFuture<StateExport> startExport() {
         String name = "export-" + exportCount++;
-        return callLeader(leader -> leader.pinCheckpoint(null))
-                .thenApply(pin -> new StateExport(simulation.startNode(name), pin, checker));
+        return callLeader(leader -> leader.pinCheckpoint(ProgramJob.NAME))
+                .thenApply(pin -> new StateExport(simulation.startNode(name), pin, getChecker()));
     }
 
     /** Runs until all output is visible and no transaction is open. */
     public void waitUntilCaughtUp() {
-        waitUntil(() -> checker.isCaughtUp() && !destination.hasOpenTransaction(), "all output is visible");
+        waitUntil(() -> jobs.stream().allMatch(CheckedJob::isCaughtUp), "all output is visible");
     }
 
     /** Runs until all output is visible, and each shard has three replicas that acknowledge new checkpoints. */
     public void waitUntilRecovered() {
         waitUntilCaughtUp();
-        StagingObserver staging = checker.getStaging();
-        CheckpointId highestStaged = staging.getHighestStaged();
-        waitUntil(
-                () -> staging.isFullyReplicatedAfter(
-                        highestStaged, getJobRecord().placement()),
-                "all replicas have recovered");
+        for (CheckedJob job : jobs) {
+            StagingObserver staging = job.getChecker().getStaging();
+            CheckpointId highestStaged = staging.getHighestStaged();
+            waitUntil(
+                    () -> staging.isFullyReplicatedAfter(
+                            highestStaged, job.getChecker().findJob().placement()),
+                    "all replicas of " + job.name + " have recovered");
+        }
     }
 
     /** Ends all partitions, and runs until the leader reports that the job has finished. */
     public void finishInput() {
-        IntStream.range(0, input.getPartitionCount()).forEach(input::endPartition);
+        IntStream.range(0, getInput().getPartitionCount()).forEach(getInput()::endPartition);
         waitUntil(
                 () -> findLeader()
                         .filter(leader -> leader.getStatus().jobState() == JobState.FINISHED)
@@ -175,9 +186,9 @@ public final class TestCluster {
     }
 
     public void checkMemory() {
-        if (checker.findJob() != null) {
+        if (getChecker().findJob() != null) {
             MemoryChecker.checkReadAhead(
-                    input,
+                    mainJob.input,
                     getJobRecord().recoveryPoint().positions(),
                     configuration.worker(),
                     workers.size(),
@@ -190,15 +201,20 @@ public final class TestCluster {
         long progress = -1;
         long progressNanos = 0;
         while (!condition.getAsBoolean()) {
-            if (checker.getProgressCount() != progress) {
-                progress = checker.getProgressCount();
+            long progressCount = jobs.stream()
+                    .mapToLong(job -> job.getChecker().getProgressCount())
+                    .sum();
+            if (progressCount != progress) {
+                progress = progressCount;
                 progressNanos = simulation.getNanos();
             } else if (simulation.getNanos() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
                 throw new PromiseViolation(
                         P5,
                         "No progress while waiting until %s: %s%n  %s",
                         description,
-                        checker.describeProgress(),
+                        jobs.stream()
+                                .map(job -> job.getChecker().describeProgress())
+                                .toList(),
                         findLeader().map(CoordinatorHost::getStatus).orElse(null));
             }
             simulation.runFor(POLL_INTERVAL);
@@ -207,11 +223,11 @@ public final class TestCluster {
 
     /** Returns the latest committed revision of the job, which must exist. */
     public JobRecord getJobRecord() {
-        return Objects.requireNonNull(checker.findJob());
+        return Objects.requireNonNull(getChecker().findJob());
     }
 
     public List<Host> getHosts() {
-        return Stream.of(coordinators, storageNodes, workers)
+        return Stream.of(coordinators, storageNodes, workers, secondJobWorkers)
                 .<Host>flatMap(List::stream)
                 .filter(host -> !host.isRetired())
                 .toList();
@@ -242,28 +258,19 @@ public final class TestCluster {
     }
 
     public InputLog<InputRecord> getInput() {
-        return input;
+        return mainJob.input;
     }
 
     public SimulatedDestination getDestination() {
-        return destination;
+        return mainJob.destination;
     }
 
     public PromiseChecker getChecker() {
-        return checker;
+        return mainJob.getChecker();
     }
 
     public SimulatedLog getLog() {
         return log;
-    }
-
-    ProgramJob createJob(BooleanSupplier isWarmingUp) {
-        return new ProgramJob(
-                configuration.program(),
-                input.createView(isWarmingUp),
-                destination,
-                this::failIfRequested,
-                new SimulatedService(simulation));
     }
 
     private Message logMessage(String senderName, String receiverName, Message message) {
@@ -271,7 +278,7 @@ public final class TestCluster {
         return message;
     }
 
-    private void failIfRequested() {
+    void failIfRequested() {
         if (failsNextCallback) {
             failsNextCallback = false;
             throw new InternalError(PromiseChecker.INJECTED_FAULT_MARKER);

@@ -16,10 +16,12 @@ public final class WorkerHost extends Host {
     private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
     private final TestCluster cluster;
+    private final CheckedJob job;
     private @Nullable Worker worker;
 
-    WorkerHost(TestCluster cluster, String name) {
+    WorkerHost(TestCluster cluster, CheckedJob job, String name) {
         super(cluster.getSimulation(), name);
+        this.job = job;
         this.cluster = cluster;
         addLoopDelay("output", cluster.getConfiguration().maxPublishDelay());
     }
@@ -31,9 +33,10 @@ public final class WorkerHost extends Host {
                 node,
                 TestCluster.COORDINATOR_ENDPOINTS,
                 PreparedJob.prepareJob(
-                        cluster.createJob(() -> worker.getPhase() == WorkerPhase.COLD),
-                        List.of(),
-                        configuration.tasksPerWorker()),
+                                job.createProgram(() -> worker.getPhase() == WorkerPhase.COLD),
+                                List.of(),
+                                configuration.tasksPerWorker())
+                        .withName(job.name),
                 configuration.worker(),
                 new CompositeMeterRegistry(),
                 this::handleRefusal);

@@ -1,15 +1,16 @@
 package io.keylane.simulation.fault;
 
-import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
-import io.keylane.simulation.check.StagingObserver;
+import io.keylane.simulation.check.PromiseChecker;
+import io.keylane.simulation.cluster.CheckedJob;
 import io.keylane.simulation.cluster.StorageHost;
 import io.keylane.simulation.cluster.TestCluster;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The faults that destroy acknowledged data. A segment may be on only two replicas, so one loss must have been repaired
@@ -18,14 +19,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class DataLoss {
     private final TestCluster cluster;
-    private final StagingObserver staging;
+
     private final Map<String, SimulatedDisk> oldDisks = new HashMap<>();
-    private @Nullable CheckpointId highestStagedAtLoss;
+    private final Map<PromiseChecker, CheckpointId> highestStagedAtLoss = new LinkedHashMap<>();
     private boolean hasLatentCorruption;
 
     DataLoss(TestCluster cluster) {
         this.cluster = cluster;
-        this.staging = cluster.getChecker().getStaging();
     }
 
     Runnable wipeDisk(StorageHost host) {
@@ -79,14 +79,16 @@ final class DataLoss {
     }
 
     private boolean beginLoss() {
-        JobRecord job = cluster.getChecker().findJob();
-        if (job == null
-                || hasLatentCorruption
-                || (highestStagedAtLoss != null
-                        && !staging.isFullyReplicatedAfter(highestStagedAtLoss, job.placement()))) {
+        boolean isRepaired = highestStagedAtLoss.entrySet().stream().allMatch(loss -> loss.getKey()
+                .getStaging()
+                .isFullyReplicatedAfter(loss.getValue(), loss.getKey().findJob().placement()));
+        List<PromiseChecker> checkers =
+                cluster.getJobs().stream().map(CheckedJob::getChecker).toList();
+        if (hasLatentCorruption || !isRepaired || checkers.stream().anyMatch(checker -> checker.findJob() == null)) {
             return false;
         }
-        highestStagedAtLoss = staging.getHighestStaged();
+        checkers.forEach(
+                checker -> highestStagedAtLoss.put(checker, checker.getStaging().getHighestStaged()));
         return true;
     }
 }

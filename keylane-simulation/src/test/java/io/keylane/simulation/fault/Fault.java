@@ -29,6 +29,7 @@ public enum Fault {
     DESTINATION_OUTAGE,
     AMBIGUOUS_COMMIT,
     CALLBACK_ERROR,
+    SECOND_JOB,
     EXPORT,
     STOP
 }

@@ -5,6 +5,7 @@ import static io.keylane.engine.model.Choices.chooseOne;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.testing.SimulatedLog;
+import io.keylane.engine.model.ProgramJob;
 import io.keylane.protocol.testing.NetworkConditions;
 import io.keylane.protocol.testing.SimulatedNetwork;
 import io.keylane.simulation.cluster.Host;
@@ -140,9 +141,11 @@ public final class FaultInjector {
                 runOnce(() -> cluster.getDestination()
                         .setNextOutcome(chooseOne(random, Outcome.REPLY_LOST, Outcome.DELAYED, Outcome.ABANDONED)));
             case CALLBACK_ERROR -> runOnce(cluster::failNextCallback);
+            case SECOND_JOB -> runOnce(cluster::startSecondJob);
             case EXPORT -> exportState();
             case STOP ->
-                runOnce(() -> cluster.callLeader(leader -> leader.stopJob(null)).isDone());
+                runOnce(() -> cluster.callLeader(leader -> leader.stopJob(ProgramJob.NAME))
+                        .isDone());
         };
     }
 

@@ -1,6 +1,6 @@
 package io.keylane.simulation.fault;
 
-import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.ClusterState;
 import io.keylane.protocol.Placement;
 import io.keylane.simulation.cluster.StorageHost;
 import io.keylane.simulation.cluster.TestCluster;
@@ -41,20 +41,20 @@ final class StorageResizing {
     }
 
     private void retireIfEmpty() {
-        JobRecord job = cluster.getChecker().findJob();
-        if (candidate == null
-                || candidate.isRetired()
-                || job == null
-                || !cluster.getLog().getCommittedState().getStorageMembership().isDecommissioned(candidate.getName())) {
-            return;
-        }
-        Placement placement = job.placement();
-        if (Arrays.stream(placement.replicas())
-                .noneMatch(node -> placement.nodes().get(node).name().equals(candidate.getName()))) {
+        ClusterState state = cluster.getLog().getCommittedState();
+        if (candidate != null
+                && !candidate.isRetired()
+                && state.getStorageMembership().isDecommissioned(candidate.getName())
+                && state.getJobs().stream().noneMatch(job -> holdsReplica(candidate, job.placement()))) {
             candidate.retire();
             if (cluster.getStorageNodes().size() < Placement.REPLICA_COUNT) {
                 addNode();
             }
         }
+    }
+
+    private static boolean holdsReplica(StorageHost host, Placement placement) {
+        return Arrays.stream(placement.replicas())
+                .anyMatch(node -> placement.nodes().get(node).name().equals(host.getName()));
     }
 }

@@ -1,0 +1,57 @@
+package io.keylane.simulation.cluster;
+
+import io.keylane.engine.model.InputGenerator;
+import io.keylane.engine.model.InputLog;
+import io.keylane.engine.model.InputRecord;
+import io.keylane.engine.model.ProgramJob;
+import io.keylane.engine.model.SimulatedService;
+import io.keylane.simulation.check.PromiseChecker;
+import java.util.function.BooleanSupplier;
+
+/** One job of a cluster, with its own source, destination and {@link PromiseChecker}. */
+public final class CheckedJob {
+    final String name;
+    final InputLog<InputRecord> input;
+    final InputGenerator generator;
+    final SimulatedDestination destination;
+    private final PromiseChecker checker;
+    private final TestCluster cluster;
+
+    CheckedJob(TestCluster cluster, String name, SimulatedDestination destination) {
+        this.cluster = cluster;
+        this.name = name;
+        this.input = new InputLog<>(cluster.getConfiguration().partitionCount());
+        this.generator = new InputGenerator(input, cluster.getSimulation().createRandom());
+        this.destination = destination;
+        this.checker = new PromiseChecker(cluster.getConfiguration().program(), input);
+        cluster.getLog().addCommitObserver(command -> {
+            if (command.jobName().equals(name)) {
+                checker.checkRevision(cluster.getLog().getCommittedState().findJob(name));
+            }
+        });
+        destination.setReader(checker::checkVisibleOutputs);
+        cluster.getNetwork().addInterceptor(checker);
+    }
+
+    public PromiseChecker getChecker() {
+        return checker;
+    }
+
+    public SimulatedDestination getDestination() {
+        return destination;
+    }
+
+    boolean isCaughtUp() {
+        return checker.isCaughtUp() && !destination.hasOpenTransaction();
+    }
+
+    /** Returns the job for one worker process. */
+    ProgramJob createProgram(BooleanSupplier isWarmingUp) {
+        return new ProgramJob(
+                cluster.getConfiguration().program(),
+                input.createView(isWarmingUp),
+                destination,
+                cluster::failIfRequested,
+                new SimulatedService(cluster.getSimulation()));
+    }
+}
