@@ -23,6 +23,9 @@ final class StateLoader {
     /** Limits the first reads of an attempt, before the size of values is known. */
     private static final int INITIAL_CELL_BYTES = 16 << 10;
 
+    /** The heap size of a read with its key. */
+    private static final int READ_OVERHEAD_BYTES = 96;
+
     private static final int CELL_AVERAGE_WEIGHT = 128;
     private static final int BATCH_SIZE = 128;
 
@@ -107,8 +110,8 @@ final class StateLoader {
 
     void completeFetch(StateRead<?> read) {
         outstandingFetchCount--;
-        fetchedBytes += read.cellLength;
-        scaledAverageCellBytes += read.cellLength - scaledAverageCellBytes / CELL_AVERAGE_WEIGHT;
+        fetchedBytes += READ_OVERHEAD_BYTES + read.cellLength;
+        scaledAverageCellBytes += READ_OVERHEAD_BYTES + read.cellLength - scaledAverageCellBytes / CELL_AVERAGE_WEIGHT;
         if (!read.isAwaited) {
             onUnawaitedCell.run();
         } else {
@@ -141,7 +144,7 @@ final class StateLoader {
     void releaseReads(Invocation invocation) {
         for (StateRead<?> read = invocation.lastRead; read != null; read = read.previousRead) {
             if (read.status == StateRead.Status.FETCHED) {
-                fetchedBytes -= read.cellLength;
+                fetchedBytes -= READ_OVERHEAD_BYTES + read.cellLength;
                 cache.addCleanEntry(
                         read.hash,
                         read.getShard(),
@@ -174,7 +177,7 @@ final class StateLoader {
         return runningInvocation == invocation;
     }
 
-    /** Returns the size of the fetched cells, with an estimate for those that are outstanding. */
+    /** Returns the size of the fetched reads and their cells, with an estimate for those that are outstanding. */
     long getFetchBytes() {
         return fetchedBytes
                 + (outstandingFetchCount + requestedReads.size()) * (scaledAverageCellBytes / CELL_AVERAGE_WEIGHT);

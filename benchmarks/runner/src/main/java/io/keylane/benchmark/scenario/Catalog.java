@@ -1,6 +1,7 @@
 package io.keylane.benchmark.scenario;
 
 import io.keylane.benchmark.job.DependentReadsJob;
+import io.keylane.benchmark.job.WideReadsJob;
 import io.keylane.benchmark.report.Metric;
 import io.keylane.node.StartupException;
 import java.util.ArrayList;
@@ -124,8 +125,16 @@ public final class Catalog {
     private void addStallCases() {
         for (String latency : List.of("remote", "fixed:50ms")) {
             String name = "in-flight/" + latency.replace(':', '-');
-            addUniformCase(name, latency).setTarget("10,000 reads in flight, checkpoint p99 <= 300 ms");
-            addUniformCase(name + "-1s", latency).addArguments("--set", "checkpoint.interval=1s");
+            Case shortInterval = addUniformCase(name, latency)
+                    .setTarget("10,000 reads in flight, checkpoint and watermark p99 <= 300 ms");
+            Case longInterval = addUniformCase(name + "-1s", latency).addArguments("--set", "checkpoint.interval=1s");
+            if (latency.equals("remote")) {
+                for (Case wideCase : List.of(shortInterval, longInterval)) {
+                    wideCase.setJob(WideReadsJob.NAME)
+                            .setProperty("cards", 2_000_000)
+                            .setProperty("events", 5_000_000);
+                }
+            }
             addRatio(name, name + "-1s", Metric.EVENTS_PER_SECOND, ">= 0.9");
         }
         addUniformCase("in-flight/timers", "fixed:50ms").setRate(HEADLINE_RATE).measureTimers();
@@ -142,13 +151,12 @@ public final class Catalog {
                 .setTarget("bounded memory, p99 <= 1 s while 5 million timers fire");
     }
 
-    /** Uniformly distributed cards miss the cache most often. New processes start their peak gauges at zero. */
+    /** Uniformly distributed cards miss the cache most often.  */
     private Case addUniformCase(String name, String latency) {
         return addCase(name)
                 .setWorkload("no-hot-key")
                 .setProperty("card_zipf_exponent", 0)
-                .addArguments("--latency", latency)
-                .restartAfterPreload();
+                .addArguments("--latency", latency);
     }
 
     private void addFaultCases(long rate) {

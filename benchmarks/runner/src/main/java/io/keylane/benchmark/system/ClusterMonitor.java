@@ -37,6 +37,7 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
     private final Map<Metric, Double> peaks = new EnumMap<>(Metric.class);
     private final Map<String, Double> initialPeakGauges = new HashMap<>();
     private final List<CheckpointSummary> checkpoints = new ArrayList<>();
+    private final List<Double> inFlightCounts = new ArrayList<>();
     private final int initialAttempt;
     private @Nullable String lastCheckpointId;
 
@@ -50,6 +51,7 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
         sampleNodes();
         counters.clearIncreases();
         peaks.clear();
+        inFlightCounts.clear();
     }
 
     @Override
@@ -77,6 +79,11 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
                         Metric.DISK_WRITE_BYTES_PER_EVENT,
                         "write_bytes")
                 .forEach((metric, name) -> figures.put(metric, counters.getIncrease(name) / eventCount));
+        inFlightCounts.stream()
+                .sorted()
+                .skip(inFlightCounts.size() / 2)
+                .findFirst()
+                .ifPresent(median -> figures.put(Metric.MEDIAN_READS_IN_FLIGHT, median));
         List<Double> durations = checkpoints.stream()
                 .filter(checkpoint -> checkpoint.outcome() == CheckpointSummary.Outcome.COMPLETED)
                 .map(checkpoint -> (double) checkpoint.durationMillis())
@@ -90,6 +97,8 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
     }
 
     private void sampleNodes() throws IOException {
+        // A task's percentile covers the preceding minutes, so only the last sample counts.
+        peaks.remove(Metric.WATERMARK_P99_MS);
         for (LocalNode node : cluster.readManifest().findLiveNodes()) {
             if (node.role() == Role.WORKER) {
                 sampleWorker(node);
@@ -115,7 +124,15 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
 
     private void addSample(String name, String seriesId, double value) {
         switch (name) {
-            case "keylane_task_reads_in_flight" -> peaks.merge(Metric.PEAK_READS_IN_FLIGHT, value, Math::max);
+            case "keylane_task_reads_in_flight" -> {
+                peaks.merge(Metric.PEAK_READS_IN_FLIGHT, value, Math::max);
+                inFlightCounts.add(value);
+            }
+            case "keylane_task_watermark_latency_seconds" -> {
+                if (seriesId.contains("quantile=\"0.99\"")) {
+                    peaks.merge(Metric.WATERMARK_P99_MS, value * 1000, Math::max);
+                }
+            }
             case "keylane_task_reads_in_flight_max" -> {
                 // The gauge counts only once its value cannot stem from the preload.
                 double initialValue = initialPeakGauges.computeIfAbsent(seriesId, id -> value);

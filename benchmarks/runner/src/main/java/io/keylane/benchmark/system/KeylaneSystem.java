@@ -1,6 +1,7 @@
 package io.keylane.benchmark.system;
 
 import io.keylane.benchmark.job.DependentReadsJob;
+import io.keylane.benchmark.job.WideReadsJob;
 import io.keylane.benchmark.process.ChildProcess;
 import io.keylane.benchmark.process.DiskUsage;
 import io.keylane.benchmark.process.MemoryCgroup;
@@ -162,7 +163,7 @@ public final class KeylaneSystem implements MeasuredSystem {
 
     private ChildProcess launchCluster(List<String> caseArguments) {
         List<String> arguments = new ArrayList<>(List.of("--job=" + jobName, "--base-port=" + deployment.basePort()));
-        if (jobName.equals(DependentReadsJob.NAME)) {
+        if (jobName.equals(DependentReadsJob.NAME) || jobName.equals(WideReadsJob.NAME)) {
             arguments.add("--class-path=" + System.getProperty("keylane.benchmark-classes"));
         }
         arguments.addAll(caseArguments);
