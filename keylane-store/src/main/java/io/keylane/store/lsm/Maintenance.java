@@ -1,9 +1,10 @@
 package io.keylane.store.lsm;
 
-import io.keylane.store.run.RunGroup;
+import io.keylane.store.run.Run;
 import io.keylane.store.run.RunStatistics;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** The periodic work that no write triggers: expiry in shards that get few writes, filter memory, and the file's end. */
@@ -21,9 +22,7 @@ final class Maintenance {
     }
 
     void runNextRound() {
-        context.runs()
-                .balanceFilters(
-                        lock::isStopped, () -> context.shards().listShards().forEach(this::refreshFilters));
+        context.runs().balanceFilters(lock::isStopped, this::refreshViews);
         context.runs()
                 .interleaveFilters(context.shards().listShards().stream()
                         .flatMap(shard -> Arrays.stream(shard.view.runGroups()))
@@ -33,11 +32,15 @@ final class Maintenance {
         lock.waitUntil(() -> false, INTERVAL_NANOS);
     }
 
-    private void refreshFilters(Shard shard) {
-        ShardView view = shard.view;
-        if (!RunGroup.hasCurrentFilters(view.runGroups(), view.runs())) {
+    private void refreshViews(Set<Run> changedRuns) {
+        if (changedRuns.isEmpty()) {
+            return;
+        }
+        for (Shard shard : context.shards().listShards()) {
             try (var unused = lock.acquire()) {
-                shard.view = new ShardView(shard.view.memtables(), shard.view.runs());
+                if (Arrays.stream(shard.view.runs()).anyMatch(changedRuns::contains)) {
+                    shard.view = new ShardView(shard.view.memtables(), shard.view.runs());
+                }
             }
         }
     }

@@ -9,7 +9,11 @@ import io.keylane.store.run.RunLayout;
  */
 record MemoryBudget(long totalBytes) {
     private static final long MIN_TOTAL_BYTES = 64 << 10;
-    private static final int MIN_BLOCK_BYTES = 512;
+    private static final int MIN_BLOCK_BYTES = 1 << 10;
+
+    /** Up to this size, a block costs the device no more than a smaller one. */
+    private static final int PAGE_BLOCK_BYTES = 4 << 10;
+
     private static final int MAX_BLOCK_BYTES = 16 << 10;
     private static final int INDEX_BYTES_PER_BLOCK = 20;
 
@@ -25,6 +29,11 @@ record MemoryBudget(long totalBytes) {
 
     long getMaxFilterBytes() {
         return totalBytes / 2;
+    }
+
+    /** Returns the limit for filters that save few reads now, but would after the failure of another replica. */
+    long getMaxIdleFilterBytes() {
+        return totalBytes / 4;
     }
 
     long getMaxIndexBytes() {
@@ -57,7 +66,9 @@ record MemoryBudget(long totalBytes) {
     }
 
     RunLayout planLayout(long storeDataBytes) {
-        double blockBytes = RESIDENT_INDEX_FRACTION * storeDataBytes * INDEX_BYTES_PER_BLOCK / getMaxIndexBytes();
+        double requiredBytes = RESIDENT_INDEX_FRACTION * storeDataBytes * INDEX_BYTES_PER_BLOCK / getMaxIndexBytes();
+        // While larger blocks cost little, two thirds of the indexes' memory are left to memtables.
+        double blockBytes = Math.max(requiredBytes, Math.min(PAGE_BLOCK_BYTES, 3 * requiredBytes));
         return new RunLayout(
                 (int) Math.max(MIN_BLOCK_BYTES, Math.min(MAX_BLOCK_BYTES, blockBytes)), getMaxNewFilterBytes());
     }

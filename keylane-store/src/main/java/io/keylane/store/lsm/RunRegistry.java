@@ -6,8 +6,10 @@ import io.keylane.store.run.Run;
 import io.keylane.store.run.RunGroup;
 import io.keylane.store.run.RunLayout;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * All runs that are still referenced, and the memory of their metadata. A run is referenced by its shard until a
@@ -26,7 +28,7 @@ final class RunRegistry {
         this.budget = budget;
         this.indexes = indexes;
         this.readEpochs = readEpochs;
-        filters = new FilterCache(budget.getMaxFilterBytes());
+        filters = new FilterCache(budget.getMaxFilterBytes(), budget.getMaxIdleFilterBytes());
     }
 
     void registerRun(Run run) {
@@ -86,7 +88,7 @@ final class RunRegistry {
     }
 
     /** See {@link FilterCache#balanceFilters}. */
-    void balanceFilters(BooleanSupplier isCancelled, Runnable onChange) {
+    void balanceFilters(BooleanSupplier isCancelled, Consumer<Set<Run>> onChange) {
         filters.balanceFilters(isCancelled, onChange);
     }
 }

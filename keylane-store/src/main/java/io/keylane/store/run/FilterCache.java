@@ -3,11 +3,14 @@ package io.keylane.store.run;
 import io.keylane.store.StoreException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +29,7 @@ public final class FilterCache {
     private static final int MAX_AVERAGED_ROUND_COUNT = 32;
 
     /** Orders the filters that nothing queries by size. */
-    private static final float MIN_QUERY_COUNT = 1e-3f;
+    private static final float MIN_QUERY_COUNT = 1e-6f;
 
     /** A loaded level counts this much more, so that noise in the samples does not reload filters. */
     private static final float RESIDENT_PREFERENCE = 2;
@@ -36,17 +39,26 @@ public final class FilterCache {
 
     private static final int RANK_COUNT = 1 << (Integer.SIZE - 1 - RANK_SHIFT);
 
+    /**
+     * Below one saved read per second and 16 KiB, memtables make better use of the memory. Counts are samples, and a
+     * round takes a second.
+     */
+    private static final int MIN_BUSY_RANK = toRank(1f / (16 << 10) / RunGroup.QUERY_SAMPLING_INTERVAL);
+
     /** A later round loads the rest, with newer statistics. */
     private static final long MAX_ROUND_READ_BYTES = 256 << 20;
 
     private record Load(Run run, Section section, int wordCount, int rank) {}
 
     private final long maxBytes;
+    private final long maxIdleBytes;
     private final Set<Run> runs = new LinkedHashSet<>();
     private final AtomicLong residentBytes = new AtomicLong();
     private long completeBytes;
 
-    public FilterCache(long maxBytes) {
+    /** Filters that save few reads get memory only up to a total of {@code maxIdleBytes}. */
+    public FilterCache(long maxBytes, long maxIdleBytes) {
+        this.maxIdleBytes = maxIdleBytes;
         this.maxBytes = maxBytes;
     }
 
@@ -54,9 +66,9 @@ public final class FilterCache {
         return residentBytes.get();
     }
 
-    /** Returns the part of the budget that would remain if all filters were whole. */
-    public synchronized long getSpareBytes() {
-        return Math.max(0, maxBytes - maxBytes / 16 - completeBytes);
+    /** Returns the memory that filters are unlikely to need soon. */
+    public long getSpareBytes() {
+        return Math.max(0, maxBytes - maxBytes / 4 - residentBytes.get());
     }
 
     public synchronized int getRunCount() {
@@ -68,8 +80,8 @@ public final class FilterCache {
         runs.add(run);
         for (Section section : run.sections) {
             completeBytes += getLevelBytes(section, MAX_LEVEL);
-            long[] filter = section.filter;
-            section.filter = BloomFilter.MATCH_ALL;
+            long[] filter = section.getFilter();
+            section.setFilter(BloomFilter.MATCH_ALL);
             replaceFilter(section, filter);
         }
     }
@@ -87,7 +99,7 @@ public final class FilterCache {
         int wordCount = filter == BloomFilter.MATCH_ALL ? 0 : filter.length;
         long addedBytes = (long) Long.BYTES * (wordCount - section.getResidentWordCount());
         if (residentBytes.get() + addedBytes <= maxBytes) {
-            section.filter = filter;
+            section.setFilter(filter);
             residentBytes.addAndGet(addedBytes);
         }
     }
@@ -95,13 +107,11 @@ public final class FilterCache {
     /**
      * Runs one round of balancing. One thread calls this, at regular intervals.
      *
-     * @param onChange runs after filters may have been shrunk, and again after others have been loaded
+     * @param onChange receives the runs whose filters have shrunk, and later those whose filters have been loaded
      */
-    public void balanceFilters(BooleanSupplier isCancelled, Runnable onChange) {
+    public void balanceFilters(BooleanSupplier isCancelled, Consumer<Set<Run>> onChange) {
         List<Load> loads = new ArrayList<>();
-        if (shrinkFilters(loads)) {
-            onChange.run();
-        }
+        onChange.accept(shrinkFilters(loads));
         loads.sort(Comparator.comparingInt(Load::rank).reversed());
         long readBytes = 0;
         for (Load load : loads) {
@@ -115,39 +125,44 @@ public final class FilterCache {
                 handleUnreadableFilter(load, e);
             }
         }
-        if (!loads.isEmpty()) {
-            onChange.run();
-        }
+        onChange.accept(loads.stream().map(Load::run).collect(Collectors.toSet()));
     }
 
-    /** Shrinks the filters above their planned level, and lists those below it. Returns whether any has shrunk. */
-    private synchronized boolean shrinkFilters(List<Load> loads) {
-        // The remainder is for new runs, until the next round.
-        long plannedBytes = maxBytes - maxBytes / 16;
-        if (residentBytes.get() == completeBytes && completeBytes <= plannedBytes) {
-            return false;
+    /** Shrinks the filters above their planned level and returns their runs. Lists those below it in {@code loads}. */
+    private synchronized Set<Run> shrinkFilters(List<Load> loads) {
+        Set<Run> shrunkRuns = new HashSet<>();
+        if (residentBytes.get() == completeBytes && completeBytes <= maxIdleBytes) {
+            return shrunkRuns;
         }
         long[] bytesByRank = sumBytesByRank();
+        long plannedBytes = 0;
         int lowestRank = RANK_COUNT - 1;
-        for (; lowestRank > 0 && bytesByRank[lowestRank] <= plannedBytes; lowestRank--) {
-            plannedBytes -= bytesByRank[lowestRank];
+        for (; lowestRank > 0 && plannedBytes + bytesByRank[lowestRank] <= getLimitBytes(lowestRank); lowestRank--) {
+            plannedBytes += bytesByRank[lowestRank];
         }
-        long previousBytes = residentBytes.get();
+        long availableBytes = Math.max(0, getLimitBytes(lowestRank) - plannedBytes);
         for (Run run : runs) {
             for (Section section : run.sections) {
                 int level = 0;
                 for (; level < MAX_LEVEL && getRank(section, level) >= lowestRank; level++) {
                     // The lowest rank fits only in part.
                     long stepBytes = getRank(section, level) == lowestRank ? getStepBytes(section, level) : 0;
-                    if (stepBytes > plannedBytes) {
+                    if (stepBytes > availableBytes) {
                         break;
                     }
-                    plannedBytes -= stepBytes;
+                    availableBytes -= stepBytes;
                 }
-                moveToLevel(run, section, level, loads);
+                if (moveToLevel(run, section, level, loads)) {
+                    shrunkRuns.add(run);
+                }
             }
         }
-        return residentBytes.get() < previousBytes;
+        return shrunkRuns;
+    }
+
+    /** Returns how far the steps of {@code rank} may fill the memory. A remainder is for new runs, until the next round. */
+    private long getLimitBytes(int rank) {
+        return rank < MIN_BUSY_RANK ? maxIdleBytes : maxBytes - maxBytes / 16;
     }
 
     /** Also moves the counts of the last round into the averages. */
@@ -167,14 +182,19 @@ public final class FilterCache {
         return bytesByRank;
     }
 
-    private void moveToLevel(Run run, Section section, int level, List<Load> loads) {
+    /** Returns whether the filter has shrunk. */
+    private boolean moveToLevel(Run run, Section section, int level, List<Load> loads) {
         int wordCount = getLevelBytes(section, level) / Long.BYTES;
         if (wordCount < section.getResidentWordCount()) {
             replaceFilter(
-                    section, level == 0 ? BloomFilter.MATCH_ALL : BloomFilter.foldFilter(section.filter, wordCount));
-        } else if (wordCount > section.getResidentWordCount() && !section.isFilterUnreadable) {
+                    section,
+                    level == 0 ? BloomFilter.MATCH_ALL : BloomFilter.foldFilter(section.getFilter(), wordCount));
+            return true;
+        }
+        if (wordCount > section.getResidentWordCount() && !section.isFilterUnreadable) {
             loads.add(new Load(run, section, wordCount, getRank(section, 0)));
         }
+        return false;
     }
 
     /** Ranks the step from {@code level} to the next by the reads that it saves per byte. Higher steps rank lower. */
@@ -184,6 +204,10 @@ public final class FilterCache {
                 * (FALSE_POSITIVE_RATES[level] - FALSE_POSITIVE_RATES[level + 1])
                 * (isResident ? RESIDENT_PREFERENCE : 1)
                 / getStepBytes(section, level);
+        return toRank(benefit);
+    }
+
+    private static int toRank(float benefit) {
         return Float.floatToRawIntBits(benefit) >>> RANK_SHIFT;
     }
 
@@ -192,7 +216,7 @@ public final class FilterCache {
     }
 
     private static int getLevelBytes(Section section, int level) {
-        return level == 0 ? 0 : (section.layout.wordCount() * Long.BYTES) >> (MAX_LEVEL - level);
+        return level == 0 ? 0 : (section.wholeWordCount * Long.BYTES) >> (MAX_LEVEL - level);
     }
 
     private synchronized void installFilter(Load load, long[] filter) {

@@ -82,7 +82,7 @@ public final class Run {
         if ((hash & MERGE_QUERY_SAMPLING_MASK) == 0) {
             section.absentQueryCount++;
         }
-        return BloomFilter.mayContainHash(section.filter, hash);
+        return BloomFilter.mayContainHash(section.getFilter(), hash);
     }
 
     /** Requires a hash that is in the {@link KeySample}. */

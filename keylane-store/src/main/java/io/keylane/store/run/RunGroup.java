@@ -39,7 +39,7 @@ public final class RunGroup extends InterleavedFilters {
         for (int age = 0; age < runs.length; age++) {
             List<Section> sections = runs[age].getSections(keyClass);
             int table = sections.get(0).layout.firstTable();
-            filters[age] = sections.size() == 1 ? sections.get(0).filter : BloomFilter.MATCH_ALL;
+            filters[age] = sections.size() == 1 ? sections.get(0).getFilter() : BloomFilter.MATCH_ALL;
             onlyTables[age] =
                     table == sections.get(sections.size() - 1).layout.lastTable() ? runs[age].tables[table] : null;
         }
@@ -66,13 +66,6 @@ public final class RunGroup extends InterleavedFilters {
     /** Selects the key's group from the result of {@link #createGroups}. */
     public static RunGroup selectGroup(RunGroup[] groups, byte[] key, int offset, int length) {
         return groups[Section.getKeyClass(key, offset, length)];
-    }
-
-    /** Returns whether {@code groups}, which were created from {@code runs}, have the filters that are in memory now. */
-    public static boolean hasCurrentFilters(RunGroup[] groups, Run[] runs) {
-        RunGroup[] currentGroups = createGroups(runs);
-        return IntStream.range(0, groups.length)
-                .allMatch(index -> Arrays.equals(groups[index].filters, currentGroups[index].filters));
     }
 
     /** Interleaves the filters of a group that is often read, within {@code maxBytes}. Only one thread calls this. */

@@ -82,7 +82,7 @@ public final class RunLookups {
 
     private static boolean querySection(LookupGroup keys, Run run, int key) {
         Section section = run.findSection(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]);
-        return BloomFilter.mayContainHash(Objects.requireNonNull(section).filter, keys.hashes[key]);
+        return BloomFilter.mayContainHash(Objects.requireNonNull(section).getFilter(), keys.hashes[key]);
     }
 
     /** The array is new, because storing a reference into an old array costs the garbage collector more. */

@@ -50,8 +50,11 @@ final class Section {
     private final long filterAddress;
     private final int salt;
 
-    /** Once the run is registered, only the {@link FilterCache} changes this. */
-    volatile long[] filter = BloomFilter.MATCH_ALL;
+    /** Balancing visits every section, and these copies save it two cache misses for each. */
+    final int wholeWordCount;
+
+    private int residentWordCount;
+    private volatile long[] filter = BloomFilter.MATCH_ALL;
 
     /** A sample of the queries for absent keys since the last balancing. A hint, so races are harmless. */
     int absentQueryCount;
@@ -64,6 +67,7 @@ final class Section {
 
     Section(Layout layout, long filterAddress, int salt) {
         this.layout = layout;
+        wholeWordCount = layout.wordCount();
         this.filterAddress = filterAddress;
         this.salt = salt;
     }
@@ -76,9 +80,18 @@ final class Section {
         return ~Table.computeSalt(runSalt, sectionNumber);
     }
 
+    long[] getFilter() {
+        return filter;
+    }
+
+    /** Once the run is registered, only the {@link FilterCache} calls this. */
+    void setFilter(long[] words) {
+        residentWordCount = words == BloomFilter.MATCH_ALL ? 0 : words.length;
+        filter = words;
+    }
+
     int getResidentWordCount() {
-        long[] words = filter;
-        return words == BloomFilter.MATCH_ALL ? 0 : words.length;
+        return residentWordCount;
     }
 
     long[] readFilter(DataFile file) {

@@ -95,7 +95,7 @@ final class SectionWriter {
 
     void transferFilters(Run run) {
         for (int number = 0; number < filters.size(); number++) {
-            run.sections[number].filter = filters.get(number);
+            run.sections[number].setFilter(filters.get(number));
         }
     }
 

@@ -44,7 +44,8 @@ final class FileMapping implements AutoCloseable {
     ByteBuffer getView(long address) throws IOException {
         int number = (int) (address >>> 30);
         if (views[number] == null) {
-            views[number] = new com.sun.jna.Pointer(getPointer((long) number << 30)).getByteBuffer(0, Integer.MAX_VALUE);
+            views[number] =
+                    new com.sun.jna.Pointer(getPointer((long) number << 30)).getByteBuffer(0, Integer.MAX_VALUE);
         }
         return views[number];
     }

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangeReader implements AutoCloseable {
     /** An extent that is evicted meanwhile costs one blocking page fault per read. */
-    static final long RESIDENCY_LIFETIME_MILLIS = 2000;
+    static final long RESIDENCY_LIFETIME_MILLIS = 250;
+
+    static final long LOAD_TIME_MILLIS = 1000;
 
     /** A check costs about as much as 20 cached reads, and rarely finds a change while the data fits. */
     static final long STABLE_RESIDENCY_LIFETIME_MILLIS = 30_000;
@@ -81,8 +83,7 @@ final class RangeReader implements AutoCloseable {
         if (residency == Residency.CACHED && ageMillis < lifetimeMillis) {
             return true;
         }
-        if (residency == Residency.UNCACHED
-                || (residency == Residency.LOADING && ageMillis < RESIDENCY_LIFETIME_MILLIS)) {
+        if (residency == Residency.UNCACHED || (residency == Residency.LOADING && ageMillis < LOAD_TIME_MILLIS)) {
             return false;
         }
         boolean isCached = mapping.isCached(extent.address, extent.byteCount, pageFlags, pageFlagsPointer);

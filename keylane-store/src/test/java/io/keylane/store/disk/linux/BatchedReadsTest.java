@@ -78,7 +78,7 @@ class BatchedReadsTest {
         assertThat(readRandomRanges(1000)).isEqualTo(1000);
         assertThat(extent.getResidency()).isEqualTo(Residency.LOADING);
 
-        nowMillis += RangeReader.RESIDENCY_LIFETIME_MILLIS;
+        nowMillis += RangeReader.LOAD_TIME_MILLIS;
         assertThat(readRandomRanges(10)).isZero();
     }
 
