@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** A context of Linux's asynchronous I/O, with the structures of {@code linux/aio_abi.h}. Not thread-safe. */
-final class AioQueue implements ReadQueue {
+final class AioQueue implements AutoCloseable {
+    static final int CAPACITY = 256;
+
     private static final long IO_SETUP = Platform.isIntel() ? 206 : 0;
     private static final long IO_DESTROY = Platform.isIntel() ? 207 : 1;
     private static final long IO_GETEVENTS = Platform.isIntel() ? 208 : 4;
@@ -33,8 +35,8 @@ final class AioQueue implements ReadQueue {
     private final ByteBuffer memory = Libc.allocateBuffer(EVENTS_OFFSET + CAPACITY * EVENT_BYTES);
     private final long memoryPointer = Libc.getAddress(memory);
     private final long context;
-    private int pendingCount;
 
+    /** {@code descriptor} is open for direct I/O. */
     AioQueue(int descriptor) throws IOException {
         Libc.checkResult("io_setup", Libc.syscall(IO_SETUP, CAPACITY, memoryPointer, 0, 0, 0, 0));
         context = memory.getLong(0);
@@ -45,26 +47,24 @@ final class AioQueue implements ReadQueue {
         }
     }
 
-    @Override
-    public void addRead(int slot, long address, long targetPointer, int length) {
+    /** Slots are used in ascending order from 0 on. */
+    void addRead(int slot, long address, long targetPointer, int length) {
         memory.putLong(slot * REQUEST_BYTES + REQUEST_BUFFER, targetPointer)
                 .putLong(slot * REQUEST_BYTES + REQUEST_LENGTH, length)
                 .putLong(slot * REQUEST_BYTES + REQUEST_OFFSET, address);
     }
 
-    @Override
-    public void submitReads(int slotCount) {
-        pendingCount = (int)
-                Math.max(0, Libc.syscall(IO_SUBMIT, context, slotCount, memoryPointer + POINTERS_OFFSET, 0, 0, 0));
-    }
-
-    @Override
-    public void waitForReads(int[] results) throws IOException {
+    /**
+     * Makes the reads of the first {@code slotCount} slots, and stores each one's byte count or negated error number.
+     * The result of a read that the kernel did not accept stays as it was.
+     */
+    void executeReads(int slotCount, int[] results) throws IOException {
+        long pendingCount = Libc.syscall(IO_SUBMIT, context, slotCount, memoryPointer + POINTERS_OFFSET, 0, 0, 0);
         while (pendingCount > 0) {
             long eventCount = Libc.syscall(
                     IO_GETEVENTS, context, pendingCount, pendingCount, memoryPointer + EVENTS_OFFSET, 0, 0);
             if (eventCount != -1 || Native.getLastError() != Libc.EINTR) {
-                pendingCount -= (int) Libc.checkResult("io_getevents", eventCount);
+                pendingCount -= Libc.checkResult("io_getevents", eventCount);
             }
             for (int event = 0; event < eventCount; event++) {
                 int offset = EVENTS_OFFSET + event * EVENT_BYTES;

@@ -48,8 +48,7 @@ public final class BatchedReads implements AutoCloseable {
         if (directDescriptor == -1) {
             disableDirectReads("open with O_DIRECT failed with errno=" + Native.getLastError());
         }
-        mapping = new FileMapping(
-                descriptor, path.toString().contains(System.getProperty("keylane.store.dereferenced-path", "\0")));
+        mapping = new FileMapping(descriptor);
         admission = new CacheAdmission(millisClock.getAsLong());
         try {
             mapping.getPointer(0);

@@ -16,26 +16,24 @@ final class DeviceReader implements AutoCloseable {
 
     private final ByteBuffer buffer = Libc.allocateBuffer(BUFFER_BYTES);
     private final long bufferPointer = Libc.getAddress(buffer);
-    private final ReadQueue queue;
-    private final int[] bufferOffsets = new int[ReadQueue.CAPACITY];
+    private final AioQueue queue;
+    private final int[] bufferOffsets = new int[AioQueue.CAPACITY];
 
     /** The bytes from the aligned start of each read to the end of its range. */
-    private final int[] requiredBytes = new int[ReadQueue.CAPACITY];
+    private final int[] requiredBytes = new int[AioQueue.CAPACITY];
 
-    private final int[] results = new int[ReadQueue.CAPACITY];
+    private final int[] results = new int[AioQueue.CAPACITY];
     private int sectorBytes = MIN_SECTOR_BYTES;
     private int slotCount;
     private int usedBytes;
 
     /** {@code descriptor} is open for direct I/O. */
     DeviceReader(int descriptor) throws IOException {
-        queue = Boolean.getBoolean("keylane.store.io-uring")
-                ? new UringQueue(descriptor, buffer)
-                : new AioQueue(descriptor);
+        queue = new AioQueue(descriptor);
     }
 
     boolean hasRoom(int length) {
-        return slotCount < ReadQueue.CAPACITY && length + 2 * sectorBytes <= BUFFER_BYTES - usedBytes;
+        return slotCount < AioQueue.CAPACITY && length + 2 * sectorBytes <= BUFFER_BYTES - usedBytes;
     }
 
     /** Uses the next slot, from 0 on. */
@@ -54,8 +52,7 @@ final class DeviceReader implements AutoCloseable {
         slotCount = 0;
         usedBytes = 0;
         Arrays.fill(results, 0, submittedCount, -Libc.EAGAIN);
-        queue.submitReads(submittedCount);
-        queue.waitForReads(results);
+        queue.executeReads(submittedCount, results);
     }
 
     /** Returns false if the slot's read failed or was short. */

@@ -21,11 +21,6 @@ final class FileMapping implements AutoCloseable {
 
     /** The caller keeps {@code descriptor} open. */
     FileMapping(int descriptor) {
-        this(descriptor, false);
-    }
-
-    FileMapping(int descriptor, boolean isDereferenced) {
-        this.isDereferenced = isDereferenced;
         this.descriptor = descriptor;
     }
 
@@ -35,19 +30,6 @@ final class FileMapping implements AutoCloseable {
         long[] pointers = windowPointers;
         return (window < pointers.length ? pointers : addWindows(window + 1))[window]
                 + (address & ((1L << WINDOW_SHIFT) - 1));
-    }
-
-    final boolean isDereferenced;
-    private final ByteBuffer[] views = new ByteBuffer[1 << 16];
-
-    /** Returns the memory from the gibibyte of {@code address} on. */
-    ByteBuffer getView(long address) throws IOException {
-        int number = (int) (address >>> 30);
-        if (views[number] == null) {
-            views[number] =
-                    new com.sun.jna.Pointer(getPointer((long) number << 30)).getByteBuffer(0, Integer.MAX_VALUE);
-        }
-        return views[number];
     }
 
     private synchronized long[] addWindows(int windowCount) throws IOException {

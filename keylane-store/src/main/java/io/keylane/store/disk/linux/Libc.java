@@ -16,9 +16,7 @@ final class Libc {
     static final int O_CLOEXEC = 0x80000;
     static final int O_DIRECT = Platform.isIntel() ? 0x4000 : 0x10000;
     static final int PROT_READ = 1;
-    static final int PROT_WRITE = 2;
     static final int MAP_SHARED = 1;
-    static final int MAP_FIXED = 0x10;
     static final int MADV_RANDOM = 1;
     static final int MADV_WILLNEED = 3;
 

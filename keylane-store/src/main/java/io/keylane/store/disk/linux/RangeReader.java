@@ -96,9 +96,6 @@ final class RangeReader implements AutoCloseable {
 
     /** Reads at least one of {@code cachedRanges[start..count)}, and returns the index of the first that remains. */
     private int readFromCache(RangeBatch batch, RangeBatch.Handler handler, int start, int count) throws IOException {
-        if (mapping.isDereferenced) {
-            return readFromMapping(batch, handler, start, Math.min(count, start + 64));
-        }
         if (start + 1 == count || batch.getLength(cachedRanges[start]) > CacheCopier.MAX_RANGE_BYTES) {
             batch.readRange(cachedRanges[start], disk, handler);
             return start + 1;
@@ -121,26 +118,6 @@ final class RangeReader implements AutoCloseable {
                 batch.readRange(range, disk, handler);
             }
             offset += length;
-        }
-        return end;
-    }
-
-    private int readFromMapping(RangeBatch batch, RangeBatch.Handler handler, int start, int end) throws IOException {
-        long sum = 0;
-        for (int line = 0; line < 2; line++) {
-            for (int index = start; index < end; index++) {
-                int range = cachedRanges[index];
-                long address = batch.getAddress(range) + (long) line * batch.getLength(range) / 2;
-                sum += mapping.getView(address).get((int) address & ((1 << 30) - 1));
-            }
-        }
-        pageFlags.putLong(0, sum);
-        for (int index = start; index < end; index++) {
-            int range = cachedRanges[index];
-            long address = batch.getAddress(range);
-            int length = batch.getLength(range);
-            mapping.getView(address).get((int) address & ((1 << 30) - 1), handler.getTarget(range, length), 0, length);
-            handler.handleRange(range);
         }
         return end;
     }
