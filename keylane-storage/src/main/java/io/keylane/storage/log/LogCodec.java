@@ -21,7 +21,7 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * header:  payload length, CRC-32C of the payload, CRC-32C of the header (4 bytes each)
- * payload: format version, record type (1 byte each), fields (variable-width numbers)
+ * payload: format version, record type (1 byte each), fields (variable-width numbers), padding
  * </pre>
  *
  * The header's checksum also covers the file name and the record's offset. So recovery can search for the next record
@@ -37,12 +37,13 @@ final class LogCodec {
 
     private LogCodec() {}
 
-    /** Appends the record for {@code fileOffset}, and returns its length. */
-    static int writeRecord(ByteWriter writer, LogRecord record, String fileName, long fileOffset) {
+    /** Appends the record for {@code fileOffset}, padded to end at a multiple of {@code alignment}, and returns its length. */
+    static int writeRecord(ByteWriter writer, LogRecord record, String fileName, long fileOffset, int alignment) {
         int start = writer.getSize();
         writer.writeBytes(new byte[HEADER_BYTES]);
         writer.writeByte(FORMAT_VERSION);
         writeFields(writer, record);
+        writer.writeBytes(new byte[Math.floorMod(-(fileOffset + writer.getSize() - start), alignment)]);
         int payloadLength = writer.getSize() - start - HEADER_BYTES;
         int payloadChecksum = computeChecksum(writer.getArray(), start + HEADER_BYTES, payloadLength);
         ByteBuffer.wrap(writer.getArray(), start, HEADER_BYTES)

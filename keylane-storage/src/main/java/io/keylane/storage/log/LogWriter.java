@@ -38,9 +38,13 @@ final class LogWriter {
             durableBytes = 0;
         }
         buffer.truncate(0);
-        for (PendingRecord pending : records) {
+        for (int index = 0; index < records.size(); index++) {
+            PendingRecord pending = records.get(index);
             long offset = durableBytes + buffer.getSize();
-            pending.entry.setLocation(offset, LogCodec.writeRecord(buffer, pending.record, fileName, offset));
+            // A group of whole blocks takes one write, and never rewrites a block with acknowledged records.
+            int alignment = index == records.size() - 1 ? context.getDisk().getBlockBytes() : 1;
+            pending.entry.setLocation(
+                    offset, LogCodec.writeRecord(buffer, pending.record, fileName, offset, alignment));
         }
         try {
             writeBuffer();

@@ -18,6 +18,11 @@ public interface Disk {
     /** Appends the first {@code length} bytes, and creates the file if necessary. A failure may leave a part. */
     void appendBytes(String name, byte[] bytes, int length) throws IOException;
 
+    /** Returns the unit in which appends are cheapest. */
+    default int getBlockBytes() {
+        return 1;
+    }
+
     /** Discards the bytes from {@code size} on, and creates the file if necessary. */
     void truncateFile(String name, long size) throws IOException;
 

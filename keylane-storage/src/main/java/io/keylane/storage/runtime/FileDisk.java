@@ -79,6 +79,11 @@ public final class FileDisk implements Disk, Closeable {
         appendRange(channel, bytes, position, length);
     }
 
+    @Override
+    public int getBlockBytes() {
+        return DirectWriter.BLOCK_BYTES;
+    }
+
     private static void appendRange(FileChannel channel, byte[] bytes, int start, int end) throws IOException {
         for (int position = start; position < end; ) {
             position += channel.write(wrapRange(bytes, position, end));

@@ -141,7 +141,7 @@ final class LogRecoveryTest {
                                     checkpoint, new CheckpointId(1, epoch - 1), Long.MIN_VALUE, List.of(segment)));
                     };
             records.add(record);
-            LogCodec.writeRecord(writer, record, FILE_NAME, writer.getSize());
+            LogCodec.writeRecord(writer, record, FILE_NAME, writer.getSize(), 1);
             endOffsets.add(writer.getSize());
         }
         return writer.toByteArray();
