@@ -14,6 +14,9 @@ public interface NodeContext {
 
     Configuration getConfiguration();
 
+    /** Returns the random identifier that all nodes of the cluster have. */
+    String getClusterId();
+
     /** Returns the node's locked data directory, which is new or belongs to this cluster and node. */
     Path getDataDirectory();
 

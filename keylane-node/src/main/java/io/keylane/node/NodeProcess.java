@@ -38,6 +38,7 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
     private final Configuration configuration;
     private final Consumer<Throwable> failureHandler;
     private final NodeEnvironment environment;
+    private final String clusterId;
     private final AdminServer adminServer;
     private final PrometheusMeterRegistry meterRegistry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     /** In the order of closing, which is the reverse of opening. */
@@ -60,6 +61,7 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
                 CommonSettings.getAdvertisedHost(configuration),
                 configuration.get(CommonSettings.PORT));
         ClusterCredentials credentials = ClusterCredentials.load(configuration.get(CommonSettings.SECURITY_DIRECTORY));
+        clusterId = credentials.getClusterId();
         TlsContexts tls = isTlsEnabled ? credentials.loadTlsContexts() : null;
 
         resources.push(
@@ -149,6 +151,11 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
     @Override
     public Environment getEnvironment() {
         return environment;
+    }
+
+    @Override
+    public String getClusterId() {
+        return clusterId;
     }
 
     @Override

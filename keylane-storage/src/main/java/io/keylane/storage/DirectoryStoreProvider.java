@@ -11,12 +11,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Opens the production store in {@code directory}. */
-record DirectoryStoreProvider(Path directory, long cacheBytes, MeterRegistry meters) implements StoreProvider {
+record DirectoryStoreProvider(Path directory, long cacheBytes, long hashSeed, MeterRegistry meters)
+        implements StoreProvider {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryStoreProvider.class);
 
     @Override
     public StateStore openStore() {
-        return StateStores.open(directory, cacheBytes, meters);
+        return StateStores.open(directory, cacheBytes, hashSeed, meters);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RepairMessage;
+import io.keylane.protocol.message.RunMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.protocol.runtime.Environment;
@@ -110,6 +111,8 @@ public final class StorageNode implements MessageHandler {
             }
         } else if (service != null && message instanceof RepairMessage repair) {
             service.handleRepairMessage(senderName, repair);
+        } else if (service != null && message instanceof RunMessage runMessage) {
+            service.handleRunMessage(senderName, runMessage);
         } else if (service != null
                 && ((message instanceof StorageDirective directive && service.handleDirective(directive))
                         || (message instanceof PlacementUpdate update && service.handlePlacement(update)))) {

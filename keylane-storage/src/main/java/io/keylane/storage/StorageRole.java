@@ -11,9 +11,11 @@ import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.runtime.FileDisk;
 import io.keylane.storage.runtime.StorageSettings;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -55,6 +57,12 @@ public final class StorageRole implements NodeRole {
             "Snapshot bytes per second that this node copies from peers while checkpoints complete.",
             SettingParsers.createByteSizeParser("1MiB", "64GiB"));
 
+    public static final Setting<Boolean> COPY_RUNS = new Setting<>(
+            "storage.copy-runs",
+            "true",
+            "Whether one replica flushes and merges, and the others copy its files; false saves network traffic instead of CPU time.",
+            SettingParsers::parseBoolean);
+
     private static final long STOP_TIMEOUT_SECONDS = 60;
 
     @Override
@@ -64,7 +72,15 @@ public final class StorageRole implements NodeRole {
 
     @Override
     public List<Setting<?>> getSettings() {
-        return List.of(CACHE, LATENCY, LATENCY_TICK, READER_THREADS, LOG_FLUSH_SIZE, LOG_RETENTION_SIZE, REPAIR_RATE);
+        return List.of(
+                CACHE,
+                LATENCY,
+                LATENCY_TICK,
+                READER_THREADS,
+                LOG_FLUSH_SIZE,
+                LOG_RETENTION_SIZE,
+                REPAIR_RATE,
+                COPY_RUNS);
     }
 
     @Override
@@ -98,6 +114,8 @@ public final class StorageRole implements NodeRole {
                 new DirectoryStoreProvider(
                         context.getDataDirectory().resolve("store"),
                         configuration.get(CACHE),
+                        UUID.nameUUIDFromBytes(context.getClusterId().getBytes(StandardCharsets.UTF_8))
+                                .getLeastSignificantBits(),
                         context.getMeterRegistry()),
                 context.getMeterRegistry());
         node.setLatencyProfile(configuration.get(LATENCY));
@@ -114,6 +132,7 @@ public final class StorageRole implements NodeRole {
                         Math.min(defaults.log().fileBytes(), flushBytes / 4),
                         flushBytes,
                         configuration.get(LOG_RETENTION_SIZE)))
+                .withRunCopies(configuration.get(COPY_RUNS))
                 .withReads(new StorageSettings.Reads(
                         configuration.get(LATENCY_TICK).toNanos(),
                         reads.floorWaitNanos(),

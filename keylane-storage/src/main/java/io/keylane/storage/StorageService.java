@@ -5,6 +5,7 @@ import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.protocol.message.RepairMessage;
+import io.keylane.protocol.message.RunMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.OutboxRequest;
 import io.keylane.protocol.message.StorageMessage.ReadRequest;
@@ -15,8 +16,10 @@ import io.keylane.storage.read.ReadService;
 import io.keylane.storage.repair.RepairThrottle;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.sharing.RunSharing;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Routes messages to the jobs of an open store. Thread ownership: the main loop. */
@@ -25,6 +28,7 @@ final class StorageService {
     private final ResponseScheduler scheduler;
     private final ReadService reads;
     private final RepairThrottle throttle;
+    private final Optional<RunSharing> sharing;
     private final Map<Integer, HostedJob> jobs = new TreeMap<>();
     private long directiveTerm = Long.MIN_VALUE;
     private long directiveSequenceNumber;
@@ -34,6 +38,7 @@ final class StorageService {
         this.scheduler = scheduler;
         this.reads = new ReadService(context, scheduler);
         this.throttle = new RepairThrottle(context.getSettings().repair().bytesPerSecond(), context.getNanos());
+        this.sharing = context.getStore().getRunExchange().map(exchange -> new RunSharing(context, exchange));
         recoveredJobs.forEach(job -> jobs.put(job.getJobId(), new HostedJob(context, job, scheduler, throttle)));
         runMaintenance();
     }
@@ -60,9 +65,17 @@ final class StorageService {
         getOrCreateJob(message.jobId()).handleRepairMessage(senderName, message);
     }
 
+    void handleRunMessage(String senderName, RunMessage message) {
+        sharing.ifPresent(runs -> runs.handleMessage(senderName, message));
+    }
+
     /** Returns whether the placement is new. */
     boolean handlePlacement(PlacementUpdate update) {
-        return getOrCreateJob(update.jobId()).control.handlePlacement(update.placement());
+        boolean isNew = getOrCreateJob(update.jobId()).control.handlePlacement(update.placement());
+        if (isNew) {
+            sharing.ifPresent(runs -> runs.updatePlacement(update.jobId(), update.placement()));
+        }
+        return isNew;
     }
 
     /** Returns whether the directive names a new job. */
@@ -82,6 +95,7 @@ final class StorageService {
 
     void handleDisconnect(String nodeName) {
         jobs.values().forEach(job -> job.repairClient.handleDisconnect(nodeName));
+        sharing.ifPresent(runs -> runs.handleDisconnect(nodeName));
     }
 
     List<StorageJobReport> createJobReports() {
@@ -104,6 +118,8 @@ final class StorageService {
 
     private void runMaintenance() {
         jobs.values().forEach(HostedJob::runMaintenance);
+        sharing.ifPresent(runs -> runs.runMaintenance(
+                jobs.values().stream().map(job -> job.control.getCommitRate()).toList()));
         context.getMetrics()
                 .logBytes
                 .set(jobs.values().stream()

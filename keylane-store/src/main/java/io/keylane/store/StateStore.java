@@ -3,6 +3,7 @@ package io.keylane.store;
 import io.keylane.api.serialization.ByteWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The committed entries of all shards of one storage node. It has no write-ahead log: after a crash, each shard is at
@@ -34,6 +35,16 @@ public interface StateStore extends AutoCloseable {
 
     /** Starts to make all current positions durable, without waiting. */
     void requestFlush();
+
+    /** Starts to advance the durable positions of {@code shards}, without waiting. A repeated call adds no work. */
+    default void requestFlush(List<Long> shards) {
+        requestFlush();
+    }
+
+    /** Returns how this store shares flushes and merges with other replicas, if it can. */
+    default Optional<RunExchange> getRunExchange() {
+        return Optional.empty();
+    }
 
     /** Deletes the shard's entries, and durably resets its position to {@link ShardPosition#INITIAL}. */
     void deleteShard(long shard);

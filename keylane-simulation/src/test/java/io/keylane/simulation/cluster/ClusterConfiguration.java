@@ -149,7 +149,8 @@ public record ClusterConfiguration(
                         chooseOne(random, 100, 500) * MILLISECOND,
                         chooseOne(random, 50, 300) * MILLISECOND,
                         pageBytes,
-                        chooseOne(random, 100_000, LARGE_BYTES)));
+                        chooseOne(random, 100_000, LARGE_BYTES)),
+                true);
     }
 
     private static CoordinatorSettings createCoordinatorSettings(

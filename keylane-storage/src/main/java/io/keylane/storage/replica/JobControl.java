@@ -102,6 +102,16 @@ public final class JobControl {
         return CheckpointId.INITIAL;
     }
 
+    /** A job's highest committed epoch, and how many epochs it has committed in the last two repair delays. */
+    public record CommitRate(int jobId, long epoch, long recentEpochCount) {}
+
+    public CommitRate getCommitRate() {
+        long epoch = job.getProgress().getHighestCommit().epoch();
+        CheckpointId older =
+                findCommitOlderThan(2 * context.getSettings().repair().delayNanos());
+        return new CommitRate(job.getJobId(), epoch, older.equals(CheckpointId.INITIAL) ? 0 : epoch - older.epoch());
+    }
+
     /** Returns whether checkpoints have stopped completing, as they do when any shard has no quorum. */
     public boolean isStalled() {
         return findCommitOlderThan(context.getSettings().repair().lagNanos())

@@ -5,6 +5,7 @@ import io.keylane.storage.log.LogFile;
 import io.keylane.storage.log.SegmentLog;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.storage.runtime.StorageSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,6 +23,8 @@ public final class LogTrimmer {
     /** Leases always hold up to this size. Otherwise a small log would end before each snapshot copy does. */
     private static final long MIN_LEASED_BYTES = 1L << 30;
 
+    private static final int FLUSH_LIMIT_COUNT = 64;
+
     private record Lease(long afterEpoch, long expiryNanos) {}
 
     private final StorageContext context;
@@ -33,7 +36,6 @@ public final class LogTrimmer {
     private long nextPollNanos;
     private long nextPollBytes;
     private long deletedBytes;
-    private long nextFlushBytes;
 
     public LogTrimmer(StorageContext context, JobReplica job) {
         this.context = context;
@@ -53,7 +55,7 @@ public final class LogTrimmer {
         long appendedBytes = deletedBytes + getWeightBytes();
         // A poll visits every shard, so it waits until time has passed or the log has grown.
         boolean isDue = context.getNanos() - nextPollNanos >= 0 || appendedBytes >= nextPollBytes;
-        boolean isLarge = getWeightBytes() > Math.min(getRetainedBytes(), settings.flushBytes());
+        boolean isLarge = getWeightBytes() > Math.min(getRetainedBytes(), getFlushBytes(0));
         if (isPolling || !isDue || !isLarge || log.getFiles().size() < 2) {
             return;
         }
@@ -71,9 +73,8 @@ public final class LogTrimmer {
                     unflushedShards.get(index).durable = positions.get(index);
                 }
             }
-            CheckpointId flushed = findFlushedCheckpoint();
-            deleteFiles(flushed);
-            requestFlushIfNeeded(flushed);
+            deleteFiles(findFlushedCheckpoint());
+            requestFlushes();
         });
     }
 
@@ -119,17 +120,33 @@ public final class LogTrimmer {
         }
     }
 
-    /** A flush ends the store's memtable early, so there is at most one per {@code flushBytes / 2} of new records. */
-    private void requestFlushIfNeeded(CheckpointId flushed) {
-        long unflushedBytes = log.getFiles().stream()
-                .dropWhile(file -> !file.getMaxCheckpoint().isAfter(flushed))
-                .mapToLong(LogFile::getWeightBytes)
-                .sum();
-        long appendedBytes = deletedBytes + getWeightBytes();
-        if (unflushedBytes >= settings.flushBytes() && appendedBytes >= nextFlushBytes) {
-            nextFlushBytes = appendedBytes + settings.flushBytes() / 2;
-            context.runTask(context.getApplyLoop(), () -> context.getStore().requestFlush());
+    /** Asks the store to flush each shard that holds too much of the log. */
+    private void requestFlushes() {
+        List<Long> storeShards = new ArrayList<>();
+        for (ShardReplica shard : job.getShards()) {
+            if (shard.applied.isAfter(shard.durable)
+                    && getBytesAfter(shard.durable) >= getFlushBytes(shard.getIndex())) {
+                storeShards.add(shard.getStoreShard());
+            }
         }
+        if (!storeShards.isEmpty()) {
+            context.runTask(context.getApplyLoop(), () -> context.getStore().requestFlush(storeShards));
+        }
+    }
+
+    /** The limits are spread over the last quarter of {@code flushBytes}, so that shards do not flush together. */
+    private long getFlushBytes(int shardIndex) {
+        return settings.flushBytes() / 4 * 3
+                + settings.flushBytes() / 4 * (shardIndex % FLUSH_LIMIT_COUNT) / FLUSH_LIMIT_COUNT;
+    }
+
+    /** Returns the size of the files from the first that has a segment after {@code checkpoint} on. */
+    private long getBytesAfter(CheckpointId checkpoint) {
+        long byteCount = 0;
+        for (LogFile file : log.getFiles()) {
+            byteCount += byteCount > 0 || file.getMaxCheckpoint().isAfter(checkpoint) ? file.getWeightBytes() : 0;
+        }
+        return byteCount;
     }
 
     /** A disk that refuses writes may be full, so it keeps no tail for peers. */

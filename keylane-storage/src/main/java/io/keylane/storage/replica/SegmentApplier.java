@@ -10,7 +10,6 @@ import io.keylane.store.StoreException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,7 +27,13 @@ public final class SegmentApplier {
     private static final long MAX_BATCH_BYTES = 8 << 20;
     private static final int PREFETCH_SHARD_COUNT = 32;
 
-    private record QueuedSegment(StagedSegment segment, long generation) {
+    private record QueuedSegment(StagedSegment segment, long generation, long sequenceNumber)
+            implements Comparable<QueuedSegment> {
+        @Override
+        public int compareTo(QueuedSegment other) {
+            return Long.compare(sequenceNumber, other.sequenceNumber);
+        }
+
         boolean isCurrent() {
             return segment.shard().generation == generation;
         }
@@ -41,8 +46,7 @@ public final class SegmentApplier {
     private final PinnedSnapshots pins;
     private final Consumer<ShardReplica> damageHandler;
     private final AtomicLong nodeMemoryBytes;
-    private final PriorityQueue<QueuedSegment> queue = new PriorityQueue<>(
-            Comparator.comparingLong(queued -> queued.segment.logEntry().getSequenceNumber()));
+    private final PriorityQueue<QueuedSegment> queue = new PriorityQueue<>();
     private long queuedBytes;
     private boolean isIdle;
     private long directiveEpoch = -1;
@@ -95,7 +99,8 @@ public final class SegmentApplier {
     }
 
     void enqueueSegment(StagedSegment segment) {
-        queue.add(new QueuedSegment(segment, segment.shard().generation));
+        queue.add(new QueuedSegment(
+                segment, segment.shard().generation, segment.logEntry().getSequenceNumber()));
         queuedBytes += getWeightBytes(segment);
     }
 
@@ -106,7 +111,7 @@ public final class SegmentApplier {
     /** Returns whether a log record through {@code sequenceNumber} waits for its fsync or for the next batch. */
     boolean hasBacklogThrough(long sequenceNumber) {
         return log.getDurableSequenceNumber() < sequenceNumber
-                || (!queue.isEmpty() && queue.element().segment.logEntry().getSequenceNumber() <= sequenceNumber);
+                || (!queue.isEmpty() && queue.element().sequenceNumber <= sequenceNumber);
     }
 
     boolean tryReserveMemory(int byteCount) {

@@ -7,16 +7,24 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * The timeouts and budgets of a storage node.
  *
  * @param diskRetryNanos the delay before a failed log write is repeated or a failed store is reopened
+ * @param copiesRuns whether the replicas of a shard share its flushes and merges
  */
 public record StorageSettings(
-        long reportIntervalNanos, long diskRetryNanos, Log log, Staging staging, Reads reads, Repair repair) {
+        long reportIntervalNanos,
+        long diskRetryNanos,
+        Log log,
+        Staging staging,
+        Reads reads,
+        Repair repair,
+        boolean copiesRuns) {
     public static final StorageSettings DEFAULT = new StorageSettings(
             MILLISECONDS.toNanos(100),
             SECONDS.toNanos(1),
             new Log(64L << 20, 1536L << 20, 1L << 30),
             new Staging(128L << 20, 64L << 20, 256L << 20, SECONDS.toNanos(1)),
             new Reads(MILLISECONDS.toNanos(2), MILLISECONDS.toNanos(50), 16, 64L << 20, 1 << 20),
-            new Repair(MILLISECONDS.toNanos(100), MILLISECONDS.toNanos(500), SECONDS.toNanos(1), 4 << 20, 128L << 20));
+            new Repair(MILLISECONDS.toNanos(100), MILLISECONDS.toNanos(500), SECONDS.toNanos(1), 4 << 20, 128L << 20),
+            true);
 
     /**
      * Sizes of each job's log. They count a fixed overhead per segment, which bounds the replay time of an idle job.
@@ -53,18 +61,22 @@ public record StorageSettings(
     public record Repair(long delayNanos, long lagNanos, long timeoutNanos, int pageBytes, long bytesPerSecond) {}
 
     public StorageSettings withLog(Log newLog) {
-        return new StorageSettings(reportIntervalNanos, diskRetryNanos, newLog, staging, reads, repair);
+        return new StorageSettings(reportIntervalNanos, diskRetryNanos, newLog, staging, reads, repair, copiesRuns);
     }
 
     public StorageSettings withStaging(Staging newStaging) {
-        return new StorageSettings(reportIntervalNanos, diskRetryNanos, log, newStaging, reads, repair);
+        return new StorageSettings(reportIntervalNanos, diskRetryNanos, log, newStaging, reads, repair, copiesRuns);
     }
 
     public StorageSettings withReads(Reads newReads) {
-        return new StorageSettings(reportIntervalNanos, diskRetryNanos, log, staging, newReads, repair);
+        return new StorageSettings(reportIntervalNanos, diskRetryNanos, log, staging, newReads, repair, copiesRuns);
     }
 
     public StorageSettings withRepair(Repair newRepair) {
-        return new StorageSettings(reportIntervalNanos, diskRetryNanos, log, staging, reads, newRepair);
+        return new StorageSettings(reportIntervalNanos, diskRetryNanos, log, staging, reads, newRepair, copiesRuns);
+    }
+
+    public StorageSettings withRunCopies(boolean isEnabled) {
+        return new StorageSettings(reportIntervalNanos, diskRetryNanos, log, staging, reads, repair, isEnabled);
     }
 }

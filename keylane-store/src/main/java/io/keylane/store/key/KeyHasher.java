@@ -1,7 +1,7 @@
 package io.keylane.store.key;
 
 /**
- * The 64-bit hash of memtables and filters, and so a part of the disk format. Each store has a random {@code seed}, so
+ * The 64-bit hash of memtables and filters, and so a part of the disk format. Each cluster has a random {@code seed}, so
  * that keys chosen in advance do not collide.
  */
 public record KeyHasher(long seed) {

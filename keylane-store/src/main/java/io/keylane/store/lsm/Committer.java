@@ -3,7 +3,6 @@ package io.keylane.store.lsm;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.run.Run;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -19,12 +18,17 @@ final class Committer {
     /** A longer wait saves manifests, but holds more obsolete runs. */
     private static final int SYNC_INTERVALS_PER_COMMIT = 4;
 
-    private record ShardState(Shard shard, ShardPosition position, Run[] runs) {
-        Manifest.ShardEntry toManifestEntry() {
-            return new Manifest.ShardEntry(
-                    shard.id,
-                    position,
-                    Arrays.stream(runs).map(Run::getReference).toList());
+    private record ShardState(Shard shard, Manifest.ShardEntry entry) {
+        ShardState(Shard shard) {
+            this(shard, new Manifest.ShardEntry(shard.id, shard.flushedPosition, listRuns(shard)));
+        }
+
+        private static List<Manifest.RunEntry> listRuns(Shard shard) {
+            List<Manifest.RunEntry> runs = new ArrayList<>();
+            for (Run run : shard.view.runs()) {
+                runs.add(new Manifest.RunEntry(run.getReference(), run.getEndCheckpoint()));
+            }
+            return runs;
         }
     }
 
@@ -86,7 +90,7 @@ final class Committer {
             // The runs of an unfinished import stay out of the manifest, so a restart discards them.
             states = context.shards().listShards().stream()
                     .filter(shard -> !shard.flushedPosition.equals(ShardPosition.INITIAL))
-                    .map(shard -> new ShardState(shard, shard.flushedPosition, shard.view.runs()))
+                    .map(ShardState::new)
                     .toList();
             releasedRuns = List.copyOf(obsoleteRuns);
             obsoleteRuns.clear();
@@ -94,13 +98,13 @@ final class Committer {
             capturedChangeCount = changeCount;
         }
         Manifest manifest = new Manifest(
-                context.hasher().seed(),
-                states.stream().map(ShardState::toManifestEntry).toList());
+                context.hasher().seed(), states.stream().map(ShardState::entry).toList());
         context.disk().syncData();
         context.disk().replaceManifest(manifest.encode());
         context.runs().releaseRuns(releasedRuns);
         try (var unused = lock.acquire()) {
-            states.forEach(state -> state.shard().durablePosition = state.position());
+            states.forEach(
+                    state -> state.shard().durablePosition = state.entry().position());
             committedChangeCount = capturedChangeCount;
         }
     }

@@ -13,8 +13,8 @@ final class CompactionPolicy {
     /** Flushes of a shard wait while it has this many runs. */
     static final int MAX_RUN_COUNT = 48;
 
-    /** The lowest ratio of a merge's input to its largest run. */
-    private static final int SIZE_RATIO = 8;
+    private static final int MIN_SIZE_RATIO = 6;
+    private static final int SIZE_RATIO_COUNT = 5;
 
     /** Smaller runs count as this large, because their cost is mostly fixed. */
     private static final long MIN_RUN_BYTES = 16 << 10;
@@ -36,11 +36,19 @@ final class CompactionPolicy {
     private CompactionPolicy() {}
 
     /**
+     * Returns the lowest ratio of a merge's input to its largest run, which is 8 on average. It differs between shards, or
+     * all of them would merge in the same round of flushes.
+     */
+    static int getSizeRatio(long shardId) {
+        return MIN_SIZE_RATIO + (int) (shardId % SIZE_RATIO_COUNT);
+    }
+
+    /**
      * Returns the number of newest runs to merge, which may be zero.
      *
      * @param idleCount how many of the newest runs are not inputs of another merge
      */
-    static int chooseRunCount(List<RunStatistics> runs, int idleCount, long watermark) {
+    static int chooseRunCount(List<RunStatistics> runs, int idleCount, long watermark, int sizeRatio) {
         if (idleCount == runs.size() && (hasExcessGarbage(runs, watermark) || hasExcessOverwrites(runs))) {
             return idleCount;
         }
@@ -50,7 +58,7 @@ final class CompactionPolicy {
         for (int index = 0; index < idleCount; index++) {
             totalBytes += Math.max(MIN_RUN_BYTES, runs.get(index).dataBytes());
             largestBytes = Math.max(largestBytes, runs.get(index).dataBytes());
-            if (totalBytes >= SIZE_RATIO * largestBytes) {
+            if (totalBytes >= sizeRatio * largestBytes) {
                 chosenCount = index + 1;
             }
         }

@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.RunExchange.Role;
 import io.keylane.store.StoreException;
 import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
@@ -18,8 +19,9 @@ import org.slf4j.LoggerFactory;
  * Merges adjacent runs of one shard at a time, on several threads. One thread is kept free of large merges, so that the
  * run counts stay low while a merge of gigabytes proceeds. The {@link StoreLock} guards all fields.
  *
- * <p>Shards grow at the same rate, so their merges become due together. Small merges therefore run one at a time, which
- * leaves the other cores to reads, unless a shard has {@code URGENT_RUN_COUNT} runs.
+ * <p>Shards grow at the same rate, so many merges become due together. Small merges therefore run one at a time, which
+ * leaves the other cores to reads, unless a shard has {@code URGENT_RUN_COUNT} runs. Below that count, a consumer first
+ * waits for the producer's merged run.
  */
 final class Compactor {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -34,6 +36,7 @@ final class Compactor {
     private final int threadCount;
     private final Set<Shard> candidates = new LinkedHashSet<>();
     private final Set<Shard> urgentCandidates = new LinkedHashSet<>();
+    private final Set<Shard> waitingShards = new LinkedHashSet<>();
     private int smallMergeCount;
     private int largeMergeCount;
 
@@ -46,12 +49,43 @@ final class Compactor {
 
     /** Queues the shard if the policy would merge some of its runs. The caller holds the lock. */
     void addCandidate(Shard shard) {
-        if (chooseInputCount(shard) > 0) {
+        if (waitsForCopy(shard) && chooseInputCount(shard, false) > 0) {
+            waitingShards.add(shard);
+            return;
+        }
+        waitingShards.remove(shard);
+        if (chooseLocalInputCount(shard) > 0) {
             candidates.add(shard);
             if (shard.view.runs().length >= URGENT_RUN_COUNT) {
                 urgentCandidates.add(shard);
             }
         }
+    }
+
+    private boolean waitsForCopy(Shard shard) {
+        return context.getRole(shard) == Role.CONSUMER
+                && !shard.isMergeLocal
+                && shard.view.runs().length < URGENT_RUN_COUNT;
+    }
+
+    /** Returns the consumers that need a merge. The caller holds the lock, as for the next three methods. */
+    List<Shard> listWaitingShards() {
+        waitingShards.removeIf(shard -> shard.isDeleted);
+        return List.copyOf(waitingShards);
+    }
+
+    /** Returns whether the shard waits for a merged run, and if so lets the others ask before it does again. */
+    boolean postponeWaitingShard(Shard shard) {
+        return waitingShards.remove(shard) && waitingShards.add(shard);
+    }
+
+    void stopWaiting(Shard shard) {
+        shard.isMergeLocal = true;
+        addCandidate(shard);
+    }
+
+    boolean hasPendingMerge(Shard shard) {
+        return candidates.contains(shard) || !shard.compactingRuns.isEmpty();
     }
 
     /** Waits for a candidate shard and compacts it if the policy says so. */
@@ -85,7 +119,11 @@ final class Compactor {
         }
     }
 
-    private int chooseInputCount(Shard shard) {
+    private int chooseLocalInputCount(Shard shard) {
+        return waitsForCopy(shard) ? 0 : chooseInputCount(shard, shard.isRarelyRead);
+    }
+
+    private int chooseInputCount(Shard shard, boolean mayDefer) {
         if (shard.isDeleted || shard.corruption != null) {
             return 0;
         }
@@ -100,14 +138,15 @@ final class Compactor {
             }
         }
         long watermark = shard.flushedPosition.watermark();
-        return shard.isRarelyRead && CompactionPolicy.canDeferMerge(statistics, watermark)
+        return mayDefer && CompactionPolicy.canDeferMerge(statistics, watermark)
                 ? 0
-                : CompactionPolicy.chooseRunCount(statistics, idleCount, watermark);
+                : CompactionPolicy.chooseRunCount(
+                        statistics, idleCount, watermark, CompactionPolicy.getSizeRatio(shard.id));
     }
 
     private @Nullable Merge beginMerge(Shard shard) {
         Run[] runs = shard.view.runs();
-        int inputCount = chooseInputCount(shard);
+        int inputCount = chooseLocalInputCount(shard);
         if (inputCount == 0) {
             return null;
         }
@@ -130,7 +169,11 @@ final class Compactor {
     private void installOutput(Merge merge, @Nullable Run output) {
         try (var unused = lock.acquire()) {
             if (!merge.shard().isDeleted) {
+                if (output != null) {
+                    output.setEndCheckpoint(merge.inputs().get(0).getEndCheckpoint());
+                }
                 merge.shard().view = merge.shard().view.replaceRuns(merge.inputs(), output);
+                merge.shard().extendNewestRun();
                 committer.recordChange(merge.inputs());
                 return;
             }

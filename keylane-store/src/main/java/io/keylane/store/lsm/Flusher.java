@@ -2,10 +2,12 @@ package io.keylane.store.lsm;
 
 import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
+import io.keylane.store.lsm.FlushQueue.SealedMemtable;
 import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.Run;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Writes sealed memtables as runs, each shard's in order. The {@link StoreLock} guards the mutable field. */
 final class Flusher {
@@ -36,7 +38,7 @@ final class Flusher {
     }
 
     private void requestCommitIfFlushed() {
-        if (isCommitRequested && writeBuffer.getSealedCount() == 0) {
+        if (isCommitRequested && !writeBuffer.getFlushQueue().hasQueuedMemtable()) {
             isCommitRequested = false;
             committer.requestCommit();
         }
@@ -44,10 +46,10 @@ final class Flusher {
 
     /** Only the flush thread calls this. */
     void flushNextMemtable() {
-        WriteBuffer.SealedMemtable sealed;
+        SealedMemtable sealed;
         try (var unused = lock.acquire()) {
-            lock.waitUntil(() -> writeBuffer.findFlushableMemtable() != null);
-            sealed = Objects.requireNonNull(writeBuffer.findFlushableMemtable());
+            lock.waitUntil(() -> writeBuffer.getFlushQueue().findFlushableMemtable() != null);
+            sealed = Objects.requireNonNull(writeBuffer.getFlushQueue().findFlushableMemtable());
         }
         Shard shard = sealed.shard();
         Memtable memtable = sealed.memtable();
@@ -56,14 +58,30 @@ final class Flusher {
         Run run = merger.mergeSources(
                 shard, sources, shard.view.runs(), sealed.position().watermark());
         try (var unused = lock.acquire()) {
-            shard.view = shard.view.replaceOldestMemtable(run);
-            shard.flushedPosition = sealed.position();
-            sealed.snapshots().forEach(RunSnapshot::captureRuns);
-            writeBuffer.removeFlushedMemtable(sealed);
-            compactor.addCandidate(shard);
-            committer.recordChange(List.of());
-            requestCommitIfFlushed();
+            installRun(sealed, List.of(), run);
         }
-        context.readEpochs().runAfterCurrentReads(memtable::recycleMemory);
+        recycleMemtable(sealed);
+    }
+
+    /**
+     * Replaces the shard's oldest memtable and its newest runs, {@code replacedRuns}, with {@code run}, which is null if no
+     * entry remained. The caller holds the lock.
+     */
+    void installRun(SealedMemtable sealed, List<Run> replacedRuns, @Nullable Run run) {
+        Shard shard = sealed.shard();
+        shard.view = shard.view.replaceOldestMemtable(replacedRuns.size(), run);
+        shard.flushedPosition = sealed.position();
+        shard.extendNewestRun();
+        shard.isMergeLocal = false;
+        sealed.snapshots().forEach(RunSnapshot::captureRuns);
+        writeBuffer.removeFlushedMemtable(sealed);
+        compactor.addCandidate(shard);
+        committer.recordChange(replacedRuns);
+        requestCommitIfFlushed();
+    }
+
+    /** Follows {@link #installRun}, without the lock. */
+    void recycleMemtable(SealedMemtable sealed) {
+        context.readEpochs().runAfterCurrentReads(sealed.memtable()::recycleMemory);
     }
 }

@@ -3,6 +3,7 @@ package io.keylane.store.lsm;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.store.ReadBatch;
+import io.keylane.store.RunExchange;
 import io.keylane.store.ScanRange;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
@@ -12,11 +13,13 @@ import io.keylane.store.key.Keys;
 import io.keylane.store.memtable.ParsedSegment;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -36,6 +39,7 @@ public final class LsmStateStore implements StateStore {
     private final Committer committer;
     private final Compactor compactor;
     private final Flusher flusher;
+    private final RunExchange runExchange;
     private final ParsedSegment parsedSegment;
     private final BackgroundThreads threads;
     private final List<Gauge> gauges = new ArrayList<>();
@@ -48,14 +52,25 @@ public final class LsmStateStore implements StateStore {
         committer = new Committer(context);
         compactor = new Compactor(context, committer, COMPACTION_THREAD_COUNT);
         flusher = new Flusher(context, writeBuffer, compactor, committer);
+        runExchange = new LsmRunExchange(
+                context,
+                writeBuffer,
+                new RunProducer(context, compactor),
+                new RunConsumer(context, writeBuffer.getFlushQueue(), flusher, compactor, committer));
         parsedSegment = new ParsedSegment(context.hasher());
         threads = new BackgroundThreads(lock);
     }
 
-    /** Opens or creates the store on {@code disk}. It closes the disk with itself, or if it fails to open. */
+    /** Opens a store that shares no runs with others. */
     public static LsmStateStore open(StoreDisk disk, long cacheBytes, MeterRegistry meters) {
+        return open(disk, cacheBytes, new SecureRandom().nextLong(), meters);
+    }
+
+    /** Opens the store on {@code disk}, or creates it with {@code hashSeed}. It closes the disk with itself, or if it fails to open. */
+    public static LsmStateStore open(StoreDisk disk, long cacheBytes, long hashSeed, MeterRegistry meters) {
         try {
-            LsmStateStore store = new LsmStateStore(StoreLoader.loadStore(disk, new MemoryBudget(cacheBytes), meters));
+            LsmStateStore store =
+                    new LsmStateStore(StoreLoader.loadStore(disk, new MemoryBudget(cacheBytes), hashSeed, meters));
             store.registerGauges();
             store.startThreads();
             return store;
@@ -140,6 +155,22 @@ public final class LsmStateStore implements StateStore {
     @Override
     public void requestFlush() {
         flusher.requestFlush();
+    }
+
+    @Override
+    public void requestFlush(List<Long> shardIds) {
+        try (var unused = lock.acquire()) {
+            shardIds.stream()
+                    .map(shards::findShard)
+                    .filter(Objects::nonNull)
+                    .filter(shard -> shard.sealedPosition.equals(shard.durablePosition))
+                    .forEach(writeBuffer::requestSeal);
+        }
+    }
+
+    @Override
+    public Optional<RunExchange> getRunExchange() {
+        return Optional.of(runExchange);
     }
 
     @Override

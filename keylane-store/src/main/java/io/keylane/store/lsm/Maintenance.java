@@ -27,6 +27,7 @@ final class Maintenance {
                 .interleaveFilters(context.shards().listShards().stream()
                         .flatMap(shard -> Arrays.stream(shard.view.runGroups()))
                         .toList());
+
         context.file().truncateFreeSpace();
         context.shards().listShards().forEach(this::flushWatermarkIfEntriesExpired);
         lock.waitUntil(() -> false, INTERVAL_NANOS);
@@ -51,7 +52,7 @@ final class Maintenance {
         if (CompactionPolicy.hasExcessGarbage(runs, shard.position.watermark())) {
             try (var unused = lock.acquire()) {
                 if (!CompactionPolicy.hasExcessGarbage(runs, shard.flushedPosition.watermark())) {
-                    writeBuffer.sealMemtable(shard);
+                    writeBuffer.requestSeal(shard);
                 }
             }
         }

@@ -17,16 +17,18 @@ import java.util.List;
  * <pre>
  * magic, format version (4 bytes each), hash seed (8 bytes), shard count, shards, checksum
  * shard: id, attempt, epoch, watermark, run count, runs
- * run:   directory address, directory length, salt
+ * run:   directory address, directory length, salt, attempt and epoch of its end
  * </pre>
  *
  * The version covers the formats of the data file too.
  */
 record Manifest(long hashSeed, List<ShardEntry> shards) {
     private static final int MAGIC = 0x4b4c534d;
-    private static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
-    record ShardEntry(long id, ShardPosition position, List<RunReference> runs) {}
+    record ShardEntry(long id, ShardPosition position, List<RunEntry> runs) {}
+
+    record RunEntry(RunReference reference, CheckpointId endCheckpoint) {}
 
     byte[] encode() {
         ByteWriter writer = new ByteWriter(128 * (shards.size() + 1));
@@ -40,10 +42,13 @@ record Manifest(long hashSeed, List<ShardEntry> shards) {
             writer.writeVarLong(shard.position().checkpoint().epoch());
             writer.writeLong(shard.position().watermark());
             writer.writeVarLong(shard.runs().size());
-            for (RunReference run : shard.runs()) {
+            for (RunEntry entry : shard.runs()) {
+                RunReference run = entry.reference();
                 writer.writeVarLong(run.address());
                 writer.writeVarLong(run.directoryBytes());
                 writer.writeInt(run.salt());
+                writer.writeVarLong(entry.endCheckpoint().attempt());
+                writer.writeVarLong(entry.endCheckpoint().epoch());
             }
         }
         Checksums.appendChecksum(writer, 0, MAGIC);
@@ -80,9 +85,11 @@ record Manifest(long hashSeed, List<ShardEntry> shards) {
             long id = reader.readVarLong();
             ShardPosition position =
                     new ShardPosition(new CheckpointId(reader.readInt(), reader.readVarLong()), reader.readLong());
-            List<RunReference> runs = new ArrayList<>();
+            List<RunEntry> runs = new ArrayList<>();
             for (int runCount = reader.readVarInt(); runCount > 0; runCount--) {
-                runs.add(new RunReference(reader.readVarLong(), reader.readVarInt(), reader.readInt()));
+                runs.add(new RunEntry(
+                        new RunReference(reader.readVarLong(), reader.readVarInt(), reader.readInt()),
+                        new CheckpointId(reader.readVarInt(), reader.readVarLong())));
             }
             shards.add(new ShardEntry(id, position, runs));
         }

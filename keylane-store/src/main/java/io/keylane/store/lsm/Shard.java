@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.StoreException;
 import io.keylane.store.memtable.Memtable;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one shard. Changes hold the {@link StoreLock}; readers use only the volatile fields. */
 final class Shard {
+    static final long NO_EPOCH = Long.MAX_VALUE;
+
     final long id;
     volatile ShardView view = ShardView.EMPTY;
     volatile ShardPosition position = ShardPosition.INITIAL;
@@ -18,9 +21,21 @@ final class Shard {
     /** The position that the runs alone represent. */
     ShardPosition flushedPosition = ShardPosition.INITIAL;
 
+    /** The position at which the active memtable starts. */
+    ShardPosition sealedPosition = ShardPosition.INITIAL;
+
     /** The memtable that receives writes, which is the first of the view. */
     @Nullable
     Memtable activeMemtable;
+
+    /** Whether, and since when, the active memtable waits for the epoch after which all replicas seal it. */
+    boolean isDue;
+
+    long dueNanos;
+    long sealEpoch = NO_EPOCH;
+
+    /** Whether a consumer merges its current runs itself, because the producer has no run for them. */
+    boolean isMergeLocal;
 
     /** The entry count of the last sealed memtable, as a forecast for the next. */
     int previousEntryCount;
@@ -51,5 +66,25 @@ final class Shard {
             throw new StoreException("Cannot read shard=%d: %s".formatted(id, cause.getMessage()), true, cause);
         }
         return view;
+    }
+
+    /** Returns how many of the newest runs are not inputs of a compaction. */
+    int countIdleRuns() {
+        Run[] runs = view.runs();
+        int count = 0;
+        while (count < runs.length && !compactingRuns.contains(runs[count])) {
+            count++;
+        }
+        return count;
+    }
+
+    /** The newest run always ends at the flushed position. The runs of an import get their end when it finishes. */
+    void extendNewestRun() {
+        Run[] runs = view.runs();
+        for (int index = 0; index < runs.length; index++) {
+            if (index == 0 || runs[index].getEndCheckpoint().equals(CheckpointId.INITIAL)) {
+                runs[index].setEndCheckpoint(flushedPosition.checkpoint());
+            }
+        }
     }
 }

@@ -1,10 +1,13 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.RunExchange.Role;
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.disk.StoreDisk;
 import io.keylane.store.key.KeyHasher;
 import io.keylane.store.run.IndexCache;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The parts of a store that its components share. */
 record StoreContext(
@@ -17,6 +20,7 @@ record StoreContext(
         ShardTable shards,
         RunRegistry runs,
         ReadEpochs readEpochs,
+        Map<Long, Role> roles,
         MeterRegistry meters) {
     static StoreContext create(StoreDisk disk, KeyHasher hasher, MemoryBudget budget, MeterRegistry meters) {
         DataFile file = new DataFile(disk, meters);
@@ -24,6 +28,20 @@ record StoreContext(
         ReadEpochs readEpochs = new ReadEpochs();
         RunRegistry runs = new RunRegistry(budget, indexes, readEpochs);
         return new StoreContext(
-                disk, file, indexes, hasher, budget, new StoreLock(), new ShardTable(), runs, readEpochs, meters);
+                disk,
+                file,
+                indexes,
+                hasher,
+                budget,
+                new StoreLock(),
+                new ShardTable(),
+                runs,
+                readEpochs,
+                new ConcurrentHashMap<>(),
+                meters);
+    }
+
+    Role getRole(Shard shard) {
+        return roles.getOrDefault(shard.id, Role.INDEPENDENT);
     }
 }

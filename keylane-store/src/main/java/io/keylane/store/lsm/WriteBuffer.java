@@ -1,38 +1,41 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.RunExchange.Role;
 import io.keylane.store.ShardPosition;
+import io.keylane.store.lsm.FlushQueue.SealedMemtable;
 import io.keylane.store.memtable.ChunkPool;
 import io.keylane.store.memtable.Memtable;
 import io.keylane.store.memtable.ParsedSegment;
 import io.micrometer.core.instrument.Counter;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The memtables of all shards, within one budget. When it is nearly used up, the oldest memtable is sealed and queued
- * for flushing. Shards thus flush in turn: the load is even, and a memtable reaches twice the average size.
+ * The memtables of all shards, within one budget. When it is nearly used up, the oldest memtable becomes due. Shards
+ * thus flush in turn: the load is even, and a memtable reaches twice the average size.
  *
- * <p>Callers hold the {@link StoreLock}.
+ * <p>A due memtable is sealed at once, or at the epoch that the shard's replicas agree on. When memory or time runs
+ * out, the store waits neither for that epoch nor for a copy. Callers hold the {@link StoreLock}.
  */
 final class WriteBuffer {
-    /** A memtable that takes no more writes. {@code snapshots} wait for its run. */
-    record SealedMemtable(Shard shard, Memtable memtable, ShardPosition position, List<RunSnapshot> snapshots) {}
 
     private final StoreContext context;
     private final StoreLock lock;
     private final ChunkPool chunks;
+    private final FlushQueue flushQueue = new FlushQueue();
 
-    /** The shards that have an active memtable, oldest first. */
-    private final Set<Shard> activeShards = new LinkedHashSet<>();
+    /** The shards whose active memtable is not due, and those whose is, oldest first. */
+    private final Set<Shard> growingShards = new LinkedHashSet<>();
 
-    private final Deque<SealedMemtable> flushQueue = new ArrayDeque<>();
+    private final Set<Shard> dueShards = new LinkedHashSet<>();
+
+    /** The due shards that {@link #takeDueShards} has not returned and that have no seal epoch. */
+    private final Set<Shard> unannouncedShards = new LinkedHashSet<>();
+
     private final Counter stallSeconds;
-    private long activeBytes;
-    private long sealedBytes;
+    private long growingBytes;
+    private long dueBytes;
 
     /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
@@ -43,6 +46,10 @@ final class WriteBuffer {
         lock = context.lock();
         chunks = context.budget().createChunkPool();
         stallSeconds = context.meters().counter("keylane.store.write.stall.seconds");
+    }
+
+    FlushQueue getFlushQueue() {
+        return flushQueue;
     }
 
     /** Overlaps the cache misses that appends to these shards would take one after another. Needs no lock. */
@@ -73,28 +80,56 @@ final class WriteBuffer {
     void appendSegment(Shard shard, ShardPosition position, byte[] entries, ParsedSegment segment) {
         while (!makeRoom()) {
             long startNanos = System.nanoTime();
-            long awaitedBytes = sealedBytes;
-            lock.waitUntil(() -> sealedBytes < awaitedBytes);
+            long awaitedBytes = flushQueue.getMemoryBytes();
+            lock.waitUntil(() -> flushQueue.getMemoryBytes() < awaitedBytes);
             stallSeconds.increment((System.nanoTime() - startNanos) / 1e9);
         }
         Memtable memtable = getActiveMemtable(shard);
         long previousBytes = memtable.getMemoryBytes();
         memtable.appendSegment(entries, segment);
         shard.position = position;
-        activeBytes += memtable.getMemoryBytes() - previousBytes;
-        if (memtable.getMemoryBytes() > context.budget().getMaxShardMemtableBytes()) {
+        long memoryBytes = memtable.getMemoryBytes();
+        addActiveBytes(shard, memoryBytes - previousBytes);
+        long maxShardBytes = context.budget().getMaxShardMemtableBytes();
+        if (position.checkpoint().epoch() == shard.sealEpoch) {
+            sealAtAgreedEpoch(shard);
+        } else if (memoryBytes > maxShardBytes) {
             sealMemtable(shard);
+        } else if (memoryBytes > maxShardBytes - maxShardBytes / 4) {
+            requestSeal(shard);
         }
     }
 
-    /** Seals memtables until an eighth of the budget is left for flushes in progress. Returns whether a write fits. */
+    private void addActiveBytes(Shard shard, long byteCount) {
+        if (shard.isDue) {
+            dueBytes += byteCount;
+        } else {
+            growingBytes += byteCount;
+        }
+    }
+
+    /**
+     * Leaves three sixteenths of the budget for memtables that are due or sealed, and keeps one of them for the store's
+     * own flushes. Returns whether a write fits.
+     */
     private boolean makeRoom() {
         long maxBytes = getMaxBytes();
-        while (activeBytes > maxBytes - maxBytes / 8) {
-            sealMemtable(activeShards.iterator().next());
+        while (growingBytes > maxBytes / 16 * 13) {
+            requestSeal(growingShards.iterator().next());
         }
-        chunks.limitFreeBytes(maxBytes - getMemoryBytes());
+        while (growingBytes + dueBytes + flushQueue.getWaitingBytes() > maxBytes / 16 * 15) {
+            if (dueShards.isEmpty()) {
+                flushQueue.stopWaiting(flushQueue.listWaitingShards().get(0));
+            } else {
+                sealMemtable(dueShards.iterator().next());
+            }
+        }
+        limitFreeChunks(maxBytes);
         return getMemoryBytes() <= maxBytes;
+    }
+
+    private void limitFreeChunks(long maxBytes) {
+        chunks.limitFreeBytes(maxBytes - getMemoryBytes());
     }
 
     private long getMaxBytes() {
@@ -105,68 +140,124 @@ final class WriteBuffer {
         Memtable memtable = shard.activeMemtable;
         if (memtable == null) {
             // After all shards were sealed together, their new indexes would not fit beside the unflushed memtables.
-            boolean isFlushBehind = sealedBytes > getMaxBytes() / 16;
+            boolean isFlushBehind = flushQueue.getMemoryBytes() > getMaxBytes() / 4;
             memtable = new Memtable(chunks, isFlushBehind ? 0 : shard.previousEntryCount);
             shard.activeMemtable = memtable;
             shard.view = shard.view.addMemtable(memtable);
-            activeShards.add(shard);
-            activeBytes += memtable.getMemoryBytes();
+            growingShards.add(shard);
+            growingBytes += memtable.getMemoryBytes();
         }
         return memtable;
     }
 
-    /** Queues the shard's active memtable, if it has one. */
+    /** Makes the shard's active memtable due, if it has one. */
+    void requestSeal(Shard shard) {
+        if (shard.activeMemtable == null || shard.isDue) {
+            return;
+        }
+        if (context.getRole(shard) == Role.INDEPENDENT || shard.position.equals(ShardPosition.INITIAL)) {
+            sealMemtable(shard);
+        } else {
+            markDue(shard);
+            unannouncedShards.add(shard);
+        }
+    }
+
+    private void markDue(Shard shard) {
+        if (!shard.isDue) {
+            long memoryBytes = getActiveMemtable(shard).getMemoryBytes();
+            growingShards.remove(shard);
+            growingBytes -= memoryBytes;
+            dueShards.add(shard);
+            dueBytes += memoryBytes;
+            shard.isDue = true;
+            shard.dueNanos = System.nanoTime();
+        }
+    }
+
+    long[] takeDueShards() {
+        long[] shardIds =
+                unannouncedShards.stream().mapToLong(shard -> shard.id).toArray();
+        unannouncedShards.clear();
+        return shardIds;
+    }
+
+    /** Ignores a notice that a later seal has made obsolete. */
+    void scheduleSeal(Shard shard, long decisionEpoch, long sealEpoch) {
+        long epoch = shard.position.checkpoint().epoch();
+        if (shard.sealedPosition.checkpoint().epoch() > decisionEpoch || shard.position.equals(ShardPosition.INITIAL)) {
+            return;
+        }
+        markDue(shard);
+        unannouncedShards.remove(shard);
+        shard.sealEpoch = Math.min(shard.sealEpoch, sealEpoch);
+        if (epoch == shard.sealEpoch) {
+            sealAtAgreedEpoch(shard);
+        } else if (epoch > shard.sealEpoch) {
+            sealMemtable(shard);
+        }
+    }
+
+    void expireWaits(long maxWaitNanos) {
+        long oldestNanos = System.nanoTime() - maxWaitNanos;
+        dueShards.stream()
+                .filter(shard -> shard.dueNanos - oldestNanos < 0)
+                .toList()
+                .forEach(this::sealMemtable);
+        flushQueue.stopWaiting(sealedMemtable -> sealedMemtable.sealNanos() - oldestNanos < 0);
+    }
+
+    private void sealAtAgreedEpoch(Shard shard) {
+        if (context.getRole(shard) == Role.CONSUMER) {
+            flushQueue.waitForCopy(detachMemtable(shard, List.of()));
+        } else {
+            sealMemtable(shard);
+        }
+    }
+
+    /** Queues all memtables of the shard for this store's flush. */
     void sealMemtable(Shard shard) {
         if (shard.activeMemtable != null) {
             sealMemtable(shard, List.of());
+        } else {
+            flushQueue.stopWaiting(shard);
         }
     }
 
     /** Queues the shard's active memtable, or an empty one, whose flush will complete {@code snapshots}. */
     void sealMemtable(Shard shard, List<RunSnapshot> snapshots) {
+        flushQueue.queueMemtable(detachMemtable(shard, snapshots));
+    }
+
+    private SealedMemtable detachMemtable(Shard shard, List<RunSnapshot> snapshots) {
         Memtable memtable = getActiveMemtable(shard);
+        addActiveBytes(shard, -memtable.getMemoryBytes());
+        growingShards.remove(shard);
+        dueShards.remove(shard);
+        unannouncedShards.remove(shard);
         shard.activeMemtable = null;
+        shard.isDue = false;
+        shard.sealEpoch = Shard.NO_EPOCH;
+        shard.sealedPosition = shard.position;
         shard.previousEntryCount = memtable.getEntryCount();
         shard.isRarelyRead = CompactionPolicy.isRarelyRead(shard.readCount, shard.previousEntryCount);
         shard.readCount = 0;
-        activeShards.remove(shard);
-        activeBytes -= memtable.getMemoryBytes();
-        sealedBytes += memtable.getMemoryBytes();
-        flushQueue.add(new SealedMemtable(shard, memtable, shard.position, snapshots));
+        return new SealedMemtable(shard, memtable, shard.position, snapshots, System.nanoTime());
     }
 
     void sealAllMemtables() {
-        List.copyOf(activeShards).forEach(this::sealMemtable);
+        flushQueue.stopWaiting(sealedMemtable -> true);
+        List.copyOf(dueShards).forEach(this::sealMemtable);
+        List.copyOf(growingShards).forEach(this::sealMemtable);
     }
 
-    /** Returns the oldest sealed memtable whose shard may get another run. It stays queued until it is flushed. */
-    @Nullable
-    SealedMemtable findFlushableMemtable() {
-        for (SealedMemtable sealed : flushQueue) {
-            Shard shard = sealed.shard();
-            if (shard.view.runs().length < CompactionPolicy.MAX_RUN_COUNT || shard.corruption != null) {
-                // A corruption that is found during this loop must not let a memtable overtake an older one.
-                Memtable[] memtables = shard.view.memtables();
-                if (memtables[memtables.length - 1] == sealed.memtable()) {
-                    return sealed;
-                }
-            }
-        }
-        return null;
-    }
-
-    /** Returns the number of memtables that have been sealed but not flushed. */
-    int getSealedCount() {
-        return flushQueue.size();
-    }
-
-    void removeFlushedMemtable(SealedMemtable sealed) {
-        flushQueue.remove(sealed);
-        sealedBytes -= sealed.memtable().getMemoryBytes();
-        chunks.limitFreeBytes(getMaxBytes() - getMemoryBytes());
+    /** Drops a memtable that its shard's view no longer has. */
+    void removeFlushedMemtable(SealedMemtable sealedMemtable) {
+        flushQueue.removeMemtable(sealedMemtable);
+        limitFreeChunks(getMaxBytes());
     }
 
     long getMemoryBytes() {
-        return activeBytes + sealedBytes;
+        return growingBytes + dueBytes + flushQueue.getMemoryBytes();
     }
 }

@@ -1,6 +1,9 @@
 package io.keylane.store.run;
 
 import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.key.SortedCursor;
 import java.util.Arrays;
@@ -20,12 +23,16 @@ public final class Run {
     private static final int MERGE_QUERY_SAMPLING_MASK = 8 * RunGroup.QUERY_SAMPLING_INTERVAL - 1;
 
     private final RunReference reference;
-    private final RunDirectory directory;
+
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
     /** The sections of key class {@code c} are {@code [classStarts[c], classStarts[c + 1])}. */
     private final int[] classStarts = new int[Section.KEY_CLASS_COUNT + 1];
 
+    /** The lock of the store guards this, and the manifest records it. */
+    private CheckpointId endCheckpoint = CheckpointId.INITIAL;
+
+    final RunDirectory directory;
     final DataFile file;
     final IndexCache indexes;
     final Table[] tables;
@@ -50,6 +57,28 @@ public final class Run {
         }
     }
 
+    /** Writes the directory of a new run, whose sections have {@code filters} in memory. {@code buffer} is empty. */
+    static Run createRun(
+            DataFile file,
+            IndexCache indexes,
+            RunDirectory directory,
+            int salt,
+            ByteWriter smallFilters,
+            List<long[]> filters,
+            ByteWriter buffer) {
+        directory.writeTo(buffer);
+        Checksums.appendChecksum(buffer, 0, salt);
+        int directoryBytes = buffer.getSize();
+        buffer.writeBytes(smallFilters.getArray(), 0, smallFilters.getSize());
+        RunReference reference = new RunReference(file.allocateExtent(buffer.getSize()), directoryBytes, salt);
+        file.writePages(reference.address(), buffer);
+        Run run = new Run(file, indexes, reference, directory);
+        for (int number = 0; number < filters.size(); number++) {
+            run.sections[number].setFilter(filters.get(number));
+        }
+        return run;
+    }
+
     /** Opens a run of the manifest, without its filters, and reserves its extents. */
     public static Run openRun(DataFile file, IndexCache indexes, RunReference reference) {
         file.checkRange(reference.address(), reference.directoryBytes());
@@ -67,6 +96,15 @@ public final class Run {
 
     public RunReference getReference() {
         return reference;
+    }
+
+    /** Returns the checkpoint that this run and the older ones of its shard represent together. */
+    public CheckpointId getEndCheckpoint() {
+        return endCheckpoint;
+    }
+
+    public void setEndCheckpoint(CheckpointId checkpoint) {
+        endCheckpoint = checkpoint;
     }
 
     public RunStatistics getStatistics() {

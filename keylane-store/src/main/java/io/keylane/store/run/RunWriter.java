@@ -143,15 +143,8 @@ public final class RunWriter {
         finishTable();
         RunDirectory directory =
                 sections.createDirectory(tables.toArray(new Table[0]), tableIndex.buildIndex(0), statistics.build());
-        directory.writeTo(buffer);
-        Checksums.appendChecksum(buffer, 0, salt);
-        int directoryBytes = buffer.getSize();
-        sections.appendSmallFilters(buffer);
-        RunReference reference = new RunReference(file.allocateExtent(buffer.getSize()), directoryBytes, salt);
-        file.writePages(reference.address(), buffer);
-        Run run = new Run(file, indexes, reference, directory);
-        sections.transferFilters(run);
-        return run;
+        return Run.createRun(
+                file, indexes, directory, salt, sections.encodeSmallFilters(), sections.getFilters(), buffer);
     }
 
     /** Frees what was written of a run that will not be finished. */

@@ -84,19 +84,22 @@ final class SectionWriter {
                 tables, tableIndex, layouts, index.buildIndex(0), BloomFilter.createFilter(sampledHashes), statistics);
     }
 
-    /** Appends the filters that have no extent of their own to the directory in {@code buffer}. */
-    void appendSmallFilters(ByteWriter buffer) {
+    /** Returns the filters that have no extent of their own, which follow the directory. */
+    ByteWriter encodeSmallFilters() {
+        ByteWriter buffer = new ByteWriter(Math.toIntExact(layouts.stream()
+                .filter(layout -> !layout.hasOwnExtent())
+                .mapToLong(Section.Layout::getDiskBytes)
+                .sum()));
         for (int number = 0; number < layouts.size(); number++) {
             if (!layouts.get(number).hasOwnExtent()) {
                 appendFilter(buffer, filters.get(number), number);
             }
         }
+        return buffer;
     }
 
-    void transferFilters(Run run) {
-        for (int number = 0; number < filters.size(); number++) {
-            run.sections[number].setFilter(filters.get(number));
-        }
+    List<long[]> getFilters() {
+        return filters;
     }
 
     /** Frees what was written for a run that will not be finished. */

@@ -82,7 +82,7 @@ public final class StoreBenchmark implements Callable<Integer> {
     @Override
     public Integer call() {
         FraudTraffic traffic = new FraudTraffic(seed, cardCount, retentionMillis);
-        try (StateStore store = StateStores.open(directory, cacheMib << 20, meters)) {
+        try (StateStore store = StateStores.open(directory, cacheMib << 20, seed, meters)) {
             while (traffic.getEventCount() < cardCount) {
                 applySegments(store, traffic.generateCheckpoint(), traffic.getPosition());
             }

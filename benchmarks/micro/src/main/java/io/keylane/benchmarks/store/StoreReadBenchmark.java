@@ -53,7 +53,7 @@ public class StoreReadBenchmark {
     @Setup
     public void loadStore() throws IOException {
         directory = Files.createTempDirectory("keylane-store-benchmark");
-        store = StateStores.open(directory, 160 << 20, new SimpleMeterRegistry());
+        store = StateStores.open(directory, 160 << 20, 1, new SimpleMeterRegistry());
         FraudTraffic traffic = new FraudTraffic(
                 new SecureRandom().nextLong(), CARD_COUNT, Duration.ofDays(120).toMillis());
         while (traffic.getEventCount() < CARD_COUNT) {

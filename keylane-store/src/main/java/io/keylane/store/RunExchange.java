@@ -1,0 +1,51 @@
+package io.keylane.store;
+
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.protocol.message.RunMessage.RunRequest;
+import io.keylane.protocol.message.RunMessage.SealNotice;
+import java.util.List;
+
+/**
+ * Lets a store copy the runs of another replica instead of flushing and merging the same entries itself. A copy changes
+ * no shard's contents or position. A store that waits too long for one, or runs short of memory, does the work itself.
+ *
+ * <p>Thread ownership: one thread at a time, concurrently with the store's other callers. Methods may block on the disk.
+ */
+public interface RunExchange {
+    /** What a store does for one shard. */
+    enum Role {
+        /** It flushes when it chooses. This is the initial role. */
+        INDEPENDENT,
+        /** It flushes at agreed checkpoints. */
+        PRODUCER,
+        /** It ends memtables at agreed checkpoints, and copies the producer's runs. */
+        CONSUMER
+    }
+
+    void setRole(long shard, Role role);
+
+    /** Returns the shards whose memtables have become due since the last call. Each needs a {@link SealNotice}. */
+    long[] takeDueShards();
+
+    /** Of several notices for one memtable, that with the lowest epoch holds. */
+    void scheduleSeals(SealNotice notice);
+
+    /** Ends the waits for an epoch or a copy that are older than {@code maxWaitNanos}, as those of a stopped job become. */
+    void expireWaits(long maxWaitNanos);
+
+    /** Returns the shards that wait for a run, the most urgent first. */
+    long[] listWaitingShards();
+
+    /** Returns a request for the runs that the first of {@code shards} wait for. It may have no query. */
+    RunRequest createRequest(long requestId, List<Long> shards);
+
+    /** Returns a page for each query. It adds no further part once they have {@code maxBytes}. */
+    List<RunPage> answerRequest(RunRequest request, int maxBytes);
+
+    /** Handles the answer to a query of the last request for its shard. */
+    void acceptPage(RunQuery query, RunPage page);
+
+    /** Has the store do the work for which {@code shard} waits. */
+    void abandonCopies(long shard);
+}

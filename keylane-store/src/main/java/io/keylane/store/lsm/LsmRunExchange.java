@@ -1,0 +1,79 @@
+package io.keylane.store.lsm;
+
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.protocol.message.RunMessage.RunRequest;
+import io.keylane.protocol.message.RunMessage.SealNotice;
+import io.keylane.store.RunExchange;
+import java.util.List;
+
+/** The {@link RunExchange} of an {@link LsmStateStore}. */
+record LsmRunExchange(StoreContext context, WriteBuffer writeBuffer, RunProducer producer, RunConsumer consumer)
+        implements RunExchange {
+    private static final int MAX_REQUEST_SHARD_COUNT = 16;
+
+    @Override
+    public void setRole(long shard, Role role) {
+        Role previousRole = role == Role.INDEPENDENT
+                ? context.roles().remove(shard)
+                : context.roles().put(shard, role);
+        if (previousRole == Role.CONSUMER && role != Role.CONSUMER) {
+            abandonCopies(shard);
+        }
+    }
+
+    @Override
+    public long[] takeDueShards() {
+        try (var unused = context.lock().acquire()) {
+            return writeBuffer.takeDueShards();
+        }
+    }
+
+    @Override
+    public void scheduleSeals(SealNotice notice) {
+        try (var unused = context.lock().acquire()) {
+            for (long shardId : notice.shards()) {
+                Shard shard = context.shards().findShard(shardId);
+                if (shard != null && context.getRole(shard) != Role.INDEPENDENT) {
+                    writeBuffer.scheduleSeal(shard, notice.decisionEpoch(), notice.sealEpoch());
+                }
+            }
+        }
+    }
+
+    @Override
+    public void expireWaits(long maxWaitNanos) {
+        try (var unused = context.lock().acquire()) {
+            writeBuffer.expireWaits(maxWaitNanos);
+        }
+    }
+
+    @Override
+    public long[] listWaitingShards() {
+        return consumer.listWaitingShards();
+    }
+
+    @Override
+    public RunRequest createRequest(long requestId, List<Long> shards) {
+        List<RunQuery> queries = shards.stream()
+                .limit(MAX_REQUEST_SHARD_COUNT)
+                .flatMap(shard -> consumer.createQueries(shard).stream())
+                .toList();
+        return new RunRequest(requestId, context.hasher().seed(), Manifest.FORMAT_VERSION, queries);
+    }
+
+    @Override
+    public List<RunPage> answerRequest(RunRequest request, int maxBytes) {
+        return producer.answerRequest(request, maxBytes);
+    }
+
+    @Override
+    public void acceptPage(RunQuery query, RunPage page) {
+        consumer.acceptPage(query, page);
+    }
+
+    @Override
+    public void abandonCopies(long shard) {
+        consumer.abandonCopies(shard);
+    }
+}

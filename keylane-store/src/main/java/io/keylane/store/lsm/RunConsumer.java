@@ -1,0 +1,229 @@
+package io.keylane.store.lsm;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RunMessage.Availability;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.store.StoreException;
+import io.keylane.store.lsm.FlushQueue.SealedMemtable;
+import io.keylane.store.run.Run;
+import io.keylane.store.run.RunCopy;
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies runs from other replicas, and puts each in the place of the memtable and runs of its {@link RunSpan}. Local
+ * flushes and merges do not know of a copy in progress; one that no longer fits is dropped when it is complete.
+ *
+ * <p>Thread ownership: the caller of the {@link io.keylane.store.RunExchange}.
+ */
+final class RunConsumer {
+    private static final Logger LOG = LoggerFactory.getLogger(RunConsumer.class);
+
+    private record Transfer(Shard shard, RunSpan span, int runId, RunCopy copy) {}
+
+    private final StoreContext context;
+    private final FlushQueue flushQueue;
+    private final Flusher flusher;
+    private final Compactor compactor;
+    private final Committer committer;
+    private final Counter copiedBytes;
+    private final List<Transfer> transfers = new ArrayList<>();
+    private final ByteWriter buffer = new ByteWriter();
+
+    RunConsumer(
+            StoreContext context, FlushQueue flushQueue, Flusher flusher, Compactor compactor, Committer committer) {
+        this.context = context;
+        this.flushQueue = flushQueue;
+        this.flusher = flusher;
+        this.compactor = compactor;
+        this.committer = committer;
+        copiedBytes = context.meters().counter("keylane.store.copied.bytes");
+    }
+
+    /** Memtables come first, because they hold memory. */
+    long[] listWaitingShards() {
+        try (var unused = context.lock().acquire()) {
+            return Stream.of(
+                            flushQueue.listWaitingShards(),
+                            transfers.stream().map(Transfer::shard).toList(),
+                            compactor.listWaitingShards())
+                    .flatMap(List::stream)
+                    .mapToLong(shard -> shard.id)
+                    .distinct()
+                    .toArray();
+        }
+    }
+
+    /** While a merged run is copied, which may take minutes, the shard's memtables are copied beside it. */
+    List<RunQuery> createQueries(long shardId) {
+        List<Transfer> shardTransfers = listTransfers(shardId);
+        List<RunQuery> queries = new ArrayList<>();
+        try (var unused = context.lock().acquire()) {
+            Shard shard = context.shards().findShard(shardId);
+            if (shard != null
+                    && shardTransfers.stream()
+                            .noneMatch(transfer -> transfer.span().end().isAfter(shard.flushedPosition.checkpoint()))) {
+                boolean hasMemtable = flushQueue.findWaitingMemtable(shard) != null;
+                if (hasMemtable || (shardTransfers.isEmpty() && compactor.postponeWaitingShard(shard))) {
+                    int runCount = shardTransfers.isEmpty() ? shard.countIdleRuns() : 0;
+                    queries.add(new RunQuery(shardId, listBoundaries(shard, runCount), hasMemtable, 0, 0));
+                }
+            }
+        }
+        for (Transfer transfer : shardTransfers.stream()
+                .sorted((left, right) ->
+                        right.span().end().compareTo(left.span().end()))
+                .toList()) {
+            queries.add(new RunQuery(
+                    shardId, List.of(), false, transfer.runId(), transfer.copy().getNextPartIndex()));
+        }
+        return queries;
+    }
+
+    /** Returns the boundaries of the waiting memtable, if there is one, and of {@code runCount} runs. */
+    private List<CheckpointId> listBoundaries(Shard shard, int runCount) {
+        List<CheckpointId> boundaries = RunSpan.listBoundaries(shard.view.runs(), runCount);
+        SealedMemtable sealed = flushQueue.findWaitingMemtable(shard);
+        if (sealed != null) {
+            boundaries.add(0, sealed.position().checkpoint());
+        }
+        return boundaries;
+    }
+
+    private List<Transfer> listTransfers(long shardId) {
+        return transfers.stream()
+                .filter(transfer -> transfer.shard().id == shardId)
+                .toList();
+    }
+
+    private Optional<Transfer> findTransfer(RunQuery query) {
+        return listTransfers(query.shard()).stream()
+                .filter(transfer -> transfer.runId() == query.runId())
+                .findFirst();
+    }
+
+    void acceptPage(RunQuery query, RunPage page) {
+        if (page.availability() == Availability.PENDING) {
+            return;
+        }
+        if (page.availability() == Availability.UNAVAILABLE && query.partIndex() > 0) {
+            // The producer has merged the run, so the next query may find its successor.
+            findTransfer(query).ifPresent(this::abortTransfer);
+        } else if (page.availability() == Availability.UNAVAILABLE && query.hasMemtable()) {
+            stopWaiting(query.shard(), false);
+        } else if (page.availability() == Availability.UNAVAILABLE
+                || page.parts().isEmpty()) {
+            abandonCopies(query.shard());
+        } else {
+            try {
+                copyParts(query, page);
+            } catch (StoreException exception) {
+                if (!exception.isCorruption()) {
+                    throw exception;
+                }
+                LOG.warn("Refused another replica's run of shard={}: {}", query.shard(), exception.getMessage());
+                abandonCopies(query.shard());
+            }
+        }
+    }
+
+    private void copyParts(RunQuery query, RunPage page) {
+        Transfer transfer = query.partIndex() == 0
+                ? startTransfer(query.shard(), page)
+                : findTransfer(query).orElse(null);
+        if (transfer == null) {
+            return;
+        }
+        page.parts()
+                .subList(query.partIndex() == 0 ? 1 : 0, page.parts().size())
+                .forEach(transfer.copy()::addPart);
+        if (transfer.copy().isComplete()) {
+            Run run = transfer.copy().finishRun();
+            transfers.remove(transfer);
+            run.setEndCheckpoint(transfer.span().end());
+            context.runs().registerRun(run);
+            copiedBytes.increment((double) run.getStatistics().dataBytes());
+            if (!installRun(transfer.shard(), transfer.span(), run)) {
+                context.runs().releaseRuns(List.of(run));
+            }
+        }
+    }
+
+    private @Nullable Transfer startTransfer(long shardId, RunPage page) {
+        Shard shard = context.shards().findShard(shardId);
+        if (shard == null) {
+            return null;
+        }
+        RunCopy copy = new RunCopy(
+                context.file(),
+                context.indexes(),
+                page.runId(),
+                page.parts().get(0),
+                page.directoryBytes(),
+                context.budget().getMaxNewFilterBytes(),
+                buffer);
+        Transfer transfer = new Transfer(shard, new RunSpan(page.start(), page.end()), page.runId(), copy);
+        transfers.add(transfer);
+        return transfer;
+    }
+
+    /** Returns false if the shard no longer has both ends of {@code span} among its idle runs and waiting memtable. */
+    private boolean installRun(Shard shard, RunSpan span, Run run) {
+        SealedMemtable sealed;
+        try (var unused = context.lock().acquire()) {
+            context.lock().checkRunning();
+            Run[] runs = shard.view.runs();
+            List<Run> replacedRuns = span.selectRuns(runs);
+            if (shard.isDeleted
+                    || !listBoundaries(shard, runs.length).containsAll(List.of(span.start(), span.end()))
+                    || replacedRuns.stream().anyMatch(shard.compactingRuns::contains)
+                    || (replacedRuns.isEmpty() && runs.length >= CompactionPolicy.MAX_RUN_COUNT)) {
+                return false;
+            }
+            sealed = span.end().isAfter(shard.flushedPosition.checkpoint())
+                    ? flushQueue.findWaitingMemtable(shard)
+                    : null;
+            if (sealed != null) {
+                flusher.installRun(sealed, replacedRuns, run);
+            } else {
+                shard.view = shard.view.replaceRuns(replacedRuns, run);
+                committer.recordChange(replacedRuns);
+                compactor.addCandidate(shard);
+            }
+        }
+        if (sealed != null) {
+            flusher.recycleMemtable(sealed);
+        }
+        return true;
+    }
+
+    void abandonCopies(long shardId) {
+        listTransfers(shardId).forEach(this::abortTransfer);
+        stopWaiting(shardId, true);
+    }
+
+    private void abortTransfer(Transfer transfer) {
+        transfers.remove(transfer);
+        transfer.copy().abortRun();
+    }
+
+    private void stopWaiting(long shardId, boolean includesMerge) {
+        try (var unused = context.lock().acquire()) {
+            Shard shard = context.shards().findShard(shardId);
+            if (shard != null) {
+                flushQueue.stopWaiting(shard);
+                if (includesMerge) {
+                    compactor.stopWaiting(shard);
+                }
+            }
+        }
+    }
+}

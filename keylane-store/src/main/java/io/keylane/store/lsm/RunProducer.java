@@ -1,0 +1,115 @@
+package io.keylane.store.lsm;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RunMessage.Availability;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.protocol.message.RunMessage.RunRequest;
+import io.keylane.store.StoreException;
+import io.keylane.store.run.Run;
+import io.keylane.store.run.RunParts;
+import io.keylane.store.run.RunReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers other replicas' queries for runs. It keeps no state for them, so a merge may end a copy in progress. */
+final class RunProducer {
+    private static final Logger LOG = LoggerFactory.getLogger(RunProducer.class);
+
+    private record Match(Run run, RunSpan span) {}
+
+    private final StoreContext context;
+    private final Compactor compactor;
+
+    RunProducer(StoreContext context, Compactor compactor) {
+        this.context = context;
+        this.compactor = compactor;
+    }
+
+    List<RunPage> answerRequest(RunRequest request, int maxBytes) {
+        boolean isCompatible =
+                request.hashSeed() == context.hasher().seed() && request.formatVersion() == Manifest.FORMAT_VERSION;
+        List<RunPage> pages = new ArrayList<>();
+        long remainingBytes = maxBytes;
+        ReadEpochs.Epoch epoch = context.readEpochs().beginRead();
+        try {
+            for (RunQuery query : request.queries()) {
+                RunPage page = isCompatible
+                        ? answerQuery(query, remainingBytes)
+                        : RunPage.createEmpty(Availability.UNAVAILABLE);
+                remainingBytes -=
+                        page.parts().stream().mapToLong(part -> part.length).sum();
+                pages.add(page);
+            }
+        } finally {
+            context.readEpochs().endRead(epoch);
+        }
+        return pages;
+    }
+
+    private RunPage answerQuery(RunQuery query, long maxBytes) {
+        Optional<Match> match;
+        try (var unused = context.lock().acquire()) {
+            Shard shard = context.shards().findShard(query.shard());
+            if (shard == null || shard.corruption != null) {
+                return RunPage.createEmpty(Availability.UNAVAILABLE);
+            }
+            match = findMatch(shard.view.runs(), query);
+            if (match.isEmpty()) {
+                return RunPage.createEmpty(isPending(shard, query) ? Availability.PENDING : Availability.UNAVAILABLE);
+            }
+        }
+        return maxBytes <= 0 ? RunPage.createEmpty(Availability.PENDING) : readPage(match.get(), query, maxBytes);
+    }
+
+    private static Optional<Match> findMatch(Run[] runs, RunQuery query) {
+        for (int index = 0; index < runs.length; index++) {
+            Run run = runs[index];
+            Optional<RunSpan> span = RunSpan.findSpan(runs, index);
+            if (span.isPresent()
+                    && (query.partIndex() > 0
+                            ? run.getReference().salt() == query.runId()
+                            : isUseful(span.get(), query))) {
+                return Optional.of(new Match(run, span.get()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean isUseful(RunSpan span, RunQuery query) {
+        int endIndex = query.boundaries().indexOf(span.end());
+        int replacedCount = query.boundaries().indexOf(span.start()) - endIndex;
+        return endIndex >= 0 && replacedCount >= (query.hasMemtable() && endIndex == 0 ? 1 : 2);
+    }
+
+    private boolean isPending(Shard shard, RunQuery query) {
+        if (query.partIndex() > 0 || query.boundaries().isEmpty()) {
+            return false;
+        }
+        if (!query.hasMemtable()) {
+            return compactor.hasPendingMerge(shard);
+        }
+        CheckpointId end = query.boundaries().get(0);
+        return end.isAfter(shard.flushedPosition.checkpoint())
+                && (shard.sealEpoch == end.epoch() || !end.isAfter(shard.sealedPosition.checkpoint()));
+    }
+
+    private static RunPage readPage(Match match, RunQuery query, long maxBytes) {
+        RunReference reference = match.run().getReference();
+        try {
+            return new RunPage(
+                    Availability.AVAILABLE,
+                    match.span().start(),
+                    match.span().end(),
+                    reference.salt(),
+                    reference.directoryBytes(),
+                    RunParts.readParts(match.run(), query.partIndex(), maxBytes));
+        } catch (StoreException exception) {
+            LOG.warn("Cannot read a run of shard={} for another replica: {}", query.shard(), exception.getMessage());
+            return RunPage.createEmpty(Availability.UNAVAILABLE);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package io.keylane.store.run;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.store.StoreException;
+import io.keylane.store.disk.Checksums;
+import io.keylane.store.disk.DataFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Writes the {@link RunParts} of another store's run to new extents. It verifies every checksum, so damage on one disk
+ * never reaches another. It does not sync. Not thread-safe.
+ */
+public final class RunCopy {
+    private final DataFile file;
+    private final IndexCache indexes;
+    private final int salt;
+    private final RunDirectory source;
+    private final ByteWriter buffer;
+    private final ByteWriter smallFilters = new ByteWriter();
+    private final List<Table> tables = new ArrayList<>();
+    private final List<Section.Layout> sections = new ArrayList<>();
+    private final List<long[]> filters = new ArrayList<>();
+    private long retainableFilterBytes;
+    private int nextPartIndex = 1;
+
+    /**
+     * Starts with the first part, whose directory has {@code directoryBytes}. Beyond {@code maxFilterBytes}, filters
+     * are only on the disk. {@code buffer} is scratch space during each call.
+     */
+    public RunCopy(
+            DataFile file,
+            IndexCache indexes,
+            int salt,
+            byte[] firstPart,
+            int directoryBytes,
+            long maxFilterBytes,
+            ByteWriter buffer) {
+        this.file = file;
+        this.indexes = indexes;
+        this.salt = salt;
+        this.buffer = buffer;
+        retainableFilterBytes = maxFilterBytes;
+        Checksums.verifyChecksum(firstPart, 0, Math.min(directoryBytes, firstPart.length), salt, 0);
+        source = RunDirectory.readFrom(new ByteReader(firstPart), salt);
+        checkLength(firstPart, source.getExtentBytes(directoryBytes));
+        smallFilters.writeBytes(firstPart, directoryBytes, firstPart.length - directoryBytes);
+        for (int number = 0, offset = directoryBytes; number < source.sections().size(); number++) {
+            Section.Layout section = source.sections().get(number);
+            filters.add(section.hasOwnExtent() ? BloomFilter.MATCH_ALL : readFilter(firstPart, offset, number));
+            offset += section.hasOwnExtent() ? 0 : section.getDiskBytes();
+        }
+        addSmallSections();
+    }
+
+    public int getNextPartIndex() {
+        return nextPartIndex;
+    }
+
+    public boolean isComplete() {
+        return tables.size() == source.tables().length
+                && sections.size() == source.sections().size();
+    }
+
+    /** Requires an incomplete copy. */
+    public void addPart(byte[] part) {
+        if (tables.size() < source.tables().length) {
+            addTable(source.tables()[tables.size()], part);
+        } else {
+            addLargeSection(source.sections().get(sections.size()), part);
+        }
+        nextPartIndex++;
+    }
+
+    private void addTable(Table original, byte[] part) {
+        checkLength(part, original.byteCount);
+        verifyTableRange(original, part, original.dataBytes, part.length);
+        byte[] index = Arrays.copyOfRange(part, original.dataBytes, part.length - Checksums.BYTES);
+        for (int block = 0; block < SparseIndex.getPartCount(index); block++) {
+            verifyTableRange(
+                    original,
+                    part,
+                    SparseIndex.getPartOffset(index, block),
+                    SparseIndex.getPartOffset(index, block + 1));
+        }
+        Table table = new Table(
+                file.allocateExtent(part.length),
+                original.dataBytes,
+                original.getIndexBytes(),
+                Table.computeSalt(salt, tables.size()));
+        tables.add(table);
+        writePart(table.address, part);
+        indexes.addIndex(table, index);
+    }
+
+    private static void verifyTableRange(Table table, byte[] part, int start, int end) {
+        Checksums.verifyChecksum(part, start, end - start, table.getSalt(start), table.address + start);
+    }
+
+    private void addLargeSection(Section.Layout original, byte[] part) {
+        checkLength(part, original.getDiskBytes());
+        filters.set(sections.size(), readFilter(part, 0, sections.size()));
+        long address = file.allocateExtent(part.length);
+        sections.add(new Section.Layout(
+                original.keyClass(), original.firstTable(), original.lastTable(), original.wordCount(), address));
+        writePart(address, part);
+        addSmallSections();
+    }
+
+    /** Adds the sections up to the next one that has a part of its own. */
+    private void addSmallSections() {
+        while (sections.size() < source.sections().size()
+                && !source.sections().get(sections.size()).hasOwnExtent()) {
+            sections.add(source.sections().get(sections.size()));
+        }
+    }
+
+    private long[] readFilter(byte[] part, int offset, int sectionNumber) {
+        Section.Layout section = source.sections().get(sectionNumber);
+        Checksums.verifyChecksum(
+                part, offset, section.getDiskBytes(), Section.computeSalt(salt, sectionNumber), section.address());
+        retainableFilterBytes -= section.getDiskBytes();
+        return retainableFilterBytes < 0
+                ? BloomFilter.MATCH_ALL
+                : BloomFilter.readFilter(part, offset, section.wordCount());
+    }
+
+    private void writePart(long address, byte[] part) {
+        buffer.truncate(0);
+        buffer.writeBytes(part);
+        file.writePages(address, buffer);
+    }
+
+    private static void checkLength(byte[] part, long expectedBytes) {
+        if (part.length != expectedBytes) {
+            throw StoreException.createCorruption(
+                    "a copied part has length=%d, expected %d".formatted(part.length, expectedBytes));
+        }
+    }
+
+    /** Requires a complete copy. */
+    public Run finishRun() {
+        RunDirectory directory = new RunDirectory(
+                tables.toArray(new Table[0]),
+                source.tableIndex(),
+                List.copyOf(sections),
+                source.sectionIndex(),
+                source.sampleFilter(),
+                source.statistics());
+        buffer.truncate(0);
+        return Run.createRun(file, indexes, directory, salt, smallFilters, filters, buffer);
+    }
+
+    /** Frees what was written of a run that will not be finished. */
+    public void abortRun() {
+        Run.freeTables(file, indexes, tables);
+        Run.freeFilters(file, sections);
+    }
+}

@@ -1,0 +1,35 @@
+package io.keylane.store.run;
+
+import io.keylane.store.disk.Extent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Reads the extents of a run for a {@link RunCopy}: the directory with the small filters, the tables, and the other
+ * filters. The receiver verifies their checksums.
+ */
+public final class RunParts {
+    private RunParts() {}
+
+    /** Returns the parts from {@code firstIndex} on, until they have {@code maxBytes}. */
+    public static List<byte[]> readParts(Run run, int firstIndex, long maxBytes) {
+        RunReference reference = run.getReference();
+        List<Extent> extents = new ArrayList<>();
+        extents.add(new Extent(
+                reference.address(), Math.toIntExact(run.directory.getExtentBytes(reference.directoryBytes()))));
+        extents.addAll(Arrays.asList(run.tables));
+        run.directory.sections().stream()
+                .filter(Section.Layout::hasOwnExtent)
+                .forEach(section -> extents.add(new Extent(section.address(), section.getDiskBytes())));
+        List<byte[]> parts = new ArrayList<>();
+        long byteCount = 0;
+        for (int index = firstIndex; index < extents.size() && byteCount < maxBytes; index++) {
+            byte[] part = new byte[extents.get(index).byteCount];
+            run.file.readBytes(extents.get(index), 0, part, part.length);
+            parts.add(part);
+            byteCount += part.length;
+        }
+        return parts;
+    }
+}

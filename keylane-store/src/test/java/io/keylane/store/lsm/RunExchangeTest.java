@@ -1,0 +1,135 @@
+package io.keylane.store.lsm;
+
+import static io.keylane.store.StoreFixtures.createPosition;
+import static io.keylane.store.StoreFixtures.readValue;
+import static io.keylane.store.StoreFixtures.scanShard;
+import static io.keylane.store.StoreFixtures.scanSnapshot;
+import static io.keylane.store.StoreFixtures.waitUntil;
+import static io.keylane.store.lsm.ReplicaStore.HASH_SEED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.protocol.message.RunMessage.Availability;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunRequest;
+import io.keylane.protocol.message.RunMessage.SealNotice;
+import io.keylane.store.RunExchange.Role;
+import io.keylane.store.ShardSnapshot;
+import io.keylane.store.StoreFixtures.Segment;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RunExchangeTest {
+    private static final long CACHE_BYTES = 512 << 20;
+
+    private final ReplicaStore producer =
+            ReplicaStore.open(new SimulatedStoreDisk(), CACHE_BYTES, HASH_SEED, Role.PRODUCER);
+    private ReplicaStore consumer = ReplicaStore.open(new SimulatedStoreDisk(), CACHE_BYTES, HASH_SEED, Role.CONSUMER);
+    private long epoch;
+
+    @AfterEach
+    void closeStores() {
+        producer.close();
+        consumer.close();
+    }
+
+    /** Applies {@code keyCount} new keys to both stores, which seal their memtables after them. */
+    private void applyAndSeal(int keyCount) {
+        Segment segment = new Segment();
+        for (int number = 0; number < keyCount; number++) {
+            segment.put("key-" + number + "-" + epoch, "value");
+        }
+        for (ReplicaStore replica : List.of(producer, consumer)) {
+            replica.store().applySegment(0, createPosition(epoch + 1), segment.encode());
+            // A shard that is read merges at the size ratio.
+            for (int number = 0; number < keyCount / 4; number++) {
+                assertThat(readValue(replica.store(), 0, "absent")).isNull();
+            }
+            replica.getExchange().scheduleSeals(new SealNotice(new long[] {0}, epoch + 1, epoch + 2));
+            replica.store().applySegment(0, createPosition(epoch + 2), new byte[0]);
+        }
+        epoch += 2;
+    }
+
+    private void assertConsumerFlushesItself() {
+        waitUntil(() -> consumer.getMeter("flushed.bytes") > 0);
+        assertThat(consumer.getMeter("copied.bytes")).isZero();
+        assertThat(scanShard(consumer.store(), 0)).isEqualTo(scanShard(producer.store(), 0));
+    }
+
+    @Test
+    void copiesFlushesAndMergesAndKeepsThemAfterPowerLoss() {
+        for (int round = 0; round < 15; round++) {
+            applyAndSeal(round == 0 ? 40_000 : 2000);
+            waitUntil(() -> consumer.fetchRuns(producer, 1));
+        }
+        waitUntil(() -> consumer.store().getDurablePosition(0).equals(createPosition(epoch)));
+        assertThat(consumer.getMeter("flushed.bytes") + consumer.getMeter("compacted.bytes"))
+                .isZero();
+        assertThat(consumer.getMeter("copied.bytes")).isGreaterThan(producer.getMeter("flushed.bytes"));
+        assertThat(readValue(consumer.store(), 0, "key-39999-0")).isEqualTo("value");
+
+        consumer.close();
+        consumer = ReplicaStore.open(
+                consumer.disk().copyAfterPowerLoss(new SplittableRandom(1)), CACHE_BYTES, HASH_SEED, Role.CONSUMER);
+        applyAndSeal(2000);
+        waitUntil(() -> consumer.fetchRuns(producer, 1));
+        assertThat(consumer.getMeter("flushed.bytes")).isZero();
+        assertThat(scanShard(consumer.store(), 0)).hasSize(70_000).isEqualTo(scanShard(producer.store(), 0));
+    }
+
+    /** The parts are the directory, two tables and a filter. */
+    @ParameterizedTest(name = "partIndex={0}")
+    @ValueSource(ints = {0, 1, 2, 3})
+    void refusesDamagedPart(int partIndex) {
+        applyAndSeal(36_000);
+        waitUntil(() -> producer.getMeter("memtable.bytes") == 0);
+        RunRequest request = consumer.createRequest();
+        List<RunPage> pages = producer.getExchange().answerRequest(request, Integer.MAX_VALUE);
+        byte[] part = pages.get(0).parts().get(partIndex);
+        part[part.length / 2] ^= 1;
+        consumer.acceptPages(request, pages);
+
+        assertConsumerFlushesItself();
+        waitUntil(() -> consumer.getMeter("disk.used.bytes") == producer.getMeter("disk.used.bytes"));
+    }
+
+    @Test
+    void refusesQueriesOfStoreWithAnotherHashSeed() {
+        consumer.close();
+        consumer = ReplicaStore.open(new SimulatedStoreDisk(), CACHE_BYTES, HASH_SEED + 1, Role.CONSUMER);
+        applyAndSeal(100);
+        waitUntil(() -> producer.getMeter("memtable.bytes") == 0);
+        assertThat(producer.getExchange().answerRequest(consumer.createRequest(), 1))
+                .extracting(RunPage::availability)
+                .containsExactly(Availability.UNAVAILABLE);
+    }
+
+    @Test
+    void flushesItselfWhenProducerNeverAnswers() {
+        applyAndSeal(100);
+        consumer.getExchange().expireWaits(-1);
+        assertConsumerFlushesItself();
+    }
+
+    @Test
+    void dropsCopyOfMemtableThatSnapshotHasFlushed() {
+        applyAndSeal(100);
+        waitUntil(() -> producer.getMeter("memtable.bytes") == 0);
+        RunRequest request = consumer.createRequest();
+        List<RunPage> pages = producer.getExchange().answerRequest(request, Integer.MAX_VALUE);
+        consumer.store()
+                .applySegment(
+                        0,
+                        createPosition(++epoch),
+                        new Segment().delete("key-0-0").encode());
+        try (ShardSnapshot snapshot = consumer.store().openSnapshot(0)) {
+            assertThat(scanSnapshot(snapshot)).hasSize(99);
+        }
+        consumer.acceptPages(request, pages);
+        assertThat(scanShard(consumer.store(), 0)).hasSize(99);
+    }
+}
