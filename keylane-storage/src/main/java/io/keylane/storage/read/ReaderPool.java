@@ -10,8 +10,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Runs store reads on as few loops as possible. One reader drains the queue in batches while the data is cached. Readers that are
- * still busy at the next tick are blocked on the disk or saturated, so their number doubles.
+ * Runs store reads on as few loops as possible, in batches. Another reader starts when the busy ones have taken no task
+ * for several ticks, and their number doubles on each tick while whole batches wait.
  *
  * <p>Thread ownership: the main loop. The readers share only the queues, flags and counters with it.
  */
@@ -32,6 +32,9 @@ final class ReaderPool {
         void sendResults();
     }
 
+    /** A device read costs less in a larger batch, so a few tasks wait this long for a busy reader. */
+    private static final int MAX_WAITING_TICK_COUNT = 2;
+
     private record Reader(EventLoop loop, AtomicBoolean isActive, KeyReadBatch batch) {}
 
     private final StorageContext context;
@@ -43,6 +46,10 @@ final class ReaderPool {
     private final AtomicBoolean isNotificationPending = new AtomicBoolean();
     private final AtomicInteger queuedKeyCount = new AtomicInteger();
     private final AtomicInteger activeReaderCount = new AtomicInteger();
+
+    /** The ticks that have found tasks in the queue since a reader last took some. */
+    private final AtomicInteger waitingTickCount = new AtomicInteger();
+
     private volatile boolean isNotifying;
     private int openTaskCount;
 
@@ -74,8 +81,11 @@ final class ReaderPool {
     /** Called on each tick. Unless {@code notifies}, finished tasks wait for the next {@link #sendResults}. */
     void widenPool(boolean notifies) {
         isNotifying = notifies;
-        int activeCount = Math.max(1, activeReaderCount.get());
-        startReaders(Math.min(activeCount, queuedKeyCount.get() / getBatchKeyCount(2 * activeCount) + 1));
+        int activeCount = activeReaderCount.get();
+        int backlogBatchCount = queuedKeyCount.get() / getBatchKeyCount(2 * Math.max(1, activeCount));
+        boolean isQueueStalled = !queuedTasks.isEmpty() && waitingTickCount.incrementAndGet() > MAX_WAITING_TICK_COUNT;
+        int minCount = activeCount == 0 || isQueueStalled ? 1 : 0;
+        startReaders(Math.max(minCount, Math.min(activeCount, backlogBatchCount)));
     }
 
     void sendResults() {
@@ -133,6 +143,7 @@ final class ReaderPool {
             keyCount += task.getKeyCount();
         }
         queuedKeyCount.addAndGet(-keyCount);
+        waitingTickCount.set(0);
         return tasks;
     }
 

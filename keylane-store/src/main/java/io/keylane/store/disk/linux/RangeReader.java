@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * neither way delivers gets a blocking read, which reports any error. Not thread-safe.
  */
 final class RangeReader implements AutoCloseable {
-    /** An extent that is evicted meanwhile costs one blocking page fault per read. */
+    /** An extent that is evicted meanwhile costs one blocking device read per range. */
     static final long RESIDENCY_LIFETIME_MILLIS = 250;
 
     static final long LOAD_TIME_MILLIS = 1000;
@@ -52,8 +52,8 @@ final class RangeReader implements AutoCloseable {
             cachedRanges = new int[2 * rangeCount];
             deviceRanges = new int[2 * rangeCount];
         }
-        long lifetimeMillis =
-                admission.mayDataFit(nowMillis) ? STABLE_RESIDENCY_LIFETIME_MILLIS : RESIDENCY_LIFETIME_MILLIS;
+        boolean mayDataFit = admission.mayDataFit(nowMillis);
+        long lifetimeMillis = mayDataFit ? STABLE_RESIDENCY_LIFETIME_MILLIS : RESIDENCY_LIFETIME_MILLIS;
         int cachedCount = 0;
         int deviceCount = 0;
         for (int range = 0; range < rangeCount; range++) {
@@ -64,7 +64,12 @@ final class RangeReader implements AutoCloseable {
             }
         }
         for (int start = 0; start < cachedCount; ) {
-            start = readFromCache(batch, handler, start, cachedCount);
+            if (mayDataFit) {
+                start = readFromCache(batch, handler, start, cachedCount);
+            } else {
+                // Such a page is evicted before it repays its page fault, and its page table would never be freed.
+                batch.readRange(cachedRanges[start++], disk, handler);
+            }
         }
         for (int start = 0; start < deviceCount; ) {
             start = readFromDevice(batch, handler, start, deviceCount);
