@@ -5,6 +5,7 @@ import io.keylane.protocol.message.RepairMessage.OutboxCopyRequest;
 import io.keylane.protocol.message.RepairMessage.SegmentRequest;
 import io.keylane.protocol.message.RepairMessage.SnapshotRequest;
 import io.keylane.storage.latency.ResponseScheduler;
+import io.keylane.storage.read.ReadService;
 import io.keylane.storage.read.ShardAvailability;
 import io.keylane.storage.repair.LogServer;
 import io.keylane.storage.repair.RepairClient;
@@ -22,6 +23,9 @@ final class HostedJob {
     final ShardAvailability availability;
     final JobControl control;
     final SegmentStager stager;
+    /** Has its own queue, budget and readers, so that the backlog of another job delays no read of this one. */
+    final ReadService reads;
+
     final RepairClient repairClient;
     private final LogTrimmer trimmer;
     private final LogServer logServer;
@@ -32,6 +36,7 @@ final class HostedJob {
         this.availability = new ShardAvailability(replica);
         this.control = new JobControl(context, replica);
         this.stager = new SegmentStager(context, replica, scheduler);
+        this.reads = new ReadService(context, scheduler);
         this.repairClient = new RepairClient(context, replica, control, stager, throttle);
         this.trimmer = new LogTrimmer(context, replica);
         this.logServer = new LogServer(context, replica, trimmer);

@@ -12,7 +12,6 @@ import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.message.StorageMessage.ScanRequest;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.storage.latency.ResponseScheduler;
-import io.keylane.storage.read.ReadService;
 import io.keylane.storage.repair.RepairThrottle;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.runtime.StorageContext;
@@ -26,7 +25,7 @@ import java.util.TreeMap;
 final class StorageService {
     private final StorageContext context;
     private final ResponseScheduler scheduler;
-    private final ReadService reads;
+
     private final RepairThrottle throttle;
     private final Optional<RunSharing> sharing;
     private final Map<Integer, HostedJob> jobs = new TreeMap<>();
@@ -36,7 +35,7 @@ final class StorageService {
     StorageService(StorageContext context, ResponseScheduler scheduler, List<JobReplica> recoveredJobs) {
         this.context = context;
         this.scheduler = scheduler;
-        this.reads = new ReadService(context, scheduler);
+
         this.throttle = new RepairThrottle(context.getSettings().repair().bytesPerSecond(), context.getNanos());
         this.sharing = context.getStore().getRunExchange().map(exchange -> new RunSharing(context, exchange));
         recoveredJobs.forEach(job -> jobs.put(job.getJobId(), new HostedJob(context, job, scheduler, throttle)));
@@ -50,13 +49,13 @@ final class StorageService {
             return false;
         }
         if (request instanceof ReadRequest read) {
-            reads.handleRead(senderName, job.availability, read);
+            job.reads.handleRead(senderName, job.availability, read);
         } else if (request instanceof StageRequest stage) {
             job.stager.handleRequest(senderName, stage);
         } else if (request instanceof ScanRequest scan) {
-            reads.handleScan(senderName, job.availability, scan);
+            job.reads.handleScan(senderName, job.availability, scan);
         } else if (request instanceof OutboxRequest outbox) {
-            reads.handleOutboxRequest(senderName, job.replica, outbox);
+            job.reads.handleOutboxRequest(senderName, job.replica, outbox);
         }
         return true;
     }

@@ -122,7 +122,7 @@ public final class PlacementPlanner {
         }
     }
 
-    /** Readers prefer the first replica of a shard. Nothing else depends on the order. */
+    /** Readers prefer the first replica of a shard. No quorum depends on the order. */
     private void balanceFirstReplicas() {
         int[] firstReplicaCounts = new int[nodes.size()];
         IntStream.range(0, placement.getShardCount())

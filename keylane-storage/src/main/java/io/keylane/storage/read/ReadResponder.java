@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Delays read results, each by its own draw, and coalesces those that are due in the same tick for the same client. It
- * also counts the bytes of all requests and results that wait on this node.
+ * also counts the bytes of all requests and results of one job that wait on this node.
  *
  * <p>Thread ownership: the main loop. Readers may call {@link #addResultBytes} and {@link #hasResultBudget}.
  */

@@ -46,7 +46,7 @@ public record StorageSettings(
     /**
      * @param tickNanos the resolution of injected latency; a client gets one read response per tick
      * @param floorWaitNanos how long a read waits for committed segments to be applied
-     * @param queuedBytes for requests and results that have not been sent; beyond it, reads are refused
+     * @param queuedBytes per job, for requests and results that have not been sent; beyond it, reads are refused
      * @param responseBytes the size at which a read response, scan page or outbox page ends
      */
     public record Reads(long tickNanos, long floorWaitNanos, int maxReaderCount, long queuedBytes, int responseBytes) {}
