@@ -51,6 +51,8 @@
           <forkCount>${keylane.parallelism}</forkCount>
           <systemPropertyVariables>
             <keylane.home>${project.basedir}/../keylane-distribution/target/keylane</keylane.home>
+            <keylane.root>${project.basedir}/..</keylane.root>
+            <keylane.maven-repository>${settings.localRepository}</keylane.maven-repository>
             <keylane.port-offset>${surefire.forkNumber}000</keylane.port-offset>
             <keylane.test-classes>${project.build.testOutputDirectory}</keylane.test-classes>
             <junit.jupiter.tempdir.cleanup.mode.default>ON_SUCCESS</junit.jupiter.tempdir.cleanup.mode.default>
