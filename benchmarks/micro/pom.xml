@@ -22,6 +22,22 @@
       <artifactId>keylane-store</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-avro</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-files</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-kafka</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-protobuf</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -1,0 +1,5 @@
+/** Benchmarks of the formats, sources and sinks. */
+@NullMarked
+package io.keylane.benchmarks.connector;
+
+import org.jspecify.annotations.NullMarked;
