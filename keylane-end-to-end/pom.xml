@@ -11,6 +11,11 @@
   <artifactId>keylane-end-to-end</artifactId>
   <description>Tests of the built distribution with a real Kafka broker, and of the module structure.</description>
 
+  <properties>
+    <!-- The module has only tests, and so no jar. -->
+    <maven.install.skip>true</maven.install.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.keylane</groupId>

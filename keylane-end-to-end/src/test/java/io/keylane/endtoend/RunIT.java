@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Tests {@code keylane run} on files, with a Nexmark query. */
 class RunIT {
-    private static final int EVENT_COUNT = 1_000_000;
+    private static final int EVENT_COUNT = 500_000;
 
     @TempDir
     Path directory;

@@ -50,7 +50,6 @@ final class HarnessCluster {
 
     private static final Duration MAX_CRASH_DELAY = Duration.ofMillis(250);
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
-    private static final int MAX_CHECKPOINTS_PER_WAIT = 10_000;
 
     /** A timer can become due in one checkpoint, and its output can reach the next operator in another. */
     private static final int IDLE_CHECKPOINT_COUNT = 3;
@@ -121,8 +120,9 @@ final class HarnessCluster {
     void runUntilIdle() {
         List<Object> lastProgress = List.of();
         long idleEpoch = Long.MAX_VALUE;
-        for (int checkpointCount = 0; ; checkpointCount++) {
-            RecoveryPoint point = runUntilNextCheckpoint(checkpointCount);
+        errors.resetTimerCount();
+        while (true) {
+            RecoveryPoint point = runUntilNextCheckpoint();
             List<Object> progress =
                     List.of(point.positions(), Arrays.toString(point.keyGroupWatermarks()), countFinishedWork());
             if (!progress.equals(lastProgress) || !connectors.isInputCovered(point.positions())) {
@@ -135,14 +135,15 @@ final class HarnessCluster {
     }
 
     void runUntilFinished() {
-        int checkpointCount = 0;
-        while (!runUntilNextCheckpoint(checkpointCount).isFinished()) {
-            checkpointCount++;
-        }
+        errors.resetTimerCount();
+        RecoveryPoint point;
+        do {
+            point = runUntilNextCheckpoint();
+        } while (!point.isFinished());
     }
 
     /** Returns the next checkpoint of the current workers. */
-    private RecoveryPoint runUntilNextCheckpoint(int checkpointCount) {
+    private RecoveryPoint runUntilNextCheckpoint() {
         JobRecord before = findJob();
         CheckpointId completed = before == null ? CheckpointId.INITIAL : before.getCompleted();
         BooleanSupplier hasCheckpoint = () -> {
@@ -152,12 +153,7 @@ final class HarnessCluster {
                     && job.getCompleted().isAfter(completed)
                     && job.getCompleted().attempt() > replacedAttempt;
         };
-        if (checkpointCount > MAX_CHECKPOINTS_PER_WAIT) {
-            errors.recordError(
-                    "The job is still busy after %d checkpoints; a timer may set another without end"
-                            .formatted(MAX_CHECKPOINTS_PER_WAIT),
-                    null);
-        } else if (!simulation.tryRunUntil(hasCheckpoint, PROGRESS_TIMEOUT)) {
+        if (!simulation.tryRunUntil(hasCheckpoint, PROGRESS_TIMEOUT)) {
             errors.recordError(
                     "The job makes no progress: "
                             + coordinator.getLeader().getStatus(null).reason(),

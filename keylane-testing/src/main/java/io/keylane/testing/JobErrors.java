@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries what goes wrong inside the simulated cluster to the test. */
 final class JobErrors {
+    private static final int MAX_TIMERS_PER_WAIT = 200_000;
+
     private final long seed;
+    private int timerCount;
     private @Nullable Throwable lastException;
     private @Nullable AssertionError error;
 
@@ -39,6 +42,20 @@ final class JobErrors {
         }
         boolean isCause = lastException != null && failure.message().equals(lastException.toString());
         recordError("The job failed%s: %s".formatted(location, failure.message()), isCause ? lastException : null);
+    }
+
+    void resetTimerCount() {
+        timerCount = 0;
+    }
+
+    /** Turns a job that would never become idle into an error. */
+    void countTimer(String operatorName) {
+        if (++timerCount == MAX_TIMERS_PER_WAIT) {
+            recordError(
+                    ("The job has fired %d timers without becoming idle, the last in operator '%s'. A timer that always sets another never ends once the input has ended")
+                            .formatted(MAX_TIMERS_PER_WAIT, operatorName),
+                    null);
+        }
     }
 
     /** Only the first error counts. */

@@ -41,6 +41,7 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
 
     @Override
     public Callback<O> processTimer(K key, Timer timer, StateReader reader) {
+        errors.countTimer(operatorName);
         return runBody("processTimer", timer, reader, anyReader -> function.processTimer(key, timer, anyReader));
     }
 

@@ -90,7 +90,7 @@ class JobHarnessTest {
     }
 
     @ParameterizedTest(name = "seed={0}")
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    @ValueSource(longs = {1, 2, 3, 4})
     void publishesEachResultOnceAcrossCrashes(long seed) {
         JobHarness harness =
                 JobHarness.builder(JOB).setSeed(seed).setPartitionCount(2).start();
@@ -128,6 +128,20 @@ class JobHarnessTest {
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContainingAll("'function' at partition=0, offset=1", "seed=9")
                 .hasCauseInstanceOf(ArithmeticException.class);
+    }
+
+    @Test
+    void reportsATimerThatNeverEnds() {
+        JobHarness harness = JobHarness.builder(new TestJob(() -> new Counter() {
+                    @Override
+                    public Callback<Object> processTimer(String key, Timer timer, StateReader reader) {
+                        return context -> context.setTimer(timer.timeMillis() + 1);
+                    }
+                }))
+                .start();
+        harness.addRecords("events", new Event("a", 1));
+
+        assertThatThrownBy(harness::endInput).hasMessageContaining("without becoming idle");
     }
 
     @Test

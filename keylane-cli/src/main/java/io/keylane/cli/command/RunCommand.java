@@ -6,6 +6,8 @@ import io.keylane.cli.process.Installation;
 import io.keylane.cli.process.JobJar;
 import io.keylane.cli.process.Jobs;
 import io.keylane.node.StartupException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,8 +16,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "run",
@@ -60,6 +64,9 @@ public final class RunCommand implements Runnable {
     @Mixin
     ClassPathOption classPath;
 
+    @Spec
+    CommandSpec command;
+
     @Override
     public void run() {
         if (taskCount < 1) {
@@ -79,6 +86,8 @@ public final class RunCommand implements Runnable {
                 "none",
                 allSettings,
                 Map.of());
+        // The run redirects System.err to its log, but its own failure belongs on the terminal.
+        command.commandLine().setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8));
         new EmbeddedCluster(Installation.getCurrent(), directory).runJob(spec);
     }
 }

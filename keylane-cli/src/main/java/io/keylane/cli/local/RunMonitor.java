@@ -72,9 +72,8 @@ final class RunMonitor {
         try {
             return client.withRetryTimeout(Duration.ZERO).getStatus();
         } catch (ClusterUnavailableException | StartupException exception) {
-            // No leader is elected, or it does not know the job yet.
             lastNonFailedNanos = System.nanoTime();
-            printProgress(String.valueOf(exception.getMessage()));
+            printProgress("Waiting for a leading coordinator that knows the job");
             return null;
         }
     }

@@ -86,6 +86,7 @@ final class ProcessingTimers {
     void raiseInputWatermark(long watermark) {
         if (watermark >= Timer.END_OF_INPUT_MILLIS) {
             services.endInput();
+            admission.removeQuota();
         }
         eventTimers.raiseInputWatermark(Math.min(watermark, FunctionServices.FINAL_WATERMARK));
     }

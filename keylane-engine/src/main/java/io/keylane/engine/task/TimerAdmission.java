@@ -14,6 +14,7 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
     private long setCountAtEpochStart;
     private int roundCount;
     private boolean hasRefusedTimer;
+    private boolean hasQuota = true;
 
     TimerAdmission(KeyedExecutor executor, int maxPerEpoch, int maxPerRound, BooleanSupplier hasBudget) {
         this.executor = executor;
@@ -32,6 +33,11 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
         setCountAtEpochStart = executor.getTimersSetByRecords();
     }
 
+    /** The quota keeps timers from delaying the output of records. After the end of the input, only the budgets apply. */
+    void removeQuota() {
+        hasQuota = false;
+    }
+
     int getRoundCount() {
         return roundCount;
     }
@@ -43,7 +49,7 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
     @Override
     public boolean canAcceptTimer() {
         long quota = maxPerEpoch + executor.getTimersSetByRecords() - setCountAtEpochStart;
-        boolean canAccept = epochCount < quota && roundCount < maxPerRound && hasBudget.getAsBoolean();
+        boolean canAccept = (epochCount < quota || !hasQuota) && roundCount < maxPerRound && hasBudget.getAsBoolean();
         hasRefusedTimer |= !canAccept;
         return canAccept;
     }

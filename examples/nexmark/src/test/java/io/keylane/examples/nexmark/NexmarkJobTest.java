@@ -20,7 +20,7 @@ class NexmarkJobTest {
     private static final int BATCH_SIZE = 500;
 
     static Stream<Arguments> generateCases() {
-        return Stream.of("q3", "q8", "q11")
+        return Stream.of("q3", "q4", "q5", "q8", "q11")
                 .flatMap(query -> LongStream.of(1, 2).mapToObj(seed -> Arguments.of(query, seed)));
     }
 
