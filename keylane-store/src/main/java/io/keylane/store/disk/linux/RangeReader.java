@@ -20,7 +20,10 @@ final class RangeReader implements AutoCloseable {
     static final long LOAD_TIME_MILLIS = 1000;
 
     /** A check costs about as much as 20 cached reads, and rarely finds a change while the data fits. */
-    static final long STABLE_RESIDENCY_LIFETIME_MILLIS = 30_000;
+    static final long STABLE_RESIDENCY_LIFETIME_MILLIS = 120_000;
+
+    /** One extent is checked early at this interval, so that the start of evictions is noticed at once. */
+    private static final long SPOT_CHECK_INTERVAL_MILLIS = 10;
 
     private final StoreDisk disk;
     private final FileMapping mapping;
@@ -30,6 +33,7 @@ final class RangeReader implements AutoCloseable {
     private final ByteBuffer pageFlags = Libc.allocateBuffer(Libc.MAX_SECTOR_BYTES);
     private final long pageFlagsPointer = Libc.getAddress(pageFlags);
     private @Nullable DeviceReader deviceReader;
+    private long spotCheckTimeMillis = Long.MIN_VALUE / 2;
     private int[] cachedRanges = {};
     private int[] deviceRanges = {};
 
@@ -57,7 +61,11 @@ final class RangeReader implements AutoCloseable {
         int cachedCount = 0;
         int deviceCount = 0;
         for (int range = 0; range < rangeCount; range++) {
-            if (isCached(batch.getExtent(range), nowMillis, lifetimeMillis)) {
+            Extent extent = batch.getExtent(range);
+            boolean isSpotCheck = nowMillis - spotCheckTimeMillis >= SPOT_CHECK_INTERVAL_MILLIS
+                    && extent.getResidency() == Residency.CACHED;
+            spotCheckTimeMillis = isSpotCheck ? nowMillis : spotCheckTimeMillis;
+            if (isCached(extent, nowMillis, isSpotCheck ? RESIDENCY_LIFETIME_MILLIS : lifetimeMillis)) {
                 cachedRanges[cachedCount++] = range;
             } else {
                 deviceRanges[deviceCount++] = range;

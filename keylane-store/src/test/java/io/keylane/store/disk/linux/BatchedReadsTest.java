@@ -83,13 +83,13 @@ class BatchedReadsTest {
     }
 
     @Test
-    void noticesEvictionWhenResidencyExpires() throws IOException {
+    void noticesFirstEvictionBySpotCheck() throws IOException {
         Extent neverRead = new Extent(0, EXTENT_BYTES);
         neverRead.setResidency(Residency.CACHED, nowMillis);
         RangeBatch batch = new RangeBatch(1);
         batch.addRange(neverRead, 100, 100);
 
-        nowMillis += RangeReader.STABLE_RESIDENCY_LIFETIME_MILLIS;
+        nowMillis += RangeReader.RESIDENCY_LIFETIME_MILLIS;
         assertThat(reads.readRanges(batch, (range, length) -> new byte[length])).isEqualTo(1);
         assertThat(neverRead.getResidency()).isEqualTo(Residency.UNCACHED);
     }
