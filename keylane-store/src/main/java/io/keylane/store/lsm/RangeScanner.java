@@ -6,7 +6,7 @@ import io.keylane.store.ScanRange;
 import io.keylane.store.key.CursorMerger;
 import io.keylane.store.key.SortedCursor;
 import io.keylane.store.memtable.Memtable;
-import io.keylane.store.run.Run;
+import io.keylane.store.run.RunCursor;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,9 +20,7 @@ final class RangeScanner {
         for (Memtable memtable : view.memtables()) {
             sources.add(memtable.openCursor(range.fromKey(), range.toKey()));
         }
-        for (Run run : view.runs()) {
-            sources.add(run.openCursor(range.fromKey()));
-        }
+        sources.addAll(RunCursor.openCursors(view.runs(), range.fromKey(), range.toKey()));
         CursorMerger merger = new CursorMerger(sources);
         byte[] toKey = range.toKey();
         int startSize = entries.getSize();

@@ -1,8 +1,11 @@
 package io.keylane.store.run;
 
+import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
+import io.keylane.store.disk.RangeBatch;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps table indexes in memory within a budget, with second-chance eviction. A hit takes no lock. Thread-safe. */
@@ -23,13 +26,51 @@ public final class IndexCache {
     }
 
     byte[] getIndex(Table table) {
-        byte[] index = table.getCachedIndex();
-        if (index == null) {
-            index = file.readVerifiedBytes(
-                    table.address + table.dataBytes, table.getIndexBytes(), table.getSalt(table.dataBytes));
-            addIndex(table, index);
+        return getIndexes(new Table[] {table})[0];
+    }
+
+    /** Reads the indexes that are not in memory in one batch. */
+    byte[][] getIndexes(Table[] tables) {
+        byte[][] indexes = new byte[tables.length][];
+        boolean isAnyMissing = false;
+        for (int number = 0; number < tables.length; number++) {
+            byte[] index = tables[number].getCachedIndex();
+            if (index == null) {
+                isAnyMissing = true;
+            } else {
+                indexes[number] = index;
+            }
         }
-        return index;
+        if (isAnyMissing) {
+            readMissingIndexes(tables, indexes);
+        }
+        return indexes;
+    }
+
+    private void readMissingIndexes(Table[] tables, byte[][] indexes) {
+        int[] missing = IntStream.range(0, tables.length)
+                .filter(number -> indexes[number] == null)
+                .toArray();
+        RangeBatch ranges = new RangeBatch(missing.length);
+        for (int number : missing) {
+            ranges.addRange(tables[number], tables[number].dataBytes, tables[number].getIndexBytes());
+        }
+        file.readRanges(ranges, new RangeBatch.Handler() {
+            @Override
+            public byte[] getTarget(int range, int length) {
+                indexes[missing[range]] = new byte[length];
+                return indexes[missing[range]];
+            }
+
+            @Override
+            public void handleRange(int range) {
+                Table table = tables[missing[range]];
+                byte[] index = indexes[missing[range]];
+                Checksums.verifyChecksum(
+                        index, 0, index.length, table.getSalt(table.dataBytes), ranges.getAddress(range));
+                addIndex(table, index);
+            }
+        });
     }
 
     synchronized void addIndex(Table table, byte[] index) {

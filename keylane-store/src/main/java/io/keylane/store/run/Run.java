@@ -159,7 +159,7 @@ public final class Run {
 
     /** Returns the entries from {@code fromKey} on. */
     public SortedCursor openCursor(byte[] fromKey) {
-        return new RunCursor(this, fromKey);
+        return RunCursor.openCursor(this, fromKey);
     }
 
     public long getDirectoryMemoryBytes() {

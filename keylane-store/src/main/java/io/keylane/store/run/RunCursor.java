@@ -1,11 +1,15 @@
 package io.keylane.store.run;
 
+import io.keylane.store.disk.RangeBatch;
+import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over a run. Unless it starts at the first key, its first read is one block, and each further read is larger, up to a limit. */
-final class RunCursor extends SortedCursor {
+public final class RunCursor extends SortedCursor {
     private static final int MAX_READ_BYTES = 96 << 10;
 
     private final Run run;
@@ -13,7 +17,7 @@ final class RunCursor extends SortedCursor {
 
     private byte @Nullable [] lowerBound;
     private int tableNumber;
-    private byte[] index;
+    private byte[] index = Keys.EMPTY;
     private int nextBlock;
 
     /** The range of the current table that is in the buffer. */
@@ -22,14 +26,63 @@ final class RunCursor extends SortedCursor {
     private int bufferEnd;
     private int readAheadBytes;
 
-    RunCursor(Run run, byte[] fromKey) {
+    private RunCursor(Run run, byte[] fromKey) {
         this.run = run;
         lowerBound = fromKey;
         keyArray = new byte[64];
         readAheadBytes = fromKey.length == 0 ? MAX_READ_BYTES : 0;
         tableNumber = SparseIndex.findPart(run.tableIndex, fromKey, 0, fromKey.length);
-        index = run.indexes.getIndex(run.tables[tableNumber]);
+    }
+
+    /**
+     * Opens a cursor on each run that may have keys in the range, in the order of {@code runs}. Their first blocks are
+     * read in one batch. An empty {@code toKey} means no upper bound, and the cursors do not stop at it.
+     */
+    public static List<RunCursor> openCursors(Run[] runs, byte[] fromKey, byte[] toKey) {
+        int firstClass = Section.getKeyClass(fromKey, 0, fromKey.length);
+        int lastClass = toKey.length == 0 ? Section.KEY_CLASS_COUNT - 1 : Section.getKeyClass(toKey, 0, toKey.length);
+        List<RunCursor> cursors = Arrays.stream(runs)
+                .filter(run -> IntStream.rangeClosed(firstClass, lastClass).anyMatch(run::hasKeyClass))
+                .map(run -> new RunCursor(run, fromKey))
+                .toList();
+        if (cursors.isEmpty()) {
+            return cursors;
+        }
+        Table[] tables = cursors.stream()
+                .map(cursor -> cursor.run.tables[cursor.tableNumber])
+                .toArray(Table[]::new);
+        byte[][] indexes = runs[0].indexes.getIndexes(tables);
+        RangeBatch ranges = new RangeBatch(tables.length);
+        for (int number = 0; number < tables.length; number++) {
+            RunCursor cursor = cursors.get(number);
+            cursor.seekInIndex(indexes[number], fromKey);
+            cursor.planRead();
+            ranges.addRange(tables[number], cursor.bufferStart, cursor.bufferEnd - cursor.bufferStart);
+        }
+        runs[0].file.readRanges(
+                ranges, (range, length) -> cursors.get(range).blocks.prepareBuffer(length));
+        return cursors;
+    }
+
+    /** Returns a cursor that has read no block yet. */
+    static RunCursor openCursor(Run run, byte[] fromKey) {
+        RunCursor cursor = new RunCursor(run, fromKey);
+        cursor.seekInIndex(run.indexes.getIndex(run.tables[cursor.tableNumber]), fromKey);
+        return cursor;
+    }
+
+    private void seekInIndex(byte[] blockIndex, byte[] fromKey) {
+        index = blockIndex;
         nextBlock = SparseIndex.findPart(index, fromKey, 0, fromKey.length);
+    }
+
+    /** Sets the range of the buffer to the next block and the read-ahead. */
+    private void planRead() {
+        bufferStart = SparseIndex.getPartOffset(index, nextBlock);
+        bufferEnd = Math.max(
+                SparseIndex.getPartOffset(index, nextBlock + 1),
+                Math.min(run.tables[tableNumber].dataBytes, bufferStart + readAheadBytes));
+        readAheadBytes = Math.min(MAX_READ_BYTES / 4, bufferEnd - bufferStart + readAheadBytes) * 4;
     }
 
     @Override
@@ -64,14 +117,13 @@ final class RunCursor extends SortedCursor {
         }
         Table table = run.tables[tableNumber];
         int start = SparseIndex.getPartOffset(index, nextBlock);
-        int end = SparseIndex.getPartOffset(index, ++nextBlock);
+        int end = SparseIndex.getPartOffset(index, nextBlock + 1);
         if (end > bufferEnd) {
-            bufferStart = start;
-            bufferEnd = Math.max(end, Math.min(table.dataBytes, start + readAheadBytes));
+            planRead();
             blocks.readRange(run.file, table, bufferStart, bufferEnd);
-            cellArray = blocks.buffer;
-            readAheadBytes = Math.min(MAX_READ_BYTES / 4, bufferEnd - bufferStart + readAheadBytes) * 4;
         }
+        nextBlock++;
+        cellArray = blocks.buffer;
         blocks.openBlock(table, start, end, start - bufferStart);
         return true;
     }
