@@ -98,11 +98,20 @@ public final class SimulatedDestination implements Destination {
         }
 
         @Override
+        public void prepareTransaction(EncodedRecords records, byte[] progress) {
+            requireOwnership();
+            stream.hasOpenTransaction = true;
+        }
+
+        @Override
+        public void abortTransaction() {
+            requireOwnership();
+            stream.hasOpenTransaction = false;
+        }
+
+        @Override
         public void publishRecords(EncodedRecords records, byte[] progress) {
-            requireAvailable();
-            if (isFenced()) {
-                throw new InjectedFault("The writer is fenced");
-            }
+            requireOwnership();
             List<Observation> observations = new ArrayList<>();
             records.forEachRecord(record -> observations.add(Observation.read(record)));
             stream.hasOpenTransaction = true;
@@ -128,6 +137,13 @@ public final class SimulatedDestination implements Destination {
                 stream.hasOpenTransaction = false;
                 stream.progress = progress;
                 reader.accept(observations);
+            }
+        }
+
+        private void requireOwnership() {
+            requireAvailable();
+            if (isFenced()) {
+                throw new InjectedFault("The writer is fenced");
             }
         }
 
