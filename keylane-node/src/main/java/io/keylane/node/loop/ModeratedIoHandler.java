@@ -5,11 +5,14 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * Interrupt moderation for a socket loop. Under load, the thread sleeps between polls instead of waiting in the
  * selector. Neither packets nor other threads wake it then, and the messages of one interval share their system calls.
- * Timers are not delayed. Thread ownership: the loop, except {@link #wakeup} and {@link #isCompatible}.
+ * Timers are not delayed. Nor is the rest of a large message, which would need one interval per socket buffer.
+ *
+ * <p>Thread ownership: the loop, except {@link #wakeup} and {@link #isCompatible}.
  */
 final class ModeratedIoHandler implements IoHandler {
     private static final IoHandlerContext NON_BLOCKING_CONTEXT = new IoHandlerContext() {
@@ -31,8 +34,10 @@ final class ModeratedIoHandler implements IoHandler {
 
     private final IoHandler delegate;
     private final PollModerator moderator;
+    private final BooleanSupplier hasTransfer;
 
-    ModeratedIoHandler(IoHandler delegate, long intervalNanos) {
+    ModeratedIoHandler(IoHandler delegate, long intervalNanos, BooleanSupplier hasTransfer) {
+        this.hasTransfer = hasTransfer;
         this.delegate = delegate;
         moderator = new PollModerator(intervalNanos, System.nanoTime());
     }
@@ -44,7 +49,7 @@ final class ModeratedIoHandler implements IoHandler {
         if (timerDelayNanos <= 0) {
             return delegate.run(context);
         }
-        if (!moderator.isPolling()) {
+        if (!moderator.isPolling() || hasTransfer.getAsBoolean()) {
             int channelCount = delegate.run(context);
             moderator.recordWakeUp(System.nanoTime(), true);
             return channelCount;

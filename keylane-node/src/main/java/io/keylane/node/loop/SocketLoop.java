@@ -47,6 +47,7 @@ public final class SocketLoop implements EventLoop, AutoCloseable {
     private final AtomicBoolean isDrainPending = new AtomicBoolean();
     private final Runnable drainTask = this::drainActions;
     private volatile boolean isShutDown;
+    private int transferCount;
 
     /** If an action throws, the loop drops all later ones and calls {@code failureHandler}. */
     public SocketLoop(String name, Consumer<Throwable> failureHandler) {
@@ -62,7 +63,7 @@ public final class SocketLoop implements EventLoop, AutoCloseable {
                 new DefaultThreadFactory(name, true),
                 pollInterval.isZero()
                         ? factory
-                        : thread -> new ModeratedIoHandler(factory.newHandler(thread), pollInterval.toNanos()));
+                        : thread -> new ModeratedIoHandler(factory.newHandler(thread), pollInterval.toNanos(), () -> transferCount > 0));
         executor = group.next();
     }
 
@@ -147,6 +148,15 @@ public final class SocketLoop implements EventLoop, AutoCloseable {
     @Override
     public void shutDown() {
         isShutDown = true;
+    }
+
+    /** The loop does not sleep between polls until {@link #endTransfer}. Only its own thread may call either. */
+    public void beginTransfer() {
+        transferCount++;
+    }
+
+    public void endTransfer() {
+        transferCount--;
     }
 
     public boolean isShutDown() {

@@ -42,6 +42,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private Handshake.@Nullable Result result;
     private int silentIntervalCount;
     private boolean hasSentInInterval;
+    private boolean isTransferring;
     private boolean isClosed;
 
     Connection(Channel channel, SocketLoop loop, TransportSettings settings, Handshake handshake, Listener listener) {
@@ -78,6 +79,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void close(Closure closure) {
         if (!isClosed) {
             isClosed = true;
+            updateTransfer();
             if (!loop.isShutDown()) {
                 listener.handleClosed(this, result, closure);
             }
@@ -107,6 +109,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        updateTransfer();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        updateTransfer();
+    }
+
+    @Override
     public void channelInactive(ChannelHandlerContext context) {
         closeFromCallback("Closed by the peer");
     }
@@ -121,6 +133,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
                     .formatted(cause.getCause().getClass().getSimpleName()));
         } else {
             closeFromCallback(cause.toString());
+        }
+    }
+
+    /** Tells the loop whether a message is partly received or much is waiting to be sent. */
+    private void updateTransfer() {
+        if (isTransferring != (!isClosed && (decoder.hasPartialFrame() || !channel.isWritable()))) {
+            isTransferring = !isTransferring;
+            if (isTransferring) {
+                loop.beginTransfer();
+            } else {
+                loop.endTransfer();
+            }
         }
     }
 

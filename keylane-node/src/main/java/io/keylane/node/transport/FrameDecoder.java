@@ -51,6 +51,10 @@ final class FrameDecoder {
         return frame;
     }
 
+    boolean hasPartialFrame() {
+        return header.position() > 0;
+    }
+
     int getBufferCapacity() {
         return payload.length;
     }
