@@ -102,8 +102,8 @@ public final class BatchProducer implements AutoCloseable {
     private void awaitMetadata(TopicBuffer buffer) {
         client.addTopic(buffer.getTopic());
         var retries = new RetryLoop(client, "find topic '%s'".formatted(buffer.getTopic()), maxBlockMillis);
-        retries.recordError(Errors.UNKNOWN_TOPIC_OR_PARTITION, null);
         do {
+            retries.recordError(Errors.UNKNOWN_TOPIC_OR_PARTITION, null);
             retries.waitBeforeRetry();
         } while (!buffer.updateCluster(client.getCluster()));
     }

@@ -30,6 +30,10 @@ final class BrokerCall {
         return isDone;
     }
 
+    boolean hasResponse() {
+        return response != null && response.hasResponse();
+    }
+
     void completeCall(@Nullable ClientResponse clientResponse) {
         response = clientResponse;
         isDone = true;

@@ -1,6 +1,7 @@
 package io.keylane.kafka.client;
 
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.protocol.Errors;
@@ -26,20 +27,25 @@ final class RetryLoop {
         while (!call.isDone()) {
             client.pollConnections(Math.min(BrokerClient.MAX_POLL_MILLIS, getRemainingMillis()));
         }
+        if (!call.hasResponse()) {
+            client.requestMetadata();
+        }
         return call;
     }
 
-    /** Notes {@code error} if the request may be repeated, and throws its exception otherwise. */
+    /** Throws the exception of {@code error} unless it is retriable. Requests metadata if that may be its cause. */
     void recordError(Errors error, @Nullable String message) {
         if (!(error.exception() instanceof RetriableException)) {
             throw error.exception(message);
         }
         lastFailure = error.name();
+        if (error.exception() instanceof InvalidMetadataException) {
+            client.requestMetadata();
+        }
     }
 
-    /** Requests new metadata and waits, longer after each call. */
+    /** Waits, longer after each call. */
     void waitBeforeRetry() {
-        client.requestMetadata();
         client.pollForDuration(Math.min(client.computeBackoffMillis(++failureCount), getRemainingMillis()));
     }
 

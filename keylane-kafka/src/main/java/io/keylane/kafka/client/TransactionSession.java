@@ -103,6 +103,7 @@ final class TransactionSession {
     private @Nullable Node findCoordinator(RetryLoop retries) {
         Node node = client.findAnyNode();
         if (node == null) {
+            client.requestMetadata();
             return null;
         }
         var request = new FindCoordinatorRequest.Builder(new FindCoordinatorRequestData()
