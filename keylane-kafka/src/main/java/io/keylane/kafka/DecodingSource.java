@@ -26,6 +26,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
             }
 
             @Override
+            public long getEndOffset(int partition) {
+                return reader.getEndOffset(partition);
+            }
+
+            @Override
             public void close() {
                 reader.close();
             }

@@ -2,7 +2,9 @@ package io.keylane.kafka;
 
 import io.keylane.kafka.client.FetchTarget;
 import io.keylane.kafka.client.FetchedRecords;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ final class FetchQueue implements FetchTarget {
 
     private final Queue<FetchedRecords> entries = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
+    private final Map<Integer, Long> endOffsets = new ConcurrentHashMap<>();
     private final Runnable wakeReader;
     private boolean hasUnflushedRecords;
     private volatile int partitionCount;
@@ -40,6 +43,11 @@ final class FetchQueue implements FetchTarget {
     }
 
     @Override
+    public void setEndOffset(int partition, long endOffset) {
+        endOffsets.put(partition, endOffset);
+    }
+
+    @Override
     public void flushRecords() {
         if (hasUnflushedRecords) {
             hasUnflushedRecords = false;
@@ -53,6 +61,10 @@ final class FetchQueue implements FetchTarget {
             failure = exception;
             wakeReader.run();
         }
+    }
+
+    long getEndOffset(int partition) {
+        return endOffsets.getOrDefault(partition, -1L);
     }
 
     /** Returns the topic's partition count, which is at least as new as the records that were polled; 0 if unknown. */

@@ -51,6 +51,11 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     }
 
     @Override
+    public long getEndOffset(int partition) {
+        return queue.getEndOffset(partition);
+    }
+
+    @Override
     public void close() {
         fetcher.removeReader(queue);
         cursor.close();

@@ -53,6 +53,18 @@ class KafkaSourceTest extends BrokerFixture {
     }
 
     @Test
+    void followsEndOffsetWhileQueueIsFull() throws Exception {
+        String[] values = produceBacklog();
+        try (TestReader reader = openReader()) {
+            reader.awaitEndOffset(values.length + 1);
+            produceBacklog();
+            reader.awaitEndOffset(2L * (values.length + 1));
+            reader.pollUntil(() -> reader.nextOffset == 2L * (values.length + 1));
+            assertThat(reader.records).hasSize(2 * values.length);
+        }
+    }
+
+    @Test
     void stopsWhenOffsetsWereDeleted() throws Exception {
         List<PartitionOffset> checkpointed = source.discoverPartitions();
         produceTransaction(true, "a", "b");

@@ -33,6 +33,13 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
         }
     }
 
+    /** Waits without reading a record. */
+    void awaitEndOffset(long endOffset) throws InterruptedException {
+        while (reader.getEndOffset(0) != endOffset) {
+            Thread.sleep(10);
+        }
+    }
+
     /** Returns all values so far, once the last one equals {@code lastValue}. */
     List<String> readThrough(String lastValue) throws InterruptedException {
         pollUntil(() -> !records.isEmpty() && lastValue.equals(decodeValue(records.get(records.size() - 1))));

@@ -5,6 +5,11 @@ public interface SourceReader<T> extends AutoCloseable {
     /** Passes at most {@code maxRecordCount} records to {@code output} in offset order, and returns their number. */
     int pollRecords(SourceOutput<T> output, int maxRecordCount);
 
+    /** Returns the offset after the readable records of {@code partition}, or -1 if unknown. Any thread may call it. */
+    default long getEndOffset(int partition) {
+        return -1;
+    }
+
     @Override
     void close();
 }

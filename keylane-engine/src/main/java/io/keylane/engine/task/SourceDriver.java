@@ -59,8 +59,7 @@ final class SourceDriver {
         /** Over all tasks. */
         int assignedPartitionCount;
 
-        @Nullable
-        SourceReader<Object> reader;
+        volatile @Nullable SourceReader<Object> reader;
 
         Input(Operation.Read<Object> operation, boolean hasEventTime, Output<Object> output) {
             this.operation = operation;
@@ -244,6 +243,21 @@ final class SourceDriver {
 
     long getCurrentOffset() {
         return Objects.requireNonNull(currentPartition).offset;
+    }
+
+    /** Returns the unread offsets of the task's partitions, or -1 if no end is known. Any thread may call it. */
+    long computeLag() {
+        long lag = -1;
+        for (Input input : inputs) {
+            SourceReader<Object> reader = input.reader;
+            for (Partition state : input.partitions.values()) {
+                long endOffset = reader == null ? -1 : reader.getEndOffset(state.start.partition());
+                if (endOffset >= 0) {
+                    lag = Math.max(0, lag) + Math.max(0, endOffset - state.offset);
+                }
+            }
+        }
+        return lag;
     }
 
     long getRecordCount() {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Where and when one partition is fetched next. It is in at most one request at a time. */
 final class FetchPosition {
+    private static final long PROBE_INTERVAL_MILLIS = 1000;
+
     private final BrokerClient client;
     private final TopicPartition partition;
     private final FetchTarget target;
@@ -25,6 +27,10 @@ final class FetchPosition {
     /** The replica to which the leader has referred a client with a {@code client.rack}. */
     private @Nullable Node follower;
 
+    /** A probe only learns the end offset while the target is full. It fetches one batch, which is discarded. */
+    private boolean isProbe;
+
+    private long nextProbeMillis = Long.MIN_VALUE;
     private boolean isInFlight;
     private int failureCount;
     private long retryMillis = Long.MIN_VALUE;
@@ -52,7 +58,7 @@ final class FetchPosition {
     /** Returns the broker to fetch from, or null if the partition cannot be fetched now. */
     @Nullable
     Node findNode(long nowMillis) {
-        if (isInFlight || retryMillis > nowMillis || target.isFull()) {
+        if (isInFlight || retryMillis > nowMillis || (nextProbeMillis > nowMillis && target.isFull())) {
             return null;
         }
         Node node =
@@ -65,11 +71,12 @@ final class FetchPosition {
 
     FetchRequest.PartitionData beginFetch(Uuid topicId, int maxBytes) {
         isInFlight = true;
+        isProbe = target.isFull();
         return new FetchRequest.PartitionData(
                 topicId,
                 offset,
                 FetchRequest.INVALID_LOG_START_OFFSET,
-                maxBytes,
+                isProbe ? 1 : maxBytes,
                 client.getLeader(partition).epoch,
                 lastFetchedEpoch);
     }
@@ -78,6 +85,7 @@ final class FetchPosition {
     @Nullable
     FetchedRecords endFetch(FetchResponseData.@Nullable PartitionData data, long nowMillis) {
         isInFlight = false;
+        nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
         if (data == null || !checkResponse(data)) {
             follower = null;
             retryMillis = nowMillis + client.computeBackoffMillis(++failureCount);
@@ -92,6 +100,12 @@ final class FetchPosition {
             if (follower == null) {
                 return endFetch(null, nowMillis);
             }
+        }
+        if (data.lastStableOffset() >= 0) {
+            target.setEndOffset(partition.partition(), data.lastStableOffset());
+        }
+        if (isProbe) {
+            return null;
         }
         FetchedRecords records = new FetchedRecords(partition, offset, data);
         if (records.getNextOffset() == offset) {

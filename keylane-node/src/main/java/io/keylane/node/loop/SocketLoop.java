@@ -63,7 +63,8 @@ public final class SocketLoop implements EventLoop, AutoCloseable {
                 new DefaultThreadFactory(name, true),
                 pollInterval.isZero()
                         ? factory
-                        : thread -> new ModeratedIoHandler(factory.newHandler(thread), pollInterval.toNanos(), () -> transferCount > 0));
+                        : thread -> new ModeratedIoHandler(
+                                factory.newHandler(thread), pollInterval.toNanos(), () -> transferCount > 0));
         executor = group.next();
     }
 
