@@ -15,14 +15,13 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The transactional producer of one output stream. It never retries a transaction: after a failure, the next
+ * The transactional producer of one output stream. It never aborts or retries a transaction: after a failure, the next
  * writer's fencing decides the open transaction, and the progress record tells it the outcome.
  */
 final class KafkaStreamWriter implements StreamWriter {
     private final BatchProducer producer;
     private final ProgressLog progressLog;
     private final RecordDecoder decoder = new RecordDecoder();
-    private boolean isPrepared;
 
     private KafkaStreamWriter(BatchProducer producer, ProgressLog progressLog) {
         this.producer = producer;
@@ -55,28 +54,14 @@ final class KafkaStreamWriter implements StreamWriter {
     }
 
     @Override
-    public synchronized void prepareTransaction(EncodedRecords records, byte[] progress) {
+    public synchronized void publishRecords(EncodedRecords records, byte[] progress) {
         try {
             records.forEachRecord(reader -> decoder.appendRecord(reader, producer));
             progressLog.appendProgress(progress, producer);
-            producer.sendRecords();
-            isPrepared = true;
+            producer.commitTransaction();
         } catch (KafkaException exception) {
             throw classifyFailure(exception);
         }
-    }
-
-    @Override
-    public synchronized void publishRecords(EncodedRecords records, byte[] progress) {
-        if (!isPrepared) {
-            prepareTransaction(records, progress);
-        }
-        endTransaction(true);
-    }
-
-    @Override
-    public synchronized void abortTransaction() {
-        endTransaction(false);
     }
 
     @Override
@@ -87,15 +72,6 @@ final class KafkaStreamWriter implements StreamWriter {
         Thread closingThread = new Thread(this::closeProducer, "kafka-producer-close");
         closingThread.setDaemon(true);
         closingThread.start();
-    }
-
-    private void endTransaction(boolean isCommitted) {
-        try {
-            producer.endTransaction(isCommitted);
-            isPrepared = false;
-        } catch (KafkaException exception) {
-            throw classifyFailure(exception);
-        }
     }
 
     private synchronized void closeProducer() {

@@ -54,22 +54,6 @@ class KafkaSinkTest extends BrokerFixture {
     }
 
     @Test
-    void showsPreparedRecordsOnlyIfTheyArePublished() throws Exception {
-        try (StreamWriter former = openStream(0)) {
-            former.prepareTransaction(TestOutput.encodeRecords(sink, List.of("aborted")), new byte[] {1});
-            former.abortTransaction();
-            publishValues(former, 2, "a");
-            former.prepareTransaction(TestOutput.encodeRecords(sink, List.of("b")), new byte[] {3});
-            publishValues(former, 3, "b");
-            former.prepareTransaction(TestOutput.encodeRecords(sink, List.of("abandoned")), new byte[] {4});
-        }
-        try (StreamWriter current = openStream(0)) {
-            assertThat(current.readProgress()).containsExactly(3);
-            assertVisibleOutput(current, "a", "b");
-        }
-    }
-
-    @Test
     void fencesFormerWriter() throws Exception {
         try (StreamWriter former = openStream(0)) {
             publishValues(former, 1, "a");

@@ -1,6 +1,5 @@
 package io.keylane.kafka;
 
-import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
@@ -15,14 +14,12 @@ final class TestOutput {
     }
 
     static <T> void publishRecords(KafkaSink<T> sink, StreamWriter writer, List<T> records, int progress) {
-        writer.publishRecords(encodeRecords(sink, records), new byte[] {(byte) progress});
-    }
-
-    static <T> EncodedRecords encodeRecords(KafkaSink<T> sink, List<T> records) {
-        return consumer -> records.forEach(record -> {
-            ByteWriter bytes = new ByteWriter();
-            sink.encodeRecord(record, bytes);
-            consumer.accept(new ByteReader(bytes.toByteArray()));
-        });
+        writer.publishRecords(
+                consumer -> records.forEach(record -> {
+                    ByteWriter bytes = new ByteWriter();
+                    sink.encodeRecord(record, bytes);
+                    consumer.accept(new ByteReader(bytes.toByteArray()));
+                }),
+                new byte[] {(byte) progress});
     }
 }

@@ -16,15 +16,6 @@ public interface StreamWriter extends AutoCloseable {
     /** Publishes {@code records} in order and stores {@code progress}, as one atomic transaction. */
     void publishRecords(EncodedRecords records, byte[] progress);
 
-    /**
-     * Announces the arguments of the next {@link #publishRecords} before their checkpoint has completed. The writer may
-     * send them in an open transaction, but must make nothing visible. {@link #abortTransaction} may follow instead.
-     */
-    default void prepareTransaction(EncodedRecords records, byte[] progress) {}
-
-    /** Discards what {@link #prepareTransaction} has sent. The writer stays usable. */
-    default void abortTransaction() {}
-
     /** Releases resources without waiting. Any thread may call it, also to end a blocked call. */
     @Override
     void close();

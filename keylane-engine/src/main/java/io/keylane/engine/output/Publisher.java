@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Finish each of these streams for the parent attempt.
  *   <li>Commit a start marker to its own stream. A replaced worker that opens the stream later finds the marker and
  *       publishes nothing. The takeover is now complete.
- *   <li>Let an {@link EpochPublisher} continue that stream.
+ *   <li>Publish completed epochs from memory, one transaction at a time.
  * </ol>
  *
  * <p>Any error ends the publisher. A stream is never reopened within an attempt, because that could fence a successor.
@@ -43,7 +43,7 @@ public final class Publisher {
     private final PublisherSettings settings;
     private final Listener listener;
     private final StreamProgress startMarker;
-    private final EpochPublisher epochs;
+    private final OutputQueue queue;
 
     /** The streams of this worker's share; the first is its own. Empty for a job without sinks. */
     private final List<StreamHandle> streams = new ArrayList<>();
@@ -51,6 +51,11 @@ public final class Publisher {
     private int unopenedStreamCount;
     private int unfinishedStreamCount;
     private boolean isTakeoverComplete;
+    private boolean isPublishing;
+    private boolean isClosed;
+    private long completedEpoch;
+    private long publishedEpoch;
+    private long unpublishedBytes;
 
     /** {@code destination} is null for a job without sinks. The publisher closes {@code pageReader}. */
     public Publisher(
@@ -68,10 +73,10 @@ public final class Publisher {
         this.pageReader = pageReader;
         this.settings = settings;
         this.listener = listener;
-        startMarker =
-                new StreamProgress(assignment.attempt(), assignment.parent().epoch() + 1, 0);
-        epochs =
-                new EpochPublisher(environment.getMainLoop(), settings, startMarker, listener::handlePublisherProgress);
+        completedEpoch = assignment.parent().epoch();
+        publishedEpoch = completedEpoch;
+        startMarker = new StreamProgress(assignment.attempt(), completedEpoch + 1, 0);
+        queue = new OutputQueue(startMarker, settings.maxTransactionBytes());
     }
 
     public void start() {
@@ -94,11 +99,13 @@ public final class Publisher {
 
     /** Adds the outboxes of the next epoch in task order, before the worker acknowledges that epoch. */
     public void addEpoch(long epoch, List<byte[]> outboxes) {
-        epochs.addEpoch(epoch, outboxes);
+        queue.addEpoch(epoch, outboxes);
+        unpublishedBytes += outboxes.stream().mapToLong(outbox -> outbox.length).sum();
     }
 
     public void completeCheckpoint(long epoch) {
-        epochs.completeCheckpoint(epoch);
+        completedEpoch = Math.max(completedEpoch, epoch);
+        publishCompletedEpochs();
     }
 
     public boolean isTakeoverComplete() {
@@ -107,19 +114,19 @@ public final class Publisher {
 
     /** Returns the epoch through which this attempt's output is visible; initially the parent's epoch. */
     public long getPublishedEpoch() {
-        return epochs.getPublishedEpoch();
+        return publishedEpoch;
     }
 
     public long getUnpublishedBytes() {
-        return epochs.getUnpublishedBytes();
+        return unpublishedBytes;
     }
 
     public boolean isOverBudget() {
-        return getUnpublishedBytes() > settings.maxUnpublishedBytes();
+        return unpublishedBytes > settings.maxUnpublishedBytes();
     }
 
     public void close() {
-        epochs.close();
+        isClosed = true;
         streams.forEach(StreamHandle::close);
         pageReader.close();
     }
@@ -167,8 +174,25 @@ public final class Publisher {
     private void handleStreamFinished() {
         if (--unfinishedStreamCount == 0) {
             isTakeoverComplete = true;
-            epochs.start(streams.isEmpty() ? null : streams.get(0));
+            publishCompletedEpochs();
         }
+    }
+
+    private void publishCompletedEpochs() {
+        if (!isTakeoverComplete || isPublishing || isClosed) {
+            return;
+        }
+        publishedEpoch = Math.min(completedEpoch, queue.getFirstEpoch() - 1);
+        Transaction transaction = queue.removeTransaction(completedEpoch);
+        if (transaction != null) {
+            isPublishing = true;
+            streams.get(0).publishTransaction(transaction, () -> {
+                isPublishing = false;
+                unpublishedBytes -= transaction.getByteCount();
+                publishCompletedEpochs();
+            });
+        }
+        listener.handlePublisherProgress();
     }
 
     private void reportConflict(String message) {

@@ -72,18 +72,6 @@ final class StreamHandle {
                 onCommitted);
     }
 
-    void prepareTransaction(Transaction transaction, Runnable onPrepared) {
-        runAction(
-                "prepare a transaction of",
-                () -> getWriter()
-                        .prepareTransaction(transaction, transaction.progress().encodeProgress()),
-                onPrepared);
-    }
-
-    void abortTransaction(Runnable onAborted) {
-        runAction("abort a transaction of", () -> getWriter().abortTransaction(), onAborted);
-    }
-
     void close() {
         if (!isClosed) {
             isClosed = true;

@@ -1,7 +1,5 @@
 package io.keylane.engine.output;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamWriter;
@@ -17,7 +15,6 @@ public final class FakeDestination implements Destination {
     final List<String> calls = new ArrayList<>();
     int transactionCount;
     int openWriterCount;
-    int openTransactionCount;
 
     /** The number of the transaction that commits and then throws, as if its response was lost. */
     int unansweredTransactionNumber = -1;
@@ -40,7 +37,6 @@ public final class FakeDestination implements Destination {
 
     private final class FakeWriter implements StreamWriter {
         private final int streamIndex;
-        private @Nullable EncodedRecords preparedRecords;
 
         FakeWriter(int streamIndex) {
             this.streamIndex = streamIndex;
@@ -53,25 +49,7 @@ public final class FakeDestination implements Destination {
         }
 
         @Override
-        public void prepareTransaction(EncodedRecords records, byte[] progress) {
-            assertThat(preparedRecords).isNull();
-            preparedRecords = records;
-            openTransactionCount++;
-        }
-
-        @Override
-        public void abortTransaction() {
-            assertThat(preparedRecords).isNotNull();
-            preparedRecords = null;
-            openTransactionCount--;
-        }
-
-        @Override
         public void publishRecords(EncodedRecords records, byte[] progress) {
-            if (preparedRecords != null) {
-                assertThat(records).isSameAs(preparedRecords);
-                abortTransaction();
-            }
             if (!equals(currentWriters.get(streamIndex))) {
                 throw new IllegalStateException("The writer is fenced");
             }

@@ -46,36 +46,20 @@ class PublisherTest {
     }
 
     @Test
-    void publishesOnlyCompletedEpochsInOrderAndCombinesUnpreparedOnes() {
+    void publishesOnlyCompletedEpochsInOrderAndInOneTransaction() {
         Publisher publisher = startFirstAttempt().get(0);
         addEpoch(publisher, 0, 1, 1, 1);
         addEpoch(publisher, 0, 2, 0, 2);
         addEpoch(publisher, 0, 3, 1, 0);
-        addEpoch(publisher, 0, 4, 1, 0);
         cluster.runFor(SETTLE_TIME);
         assertThat(destination.getRecords(0)).isEmpty();
 
-        publisher.completeCheckpoint(3);
+        publisher.completeCheckpoint(2);
         assertThat(publisher.getPublishedEpoch()).isZero();
         cluster.runFor(SETTLE_TIME);
-        assertThat(destination.getRecords(0)).containsExactly("1/0/0", "1/1/0", "2/1/0", "2/1/1", "3/0/0");
-        assertThat(destination.transactionCount).isEqualTo(STREAM_COUNT + 2);
-        assertThat(publisher.getPublishedEpoch()).isEqualTo(3);
-    }
-
-    @Test
-    void preparesTransactionEarlyAndAbortsItIfItsCheckpointIsSlow() {
-        Publisher publisher = startFirstAttempt().get(0);
-        addEpoch(publisher, 0, 1, 1, 1);
-        cluster.runFor(Duration.ofNanos(SETTINGS.prepareTimeoutNanos() / 2));
-        assertThat(destination.openTransactionCount).isOne();
-        cluster.runFor(SETTLE_TIME);
-        assertThat(destination.openTransactionCount).isZero();
-        assertThat(publisher.getPublishedEpoch()).isZero();
-
-        publisher.completeCheckpoint(1);
-        cluster.runFor(SETTLE_TIME);
-        assertThat(destination.getRecords(0)).containsExactly("1/0/0", "1/1/0");
+        assertThat(destination.getRecords(0)).containsExactly("1/0/0", "1/1/0", "2/1/0", "2/1/1");
+        assertThat(destination.transactionCount).isEqualTo(STREAM_COUNT + 1);
+        assertThat(publisher.getPublishedEpoch()).isEqualTo(2);
     }
 
     @Test

@@ -12,7 +12,7 @@ import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A transactional producer that collects records and sends them on the caller's thread. After any
+ * A transactional producer that collects records and sends them on the caller's thread. It never aborts: after any
  * exception it must be closed, and the next producer's fencing or the transaction timeout ends its transaction.
  *
  * <p>Thread ownership: one thread at a time, except for {@link #cancelCalls}. Methods block.
@@ -59,16 +59,12 @@ public final class BatchProducer implements AutoCloseable {
         getBuffer(topic).getPartitions().get(partition).appendRecord(record);
     }
 
-    /** Sends the appended records in the open transaction. */
-    public void sendRecords() {
+    /** Sends the appended records, at least one, and commits them. */
+    public void commitTransaction() {
         List<PartitionBuffer> buffers = new ArrayList<>();
         buffersByTopic.values().forEach(buffer -> buffers.addAll(buffer.getPartitions()));
         sender.sendRecords(buffers);
-    }
-
-    /** Commits or aborts the open transaction. All its records, at least one, must have been sent. */
-    public void endTransaction(boolean isCommitted) {
-        session.endTransaction(isCommitted);
+        session.commitTransaction();
         buffersByTopic.values().forEach(TopicBuffer::endTransaction);
         currentBuffer = null;
     }

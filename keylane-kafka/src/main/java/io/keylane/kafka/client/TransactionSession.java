@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of one transactional id to its coordinator, under transaction version 2: a partition joins the
- * transaction with its first batch, and each commit or abort returns a new producer epoch, which fences all delayed requests of
+ * transaction with its first batch, and each commit returns a new producer epoch, which fences all delayed requests of
  * that transaction. Both requests are idempotent.
  */
 final class TransactionSession {
@@ -63,15 +63,15 @@ final class TransactionSession {
     }
 
     /** Every batch of the transaction must have been acknowledged. */
-    void endTransaction(boolean isCommitted) {
+    void commitTransaction() {
         var request = new EndTxnRequest.Builder(
                 new EndTxnRequestData()
                         .setTransactionalId(transactionalId)
                         .setProducerId(producer.producerId)
                         .setProducerEpoch(producer.epoch)
-                        .setCommitted(isCommitted),
+                        .setCommitted(true),
                 true);
-        var data = callCoordinator("end a transaction", request, EndTxnResponse.class, EndTxnResponse::error)
+        var data = callCoordinator("commit a transaction", request, EndTxnResponse.class, EndTxnResponse::error)
                 .data();
         if (data.producerId() == RecordBatch.NO_PRODUCER_ID) {
             throw new UnsupportedVersionException("The transaction coordinator lacks transaction.version 2");

@@ -116,8 +116,7 @@ public record ClusterConfiguration(
                                 300 * MILLISECOND),
                         new PublisherSettings(
                                 chooseOne(random, 1, 500, LARGE_BYTES),
-                                chooseOne(random, 1, 5000, LARGE_BYTES, LARGE_BYTES),
- chooseOne(random, 1, 500) * MILLISECOND))
+                                chooseOne(random, 1, 5000, LARGE_BYTES, LARGE_BYTES)))
                 .withMembership(new MembershipSettings(
                         chooseOne(random, 0, 300, 1000) * MILLISECOND,
                         chooseOne(random, 300, 3000) * MILLISECOND,

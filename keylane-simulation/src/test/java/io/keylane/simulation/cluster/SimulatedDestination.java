@@ -98,20 +98,11 @@ public final class SimulatedDestination implements Destination {
         }
 
         @Override
-        public void prepareTransaction(EncodedRecords records, byte[] progress) {
-            requireOwnership();
-            stream.hasOpenTransaction = true;
-        }
-
-        @Override
-        public void abortTransaction() {
-            requireOwnership();
-            stream.hasOpenTransaction = false;
-        }
-
-        @Override
         public void publishRecords(EncodedRecords records, byte[] progress) {
-            requireOwnership();
+            requireAvailable();
+            if (isFenced()) {
+                throw new InjectedFault("The writer is fenced");
+            }
             List<Observation> observations = new ArrayList<>();
             records.forEachRecord(record -> observations.add(Observation.read(record)));
             stream.hasOpenTransaction = true;
@@ -137,13 +128,6 @@ public final class SimulatedDestination implements Destination {
                 stream.hasOpenTransaction = false;
                 stream.progress = progress;
                 reader.accept(observations);
-            }
-        }
-
-        private void requireOwnership() {
-            requireAvailable();
-            if (isFenced()) {
-                throw new InjectedFault("The writer is fenced");
             }
         }
 
