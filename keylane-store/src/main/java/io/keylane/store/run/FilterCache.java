@@ -26,7 +26,7 @@ public final class FilterCache {
     private static final int MAX_LEVEL = BloomFilter.MAX_FOLD_COUNT + 1;
 
     private static final float[] FALSE_POSITIVE_RATES = {1, 0.24f, 0.03f, 0.003f};
-    private static final int MAX_AVERAGED_ROUND_COUNT = 32;
+    private static final int MAX_AVERAGED_ROUND_COUNT = 16;
 
     /** Orders the filters that nothing queries by size. */
     private static final float MIN_QUERY_COUNT = 1e-6f;
@@ -45,6 +45,9 @@ public final class FilterCache {
      */
     private static final int MIN_BUSY_RANK = toRank(1f / (16 << 10) / RunGroup.QUERY_SAMPLING_INTERVAL);
 
+    /** Planning visits every section, so most rounds skip it while memory is to spare. */
+    private static final int RELAXED_ROUND_INTERVAL = 5;
+
     /** A later round loads the rest, with newer statistics. */
     private static final long MAX_ROUND_READ_BYTES = 256 << 20;
 
@@ -55,6 +58,10 @@ public final class FilterCache {
     private final Set<Run> runs = new LinkedHashSet<>();
     private final AtomicLong residentBytes = new AtomicLong();
     private long completeBytes;
+    private int elapsedRoundCount;
+
+    /** Whether a run was added without all its filters, or loads were left undone, since the last plan. */
+    private boolean isFilterMissing;
 
     /** Filters that save few reads get memory only up to a total of {@code maxIdleBytes}. */
     public FilterCache(long maxBytes, long maxIdleBytes) {
@@ -83,6 +90,7 @@ public final class FilterCache {
             long[] filter = section.getFilter();
             section.setFilter(BloomFilter.MATCH_ALL);
             replaceFilter(section, filter);
+            isFilterMissing |= section.getResidentWordCount() == 0;
         }
     }
 
@@ -116,6 +124,7 @@ public final class FilterCache {
         long readBytes = 0;
         for (Load load : loads) {
             if (isCancelled.getAsBoolean() || readBytes >= MAX_ROUND_READ_BYTES) {
+                requestPlan();
                 break;
             }
             readBytes += load.section.layout.getDiskBytes();
@@ -134,7 +143,12 @@ public final class FilterCache {
         if (residentBytes.get() == completeBytes && completeBytes <= maxIdleBytes) {
             return shrunkRuns;
         }
+        if (++elapsedRoundCount < RELAXED_ROUND_INTERVAL && !isFilterMissing && getSpareBytes() > 0) {
+            return shrunkRuns;
+        }
         long[] bytesByRank = sumBytesByRank();
+        elapsedRoundCount = 0;
+        isFilterMissing = false;
         long plannedBytes = 0;
         int lowestRank = RANK_COUNT - 1;
         for (; lowestRank > 0 && plannedBytes + bytesByRank[lowestRank] <= getLimitBytes(lowestRank); lowestRank--) {
@@ -165,14 +179,15 @@ public final class FilterCache {
         return rank < MIN_BUSY_RANK ? maxIdleBytes : maxBytes - maxBytes / 16;
     }
 
-    /** Also moves the counts of the last round into the averages. */
+    /** Also moves the counts of the elapsed rounds into the averages. */
     private long[] sumBytesByRank() {
         long[] bytesByRank = new long[RANK_COUNT];
         for (Run run : runs) {
             for (Section section : run.sections) {
                 section.averagedRoundCount = Math.min(MAX_AVERAGED_ROUND_COUNT, section.averagedRoundCount + 1);
                 section.averageAbsentQueryCount +=
-                        (section.absentQueryCount - section.averageAbsentQueryCount) / section.averagedRoundCount;
+                        ((float) section.absentQueryCount / elapsedRoundCount - section.averageAbsentQueryCount)
+                                / section.averagedRoundCount;
                 section.absentQueryCount = 0;
                 for (int level = 0; level < MAX_LEVEL; level++) {
                     bytesByRank[getRank(section, level)] += getStepBytes(section, level);
@@ -217,6 +232,10 @@ public final class FilterCache {
 
     private static int getLevelBytes(Section section, int level) {
         return level == 0 ? 0 : (section.wholeWordCount * Long.BYTES) >> (MAX_LEVEL - level);
+    }
+
+    private synchronized void requestPlan() {
+        isFilterMissing = true;
     }
 
     private synchronized void installFilter(Load load, long[] filter) {
