@@ -1,0 +1,40 @@
+# Bounding the work in front of a barrier
+
+## Problem
+
+A checkpoint waits for every record that a source has emitted before its barrier. The budgets were in bytes: 16 MiB of
+pending records, a window of 4 MiB per sender and 2 MiB of output credit per task. At 50 bytes per record, that is over
+200,000 records in front of one task. On a backlog under `fixed:50ms`, the checkpoint p99 was 676 ms. A key whose reads
+depend on its own writes runs at about 150 records/s, so the pending budget alone was a drain of 200 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Window = the bytes finished in the last 100 ms | Not built. It collapses once a read or an external call takes longer than that, although more requests in flight would help. A slow key also stays hidden behind the other keys' rate. |
+| Pause while the oldest record is older than a bound | Not built. It has the same collapse, and each release lets in 16 ms of input at full speed, which is 30 s of work for a slow key. |
+| Smaller fixed budgets | Right for one cost per record only. A function that takes 100 us would still have 2 s checkpoints. |
+| A limit from explicit evidence: CPU time per record, and the round trips of a key's queue | Built. Storage latency alone never lowers it. |
+
+A receiver announces twice its unused limit to every sender, like a switch with a shared buffer. Equal shares would give
+each of 50 senders 360 records per round trip, and one hot sender could then not use an idle receiver.
+
+A slow key is judged by its last 8 waits. A key that run-ahead serves also waits once per round trip, but then runs
+thousands of records, so its bound is far above its queue. The bound is scaled by the key's share of the input. Without
+that, five queued records of one key behind a 100 ms external call would have limited the whole task to 8 records.
+
+## What it cannot do
+
+Records that were emitted before the detection cannot be taken back. Detection takes 4 round trips plus the prefetch
+window, about 45 ms. A key that jumps from nothing to 100,000 dependent records/s therefore queues about 4,500 of them,
+and one checkpoint waits 30 s. A new attempt starts at 64 records, so a restart on a backlog has no such wait. Failing the
+attempt to shed the queue would be faster in that case, and was not built.
+
+## Results
+
+In simulated time, 20,000 dependent records of one key now commit more than 100 records in every second
+(`InputLimitTest`). The first full-size run of the backlog under `fixed:50ms` had a checkpoint p99 of 382 ms, with a
+drain time of 100 ms, 23,500 reads in flight and cold JVMs.
+
+A wrong guess: I charged all of a task's time to the records that it finishes. A task that reads a hot partition and owns
+few keys then got a limit of 2,300 records, which capped a hot card at 85,000 events/s on 60 tasks.
