@@ -55,7 +55,24 @@ public final class StateCache {
     }
 
     public static int hashKey(byte[] key, int offset, int length) {
-        return KeyGroups.hashKey(key, offset, length);
+        long hash = length;
+if (length < Long.BYTES) {
+for (int index = 0; index < length; index++) {
+hash = (hash << Byte.SIZE) | (key[offset + index] & 0xff);
+}
+} else {
+int lastWordOffset = offset + length - Long.BYTES;
+for (int wordOffset = offset; wordOffset < lastWordOffset; wordOffset += Long.BYTES) {
+hash = mixBits(hash ^ (long) CachePage.LONG_VIEW.get(key, wordOffset));
+}
+hash ^= (long) CachePage.LONG_VIEW.get(key, lastWordOffset);
+}
+return (int) (mixBits(mixBits(hash)) >>> 33);
+}
+
+private static long mixBits(long bits) {
+long product = bits * 0x9e3779b97f4a7c15L;
+return product ^ (product >>> 32);
     }
 
     /** Must be called before a record of {@code epoch} uses the cache. */
@@ -101,8 +118,9 @@ public final class StateCache {
         CachePage page = pages.getPage(address);
         int offset = PageLog.getOffset(address);
         if (pages.getAge(page) > budgetBytes / 2 && page.getEpoch(offset) <= completedEpoch) {
-            int bodyOffset = offset + CachePage.HEADER_BYTES;
-            int length = reader.getPosition() - bodyOffset;
+            cursor.readCell(reader);
+int bodyOffset = offset + CachePage.HEADER_BYTES;
+int length = reader.getPosition() - bodyOffset;
             page.addFlags(offset, CachePage.UNINDEXED);
             int copy = appendEntry(hash, page.getShard(offset), completedEpoch, page.bytes, bodyOffset, length, length);
             index.setAddress(slot, hash, copy);
@@ -117,7 +135,7 @@ public final class StateCache {
         if (findSlot(hash, key, 0, key.length) == CacheIndex.NO_SLOT) {
             return false;
         }
-        cellReader.reset(reader.getArray(), cursor.getCellOffset(), cursor.getCellLength());
+        cellReader.reset(reader.getArray(), reader.getPosition(), reader.getRemainingBytes());
         return true;
     }
 
@@ -237,17 +255,19 @@ public final class StateCache {
         }
     }
 
-    /** Returns the entry's index slot, and leaves {@code reader} and {@code cursor} on its body. */
+    /** Returns the entry's index slot, and leaves {@code reader} on its cell. */
     private int findSlot(int hash, byte[] key, int keyOffset, int keyLength) {
         for (int slot = index.findFirstSlot(hash); slot != CacheIndex.NO_SLOT; slot = index.findNextSlot(hash, slot)) {
             int address = index.getAddress(slot);
             CachePage page = pages.getPage(address);
-            readBody(page, PageLog.getOffset(address));
-            int start = cursor.getKeyOffset();
-            if (Arrays.equals(
-                    page.bytes, start, start + cursor.getKeyLength(), key, keyOffset, keyOffset + keyLength)) {
-                return slot;
-            }
+            int offset = PageLog.getOffset(address);
+reader.reset(page.bytes, offset + CachePage.HEADER_BYTES, page.getCapacity(offset));
+if (reader.readVarInt() == keyLength) {
+int start = reader.skipBytes(keyLength);
+if (Arrays.equals(page.bytes, start, start + keyLength, key, keyOffset, keyOffset + keyLength)) {
+return slot;
+}
+}
         }
         return CacheIndex.NO_SLOT;
     }

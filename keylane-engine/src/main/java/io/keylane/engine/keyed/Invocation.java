@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.function.Timer;
 import io.keylane.api.function.Callback;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.epoch.Epoch;
@@ -112,7 +113,17 @@ public final class Invocation {
         writer.writeBytes(key.bytes);
     }
 
-    public boolean hasAllReads() {
+    /** Loads this object and its last read, and returns bits of them. In a loop over many records, the loads overlap. */
+public int touchFields() {
+return byteCount + (lastRead == null ? 0 : lastRead.hash + lastRead.cellLength) + (deferredWork == null ? 0 : 1);
+}
+
+/** Like {@link #touchFields}, for the key and the input. */
+int touchInput() {
+return key.bytes.length + (input instanceof Timer ? 1 : 0);
+}
+
+public boolean hasAllReads() {
         for (StateRead<?> read = lastRead; read != null; read = read.previousRead) {
             if (read.status == StateRead.Status.REQUESTED) {
                 return false;

@@ -75,7 +75,12 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
         loader.completeFetch(this);
     }
 
-    void setCell(Status newStatus, byte[] array, int offset, int length) {
+    /** Loads the key and the fetched cell, and returns bits of them. */
+int touchArrays() {
+return key.length + (cellArray == null ? 0 : cellArray[cellOffset]);
+}
+
+void setCell(Status newStatus, byte[] array, int offset, int length) {
         status = newStatus;
         cellArray = array;
         cellOffset = offset;

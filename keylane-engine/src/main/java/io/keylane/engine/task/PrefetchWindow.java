@@ -1,5 +1,6 @@
 package io.keylane.engine.task;
 
+import java.util.Iterator;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.protocol.runtime.EventLoop;
@@ -45,6 +46,10 @@ final class PrefetchWindow {
     private final List<Invocation> batch = new ArrayList<>();
     private @Nullable Group openGroup;
     private boolean isTimerScheduled;
+
+/** Consumes the loads that only serve as prefetches. */
+@SuppressWarnings("UnusedVariable")
+private int prefetchSink;
 
     PrefetchWindow(EventLoop loop, long delayNanos, KeyedExecutor executor, Runnable onDeadline) {
         this.loop = loop;
@@ -112,12 +117,21 @@ final class PrefetchWindow {
     }
 
     private boolean collectBatch(Group group, boolean isOverdue) {
-        while (batch.size() < MAX_BATCH_SIZE
+        if (!isOverdue && !group.records.getFirst().hasAllReads()) {
+return false;
+}
+int bits = 0;
+Iterator<Invocation> records = group.records.iterator();
+for (int count = 0; count < MAX_BATCH_SIZE && records.hasNext(); count++) {
+bits += records.next().touchFields();
+}
+prefetchSink += bits;
+while (batch.size() < MAX_BATCH_SIZE
                 && !group.records.isEmpty()
                 && (isOverdue || group.records.getFirst().hasAllReads())) {
             batch.add(group.records.removeFirst());
         }
-        return !batch.isEmpty();
+        return true;
     }
 
     private Group addControlAction(Runnable action) {
