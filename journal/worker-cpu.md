@@ -63,6 +63,29 @@ of such a key also runs once at arrival with its effects discarded. In simulated
 finish within 1 s; one read at a time needs about 7 s. The shadow runs the function's body again instead of reusing the
 callback, because a callback may close over mutable objects.
 
-Not built: a bound on a queue's drain time. Any detection delay is multiplied by the ratio of arrival to service rate,
-which can be 600, and the exchange has already granted 4 MB of credit. It needs credit that starts small and is granted
-by the receiver.
+`input-limit.md` has the bound on a queue's drain time.
+
+## A second pass, with a better instrument
+
+Identical runs of the task thread took 5.2 to 8.9 us per event, depending on the host's other tenants. So one task ran the
+fraud job alone, on generated input with replayed storage responses (2.0 reads and 3.6 writes per event), and the variants
+were **time-sliced on one core**. Two identical variants then agree within 0.4%.
+
+| Change, alone | Task thread | |
+|---|---|---|
+| Passes of independent loads over a batch of pending records, their keys and cells | -2.7% | kept |
+| Cache keys hashed 8 bytes at a time, and compared without parsing the cell | -2.3% | kept |
+| Both | -5.6% | |
+| The JVM's default inlining | -2.7% | The compiler's time doubles, which costs more within minutes |
+| `AllocatePrefetchInstr` 1 or 3; `UseAVX=2`; Jackson's `nextFieldName(expected)`; LZ4 acceleration 8; an index load of 3/8 | within 1% | |
+| No loop unrolling, vectorization or on-stack replacement | +1.6% | |
+
+Earlier changes were compared only on separate cores: unsorted timer changes with encoded field names (7.2 to 6.6 us),
+and one JSON parser for many records with timers in arrays (4,050 to 3,380 allocated bytes per event).
+
+Wrong guesses:
+
+- **A task that sleeps between batches reloads its code, so longer batches would help.** Sleeping does cost 20%, but equally with
+  batches of 2, 12 and 24 ms.
+- **The state cache's misses dominate.** With 500 cards and 0.14 reads per event, the thread was only 10% faster.
+- **A young generation that fits the processor's cache would help.** 16 MiB was no faster than 1 GiB.

@@ -27,8 +27,7 @@ final class CachePage {
     private static final int SHARD_OFFSET = 16;
     private static final VarHandle INT_VIEW =
             MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
-    static final VarHandle LONG_VIEW =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+    static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     final int id;
     final byte[] bytes;

@@ -4,7 +4,6 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
-import io.keylane.protocol.format.KeyGroups;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 
@@ -56,23 +55,23 @@ public final class StateCache {
 
     public static int hashKey(byte[] key, int offset, int length) {
         long hash = length;
-if (length < Long.BYTES) {
-for (int index = 0; index < length; index++) {
-hash = (hash << Byte.SIZE) | (key[offset + index] & 0xff);
-}
-} else {
-int lastWordOffset = offset + length - Long.BYTES;
-for (int wordOffset = offset; wordOffset < lastWordOffset; wordOffset += Long.BYTES) {
-hash = mixBits(hash ^ (long) CachePage.LONG_VIEW.get(key, wordOffset));
-}
-hash ^= (long) CachePage.LONG_VIEW.get(key, lastWordOffset);
-}
-return (int) (mixBits(mixBits(hash)) >>> 33);
-}
+        if (length < Long.BYTES) {
+            for (int index = 0; index < length; index++) {
+                hash = (hash << Byte.SIZE) | (key[offset + index] & 0xff);
+            }
+        } else {
+            int lastWordOffset = offset + length - Long.BYTES;
+            for (int wordOffset = offset; wordOffset < lastWordOffset; wordOffset += Long.BYTES) {
+                hash = mixBits(hash ^ (long) CachePage.LONG_VIEW.get(key, wordOffset));
+            }
+            hash ^= (long) CachePage.LONG_VIEW.get(key, lastWordOffset);
+        }
+        return (int) (mixBits(mixBits(hash)) >>> 33);
+    }
 
-private static long mixBits(long bits) {
-long product = bits * 0x9e3779b97f4a7c15L;
-return product ^ (product >>> 32);
+    private static long mixBits(long bits) {
+        long product = bits * 0x9e3779b97f4a7c15L;
+        return product ^ (product >>> 32);
     }
 
     /** Must be called before a record of {@code epoch} uses the cache. */
@@ -119,8 +118,8 @@ return product ^ (product >>> 32);
         int offset = PageLog.getOffset(address);
         if (pages.getAge(page) > budgetBytes / 2 && page.getEpoch(offset) <= completedEpoch) {
             cursor.readCell(reader);
-int bodyOffset = offset + CachePage.HEADER_BYTES;
-int length = reader.getPosition() - bodyOffset;
+            int bodyOffset = offset + CachePage.HEADER_BYTES;
+            int length = reader.getPosition() - bodyOffset;
             page.addFlags(offset, CachePage.UNINDEXED);
             int copy = appendEntry(hash, page.getShard(offset), completedEpoch, page.bytes, bodyOffset, length, length);
             index.setAddress(slot, hash, copy);
@@ -261,13 +260,13 @@ int length = reader.getPosition() - bodyOffset;
             int address = index.getAddress(slot);
             CachePage page = pages.getPage(address);
             int offset = PageLog.getOffset(address);
-reader.reset(page.bytes, offset + CachePage.HEADER_BYTES, page.getCapacity(offset));
-if (reader.readVarInt() == keyLength) {
-int start = reader.skipBytes(keyLength);
-if (Arrays.equals(page.bytes, start, start + keyLength, key, keyOffset, keyOffset + keyLength)) {
-return slot;
-}
-}
+            reader.reset(page.bytes, offset + CachePage.HEADER_BYTES, page.getCapacity(offset));
+            if (reader.readVarInt() == keyLength) {
+                int start = reader.skipBytes(keyLength);
+                if (Arrays.equals(page.bytes, start, start + keyLength, key, keyOffset, keyOffset + keyLength)) {
+                    return slot;
+                }
+            }
         }
         return CacheIndex.NO_SLOT;
     }

@@ -1,7 +1,7 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.api.function.Timer;
 import io.keylane.api.function.Callback;
+import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.timer.TimerCursor;
@@ -114,16 +114,18 @@ public final class Invocation {
     }
 
     /** Loads this object and its last read, and returns bits of them. In a loop over many records, the loads overlap. */
-public int touchFields() {
-return byteCount + (lastRead == null ? 0 : lastRead.hash + lastRead.cellLength) + (deferredWork == null ? 0 : 1);
-}
+    public int touchFields() {
+        return byteCount
+                + (lastRead == null ? 0 : lastRead.hash + lastRead.cellLength)
+                + (deferredWork == null ? 0 : 1);
+    }
 
-/** Like {@link #touchFields}, for the key and the input. */
-int touchInput() {
-return key.bytes.length + (input instanceof Timer ? 1 : 0);
-}
+    /** Like {@link #touchFields}, for the key and the input. */
+    int touchInput() {
+        return key.bytes.length + (input instanceof Timer ? 1 : 0);
+    }
 
-public boolean hasAllReads() {
+    public boolean hasAllReads() {
         for (StateRead<?> read = lastRead; read != null; read = read.previousRead) {
             if (read.status == StateRead.Status.REQUESTED) {
                 return false;

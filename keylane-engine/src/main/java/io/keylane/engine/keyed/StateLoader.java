@@ -37,12 +37,12 @@ final class StateLoader {
     private final EntryCursor cell = new EntryCursor();
     private final List<StateRead<?>> requestedReads = new ArrayList<>();
     private final int[] hashes = new int[BATCH_SIZE];
-    
-/** Consumes the loads that only serve as prefetches. */
-@SuppressWarnings("UnusedVariable")
-private int prefetchSink;
 
-private @Nullable Invocation runningInvocation;
+    /** Consumes the loads that only serve as prefetches. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
+
+    private @Nullable Invocation runningInvocation;
     private long scaledAverageCellBytes = INITIAL_CELL_BYTES * CELL_AVERAGE_WEIGHT;
     private long outstandingFetchCount;
     private long fetchedBytes;
@@ -92,20 +92,20 @@ private @Nullable Invocation runningInvocation;
     /** Brings {@code records} and their cache entries into the processor's cache. No request may be waiting for lookup. */
     void prefetchEntries(List<Invocation> records) {
         int bits = 0;
-for (int index = 0; index < records.size(); index++) {
-bits += records.get(index).touchInput();
-}
-int hashCount = 0;
-for (int index = 0; index < records.size(); index++) {
+        for (int index = 0; index < records.size(); index++) {
+            bits += records.get(index).touchInput();
+        }
+        int hashCount = 0;
+        for (int index = 0; index < records.size(); index++) {
             for (StateRead<?> read = records.get(index).lastRead;
                     read != null && hashCount < BATCH_SIZE;
                     read = read.previousRead) {
                 hashes[hashCount++] = read.hash;
-bits += read.touchArrays();
+                bits += read.touchArrays();
             }
         }
         prefetchSink += bits;
-cache.prefetchEntries(hashes, hashCount);
+        cache.prefetchEntries(hashes, hashCount);
     }
 
     /** Counts the reads of the latest body or callback that are still in flight as outstanding. */

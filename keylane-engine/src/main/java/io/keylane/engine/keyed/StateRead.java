@@ -76,11 +76,11 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
     }
 
     /** Loads the key and the fetched cell, and returns bits of them. */
-int touchArrays() {
-return key.length + (cellArray == null ? 0 : cellArray[cellOffset]);
-}
+    int touchArrays() {
+        return key.length + (cellArray == null ? 0 : cellArray[cellOffset]);
+    }
 
-void setCell(Status newStatus, byte[] array, int offset, int length) {
+    void setCell(Status newStatus, byte[] array, int offset, int length) {
         status = newStatus;
         cellArray = array;
         cellOffset = offset;

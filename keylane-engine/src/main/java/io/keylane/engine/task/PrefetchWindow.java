@@ -1,11 +1,11 @@
 package io.keylane.engine.task;
 
-import java.util.Iterator;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +47,9 @@ final class PrefetchWindow {
     private @Nullable Group openGroup;
     private boolean isTimerScheduled;
 
-/** Consumes the loads that only serve as prefetches. */
-@SuppressWarnings("UnusedVariable")
-private int prefetchSink;
+    /** Consumes the loads that only serve as prefetches. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
 
     PrefetchWindow(EventLoop loop, long delayNanos, KeyedExecutor executor, Runnable onDeadline) {
         this.loop = loop;
@@ -118,15 +118,15 @@ private int prefetchSink;
 
     private boolean collectBatch(Group group, boolean isOverdue) {
         if (!isOverdue && !group.records.getFirst().hasAllReads()) {
-return false;
-}
-int bits = 0;
-Iterator<Invocation> records = group.records.iterator();
-for (int count = 0; count < MAX_BATCH_SIZE && records.hasNext(); count++) {
-bits += records.next().touchFields();
-}
-prefetchSink += bits;
-while (batch.size() < MAX_BATCH_SIZE
+            return false;
+        }
+        int bits = 0;
+        Iterator<Invocation> records = group.records.iterator();
+        for (int count = 0; count < MAX_BATCH_SIZE && records.hasNext(); count++) {
+            bits += records.next().touchFields();
+        }
+        prefetchSink += bits;
+        while (batch.size() < MAX_BATCH_SIZE
                 && !group.records.isEmpty()
                 && (isOverdue || group.records.getFirst().hasAllReads())) {
             batch.add(group.records.removeFirst());

@@ -23,7 +23,7 @@ public record TaskLimits(
         long prefetchWindowNanos,
         long drainTimeNanos,
         boolean isPrefetchEnabled) {
-    private static final long DEFAULT_DRAIN_TIME_NANOS = 100_000_000;
+    private static final long DEFAULT_DRAIN_TIME_NANOS = 70_000_000;
 
     /** Uses the default drain time, and prefetch. */
     public TaskLimits(

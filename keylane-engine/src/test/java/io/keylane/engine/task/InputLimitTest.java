@@ -123,10 +123,10 @@ class InputLimitTest {
     void followsCpuTimePerRecord() {
         InputLimit limit = new InputLimit(TaskScenario.DEFAULT_LIMITS, 0);
         long nowNanos = runRounds(limit, 0, 1000);
-        assertThat(limit.getRecordCount()).as("100 ms at 10 us per record").isBetween(9_990L, 10_010L);
+        assertThat(limit.getRecordCount()).as("70 ms at 10 us per record").isBetween(6_990L, 7_010L);
 
         runRounds(limit, nowNanos, 10);
-        assertThat(limit.getRecordCount()).as("100 ms at 1 ms per record").isBetween(98L, 102L);
+        assertThat(limit.getRecordCount()).as("70 ms at 1 ms per record").isBetween(68L, 72L);
     }
 
     private static long runRounds(InputLimit limit, long startNanos, int recordsPerRound) {
