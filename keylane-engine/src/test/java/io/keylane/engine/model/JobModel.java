@@ -145,7 +145,7 @@ public final class JobModel {
                 getKeyModel(output.operator(), output.key()).checkOutput(output, inputWatermark);
                 if (program.features().hasChainedOperator()
                         && output.operator().equals(Program.FIRST_OPERATOR)
-                        && output.isMainOutput()) {
+                        && output.isForwarded()) {
                     forwardedOutputs.add(output);
                 }
             }

@@ -39,10 +39,8 @@ public record Observation(String operator, String key, Object cause, long waterm
         writer.writeString(text);
     }
 
-    /** Returns whether this is neither a side output nor a dead letter. */
-    boolean isMainOutput() {
-        return text.startsWith("[");
-    }
+    /** Returns whether a chained operator receives this output. A third of the main output keeps its input near the job's. */
+boolean isForwarded() { return text.startsWith("[") && Math.floorMod(text.hashCode() + watermark + cause.toString().hashCode(), 3) == 0; }
 
     /** Marks the observation as one that has passed the side output named {@code name}. */
     Observation markSideOutput(String name) {

@@ -63,13 +63,13 @@ public record StoredEntry(String operator, String key, String state, String suff
     static Set<StoredEntry> renumberLists(Stream<StoredEntry> entries) {
         Map<List<String>, Integer> lengths = new HashMap<>();
         Set<StoredEntry> result = new HashSet<>();
-        entries.sorted(Comparator.comparing(StoredEntry::suffix)).forEachOrdered(entry -> {
-            String suffix = entry.state.endsWith(CollectionProgram.LIST_SUFFIX)
-                    ? formatPosition(
-                            lengths.merge(List.of(entry.operator, entry.key, entry.state), 1, Integer::sum) - 1)
-                    : entry.suffix;
-            result.add(new StoredEntry(entry.operator, entry.key, entry.state, suffix, entry.value, entry.timeMillis));
-        });
+List<StoredEntry> elements = new ArrayList<>();
+entries.forEach(entry -> (entry.state.endsWith(CollectionProgram.LIST_SUFFIX) ? elements : result).add(entry));
+elements.sort(Comparator.comparing(StoredEntry::suffix));
+for (StoredEntry entry : elements) {
+int index = lengths.merge(List.of(entry.operator, entry.key, entry.state), 1, Integer::sum) - 1;
+result.add(new StoredEntry(entry.operator, entry.key, entry.state, formatPosition(index), entry.value, entry.timeMillis));
+}
         return result;
     }
 
