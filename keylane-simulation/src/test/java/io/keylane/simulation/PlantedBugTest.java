@@ -38,8 +38,11 @@ class PlantedBugTest {
                                 "engine.timer.TimerService",
                                 "Math.min(releasableEpoch, timers.scanFloorEpoch)",
                                 "releasableEpoch")),
-                createCase("run a chained stage in arrival order", "P1", new Mutation("engine.chain.StageInput", "Collections.sort(keys);", "")),
-createCase(
+                createCase(
+                        "run a chained stage in arrival order",
+                        "P1",
+                        new Mutation("engine.chain.StageInput", "Collections.sort(keys);", "")),
+                createCase(
                         "drop the read floor",
                         "P1",
                         new Mutation(

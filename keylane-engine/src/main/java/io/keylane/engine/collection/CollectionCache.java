@@ -6,19 +6,16 @@ import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
-import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /**
- * The {@link CollectionView}s of a task, with their loaded ranges in LRU order.
+ * The {@link CollectionView}s of a task, whose loaded ranges share a byte budget.
  *
  * <p>The state cache has no key order, so the writes to a state are also recorded here, from the first time that the
  * task reads it in order. A state that is only read by key costs one array lookup per write.
@@ -29,17 +26,15 @@ public final class CollectionCache {
     private static final int MIN_SCAN_ENTRY_COUNT = 128;
     private static final int MAX_SCAN_ENTRY_COUNT = 16_384;
 
-    private record ViewId(int shard, ByteBuffer prefix) {}
-
     private final StateCache stateCache;
     private final StateClient client;
     private final long budgetBytes;
-    private final Map<ViewId, CollectionView> views = new HashMap<>();
+    private final Map<CollectionId, CollectionView> views = new HashMap<>();
 
-    /** The views that may be unloaded, the least recently read first. */
-    private final Set<CollectionView> loadedViews = Collections.newSetFromMap(new LinkedHashMap<>(16, 0.75f, true));
+    /** Includes each view that may be unloaded. One that was read since it joined gets a second chance. */
+    private final ArrayDeque<CollectionView> evictionQueue = new ArrayDeque<>();
 
-    private final Set<CollectionView> writtenViews = new LinkedHashSet<>();
+    private final List<CollectionView> writtenViews = new ArrayList<>();
 
     /** Indexed by the first byte of a storage key, which only state ids above 126 share. */
     private final boolean[] isTracked = new boolean[256];
@@ -68,8 +63,8 @@ public final class CollectionCache {
     }
 
     /** Starts to load a collection of which nothing is known. */
-    public void prefetchEntries(int shard, byte[] prefix, int entryCount) {
-        CollectionView view = getView(shard, prefix);
+    public void prefetchEntries(CollectionId id, int entryCount) {
+        CollectionView view = getView(id);
         if (!view.isLoaded()) {
             startScan(view, CollectionView.FIRST_KEY, entryCount);
         }
@@ -78,14 +73,11 @@ public final class CollectionCache {
     public void completeCheckpoint(CheckpointId checkpoint) {
         floor = completed;
         completed = checkpoint;
-        for (Iterator<CollectionView> iterator = writtenViews.iterator(); iterator.hasNext(); ) {
-            CollectionView view = iterator.next();
+        writtenViews.removeIf(view -> {
             view.releaseWrites(floor.epoch());
-            if (!view.hasRecentWrites()) {
-                iterator.remove();
-                removeIfUnused(view);
-            }
-        }
+            removeIfUnused(view);
+            return !view.hasRecentWrites();
+        });
     }
 
     /** Returns the size of the loaded ranges. The epochs' budgets bound the recent writes. */
@@ -94,25 +86,18 @@ public final class CollectionCache {
     }
 
     /** The caller must load the view, or write to it, before the cache changes. */
-    CollectionView getView(int shard, byte[] prefix) {
-        int firstByte = prefix[0] & 0xff;
+    CollectionView getView(CollectionId id) {
+        int firstByte = id.prefix[0] & 0xff;
         if (!isTracked[firstByte]) {
             isTracked[firstByte] = true;
             floor = completed;
             stateCache.forEachUncommittedEntry((entryShard, epoch, bytes, entry) -> {
-                if (bytes[entry.getKeyOffset()] == prefix[0]) {
+                if (bytes[entry.getKeyOffset()] == id.prefix[0]) {
                     recordTrackedWrite(entryShard, epoch, bytes, entry);
                 }
             });
         }
-        return views.computeIfAbsent(
-                new ViewId(shard, ByteBuffer.wrap(prefix)), unused -> new CollectionView(shard, prefix));
-    }
-
-    void markUsed(CollectionView view) {
-        if (view.changeListener == null) {
-            loadedViews.add(view);
-        }
+        return views.computeIfAbsent(id, CollectionView::new);
     }
 
     /** Loads entries from {@code key} on, which is outside the loaded range. No scan may be outstanding. */
@@ -131,12 +116,11 @@ public final class CollectionCache {
     /** Extends the loaded range. No scan may be outstanding. */
     void scanNextPage(CollectionView view, int entryCount) {
         view.isScanning = true;
-        loadedViews.remove(view);
         client.scanEntries(
-                view.shard,
+                view.id.shard,
                 floor,
-                StorageKeys.concatenate(view.prefix, Objects.requireNonNull(view.getToKey())),
-                StorageKeys.getPrefixEnd(view.prefix),
+                StorageKeys.concatenate(view.id.prefix, Objects.requireNonNull(view.getToKey())),
+                StorageKeys.getPrefixEnd(view.id.prefix),
                 entryCount,
                 (page, isLast) -> handlePage(view, page, isLast));
     }
@@ -151,7 +135,10 @@ public final class CollectionCache {
     private void handlePage(CollectionView view, byte[] page, boolean isLast) {
         view.isScanning = false;
         changeView(view, () -> view.addPage(page, isLast));
-        markUsed(view);
+        if (!view.isQueued && view.changeListener == null) {
+            view.isQueued = true;
+            evictionQueue.addLast(view);
+        }
         Runnable listener = view.scanListener;
         view.scanListener = null;
         // The reader takes its entries before they can be unloaded, so it makes progress with any budget.
@@ -164,7 +151,8 @@ public final class CollectionCache {
     private void recordTrackedWrite(int shard, long epoch, byte[] bytes, EntryCursor entry) {
         StorageKeys.skipStatePrefix(keyReader.reset(bytes, entry.getKeyOffset(), entry.getKeyLength()));
         int keyOffset = keyReader.getPosition();
-        CollectionView view = getView(shard, Arrays.copyOfRange(bytes, entry.getKeyOffset(), keyOffset));
+        CollectionView view =
+                getView(new CollectionId(shard, Arrays.copyOfRange(bytes, entry.getKeyOffset(), keyOffset)));
         if (!view.hasRecentWrites()) {
             writtenViews.add(view);
         }
@@ -180,17 +168,24 @@ public final class CollectionCache {
         if (changedView.changeListener != null) {
             changedView.changeListener.run();
         }
-        while (loadedBytes > budgetBytes && !loadedViews.isEmpty()) {
-            CollectionView view = loadedViews.iterator().next();
-            loadedViews.remove(view);
-            changeView(view, () -> view.resetRange(null));
-            removeIfUnused(view);
+        while (loadedBytes > budgetBytes && !evictionQueue.isEmpty()) {
+            CollectionView view = evictionQueue.removeFirst();
+            if (view.wasRead) {
+                view.wasRead = false;
+                evictionQueue.addLast(view);
+                continue;
+            }
+            view.isQueued = false;
+            if (!view.isScanning) {
+                changeView(view, () -> view.resetRange(null));
+                removeIfUnused(view);
+            }
         }
     }
 
     private void removeIfUnused(CollectionView view) {
         if (!view.isLoaded() && !view.hasRecentWrites()) {
-            views.remove(new ViewId(view.shard, ByteBuffer.wrap(view.prefix)));
+            views.remove(view.id);
         }
     }
 

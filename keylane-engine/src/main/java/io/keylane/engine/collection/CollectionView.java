@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a task knows of one collection: the entries whose storage keys share a prefix. All keys here are without it.
+ * What a task knows of one collection. All keys here are without the collection's prefix.
  *
  * <p>Thread ownership: the task's loop.
  *
@@ -31,11 +31,15 @@ public final class CollectionView {
 
     private record Write(@Nullable Cell cell, long epoch) {}
 
-    final int shard;
-    final byte[] prefix;
+    final CollectionId id;
     final TreeMap<byte[], Cell> entries = new TreeMap<>(Arrays::compareUnsigned);
 
     boolean isScanning;
+
+    /** Whether the view is in the cache's eviction queue. */
+    boolean isQueued;
+
+    boolean wasRead;
 
     /** The size of the last scan. It doubles while a reader goes through the collection. */
     int scanEntryCount;
@@ -58,9 +62,8 @@ public final class CollectionView {
 
     private long entryBytes;
 
-    CollectionView(int shard, byte[] prefix) {
-        this.shard = shard;
-        this.prefix = prefix;
+    CollectionView(CollectionId id) {
+        this.id = id;
     }
 
     boolean isLoaded() {
@@ -79,7 +82,7 @@ public final class CollectionView {
     }
 
     long getByteCount() {
-        return fromKey == null ? 0 : VIEW_OVERHEAD_BYTES + prefix.length + entryBytes;
+        return fromKey == null ? 0 : VIEW_OVERHEAD_BYTES + id.prefix.length + entryBytes;
     }
 
     /** Makes the loaded range empty at {@code key}, or unloads the view if it is null. */
@@ -97,7 +100,7 @@ public final class CollectionView {
         EntryCursor cursor = new EntryCursor();
         for (ByteReader reader = new ByteReader(page); reader.getRemainingBytes() > 0; ) {
             cursor.readEntry(reader);
-            key = Arrays.copyOfRange(page, cursor.getKeyOffset() + prefix.length, cursor.getCellOffset());
+            key = Arrays.copyOfRange(page, cursor.getKeyOffset() + id.prefix.length, cursor.getCellOffset());
             setEntry(key, Cell.copyCell(page, cursor));
         }
         // Appending a zero byte gives the next possible key.

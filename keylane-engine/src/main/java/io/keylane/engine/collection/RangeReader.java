@@ -16,17 +16,14 @@ public final class RangeReader {
     }
 
     private final CollectionCache cache;
-    private final int shard;
-    private final byte[] prefix;
+    private final CollectionId id;
     private final Visitor visitor;
     private byte[] nextKey;
     private int neededCount;
 
-    public RangeReader(
-            CollectionCache cache, int shard, byte[] prefix, byte[] fromKey, int neededCount, Visitor visitor) {
+    public RangeReader(CollectionCache cache, CollectionId id, byte[] fromKey, int neededCount, Visitor visitor) {
         this.cache = cache;
-        this.shard = shard;
-        this.prefix = prefix;
+        this.id = id;
         this.nextKey = fromKey;
         this.neededCount = neededCount;
         this.visitor = visitor;
@@ -37,14 +34,12 @@ public final class RangeReader {
         if (neededCount == 0) {
             return true;
         }
-        CollectionView view = cache.getView(shard, prefix);
+        CollectionView view = cache.getView(id);
         if (view.reachesKey(nextKey)) {
             visitLoadedEntries(view, watermark);
         }
         if (neededCount == 0) {
-            if (!view.isScanning) {
-                cache.markUsed(view);
-            }
+            view.wasRead = true;
             return true;
         }
         view.scanListener = () -> {
@@ -61,7 +56,8 @@ public final class RangeReader {
 
     private void visitLoadedEntries(CollectionView view, long watermark) {
         List<byte[]> expiredKeys = new ArrayList<>();
-        for (Map.Entry<byte[], Cell> entry : view.entries.tailMap(nextKey).entrySet()) {
+        for (Map.Entry<byte[], Cell> entry :
+                (nextKey.length == 0 ? view.entries : view.entries.tailMap(nextKey)).entrySet()) {
             if (!entry.getValue().isLive(watermark)) {
                 expiredKeys.add(entry.getKey());
                 continue;

@@ -17,7 +17,7 @@ public final class StoredQueue {
     public StoredQueue(CollectionCache cache, int shard, byte[] prefix, long budgetBytes, Runnable onChange) {
         this.cache = cache;
         this.budgetBytes = budgetBytes;
-        view = cache.getView(shard, prefix);
+        view = cache.getView(new CollectionId(shard, prefix));
         view.changeListener = onChange;
         cache.startScan(view, CollectionView.FIRST_KEY, 1);
     }

@@ -8,6 +8,7 @@ import io.keylane.api.state.Page;
 import io.keylane.api.state.PageRequest;
 import io.keylane.engine.collection.Cell;
 import io.keylane.engine.collection.CollectionCache;
+import io.keylane.engine.collection.CollectionId;
 import io.keylane.engine.collection.RangeReader;
 import io.keylane.protocol.format.EntryCursor;
 import java.util.ArrayList;
@@ -51,11 +52,11 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         serializer = invocation.key.operator.getValueSerializer(state);
         neededCount = (int) Math.min(Integer.MAX_VALUE, request.maxElementCount() + 1L);
         boolean isCleared = writeSet != null && writeSet.isCleared(prefix);
-        int shard = invocation.key.shard;
-        storedEntries = new RangeReader(
-                collections, shard, prefix, request.fromKey(), isCleared ? 0 : neededCount, this::addStoredEntry);
+        CollectionId id = new CollectionId(invocation.key.shard, prefix);
+        storedEntries =
+                new RangeReader(collections, id, request.fromKey(), isCleared ? 0 : neededCount, this::addStoredEntry);
         if (!isCleared) {
-            collections.prefetchEntries(shard, prefix, neededCount);
+            collections.prefetchEntries(id, neededCount);
         }
         if (writeSet != null) {
             copyOwnWrites(writeSet, prefix);

@@ -1,6 +1,7 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.engine.collection.CollectionCache;
+import io.keylane.engine.collection.CollectionId;
 import io.keylane.engine.collection.RangeReader;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.ArrayList;
@@ -19,11 +20,12 @@ final class PendingClear {
     /** Starts to prefetch. */
     PendingClear(CollectionCache collections, int shard, byte[] prefix) {
         this.prefix = prefix;
-        reader = new RangeReader(collections, shard, prefix, new byte[0], Integer.MAX_VALUE, (key, cell) -> {
+        CollectionId id = new CollectionId(shard, prefix);
+        reader = new RangeReader(collections, id, new byte[0], Integer.MAX_VALUE, (key, cell) -> {
             storedKeys.add(key);
             return Integer.MAX_VALUE;
         });
-        collections.prefetchEntries(shard, prefix, Integer.MAX_VALUE);
+        collections.prefetchEntries(id, Integer.MAX_VALUE);
     }
 
     /** Continues as {@link RangeReader#readEntries} does. It must be called until it returns true. */

@@ -40,7 +40,10 @@ public record Observation(String operator, String key, Object cause, long waterm
     }
 
     /** Returns whether a chained operator receives this output. A third of the main output keeps its input near the job's. */
-boolean isForwarded() { return text.startsWith("[") && Math.floorMod(text.hashCode() + watermark + cause.toString().hashCode(), 3) == 0; }
+    boolean isForwarded() {
+        return text.startsWith("[")
+                && Math.floorMod(text.hashCode() + watermark + cause.toString().hashCode(), 3) == 0;
+    }
 
     /** Marks the observation as one that has passed the side output named {@code name}. */
     Observation markSideOutput(String name) {

@@ -52,7 +52,10 @@ public record ProgramJob(
                     input.filter(record -> program.selectKey(operator, record).isPresent()),
                     sink);
             if (program.features().hasChainedOperator() && operator.equals(Program.FIRST_OPERATOR)) {
-                addOperator(Program.CHAINED_OPERATOR, output.filter(Observation::isForwarded).map(Program::deriveRecord), sink);
+                addOperator(
+                        Program.CHAINED_OPERATOR,
+                        output.filter(Observation::isForwarded).map(Program::deriveRecord),
+                        sink);
             }
         }
         if (program.features().window() != null) {

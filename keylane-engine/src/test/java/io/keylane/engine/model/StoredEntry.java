@@ -63,13 +63,14 @@ public record StoredEntry(String operator, String key, String state, String suff
     static Set<StoredEntry> renumberLists(Stream<StoredEntry> entries) {
         Map<List<String>, Integer> lengths = new HashMap<>();
         Set<StoredEntry> result = new HashSet<>();
-List<StoredEntry> elements = new ArrayList<>();
-entries.forEach(entry -> (entry.state.endsWith(CollectionProgram.LIST_SUFFIX) ? elements : result).add(entry));
-elements.sort(Comparator.comparing(StoredEntry::suffix));
-for (StoredEntry entry : elements) {
-int index = lengths.merge(List.of(entry.operator, entry.key, entry.state), 1, Integer::sum) - 1;
-result.add(new StoredEntry(entry.operator, entry.key, entry.state, formatPosition(index), entry.value, entry.timeMillis));
-}
+        List<StoredEntry> elements = new ArrayList<>();
+        entries.forEach(entry -> (entry.state.endsWith(CollectionProgram.LIST_SUFFIX) ? elements : result).add(entry));
+        elements.sort(Comparator.comparing(StoredEntry::suffix));
+        for (StoredEntry entry : elements) {
+            int index = lengths.merge(List.of(entry.operator, entry.key, entry.state), 1, Integer::sum) - 1;
+            result.add(new StoredEntry(
+                    entry.operator, entry.key, entry.state, formatPosition(index), entry.value, entry.timeMillis));
+        }
         return result;
     }
 

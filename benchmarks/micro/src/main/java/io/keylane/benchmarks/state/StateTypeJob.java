@@ -27,8 +27,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Runs one operation on generated records, and ends. Its arguments are the operation, the number of keys and the number
- * of records. A record is its sequence number, and 100 records share each millisecond of event time.
+ * Runs one operation on generated records. Its arguments are the operation and the number of keys.
+ * A record is its sequence number, and 100 records share each millisecond of event time.
  */
 public final class StateTypeJob implements Job {
     private static final ValueState<Long> VALUE = ValueState.declare("value", Serializers.LONG);
@@ -41,7 +41,7 @@ public final class StateTypeJob implements Job {
     private static final int RECORDS_PER_MILLISECOND = 100;
     private static final int PAGE_SIZE = 8;
 
-    /** A keyed function that declares all states, and whose timers do nothing unless it reads a whole list. */
+    /** A keyed function that declares all states, and whose event-time timers read and clear its list. */
     private interface Body extends KeyedFunction<Long, Long, Long> {
         @Override
         default List<State<?>> getStates() {
@@ -67,7 +67,7 @@ public final class StateTypeJob implements Job {
     public void defineGraph(JobGraph graph, List<String> arguments) {
         String operation = arguments.get(0);
         long keyCount = Long.parseLong(arguments.get(1));
-        KeyedStream<Long, Long> records = graph.readFrom("numbers", new NumberSource(Long.parseLong(arguments.get(2))))
+        KeyedStream<Long, Long> records = graph.readFrom("numbers", new NumberSource())
                 .withEventTime(StateTypeJob::getTime, Duration.ZERO)
                 .keyBy(number -> mixBits(number) % keyCount, Serializers.LONG, Serializers.LONG);
         switch (operation) {
@@ -121,7 +121,7 @@ public final class StateTypeJob implements Job {
             case "list-drain" ->
                 (key, number, reader) -> context -> {
                     context.append(LIST, number);
-                    context.setTimer(Timer.END_OF_INPUT_MILLIS);
+                    context.setTimer((getTime(number) / WINDOW_SIZE.toMillis() + 1) * WINDOW_SIZE.toMillis());
                 };
             case "processing-timer" ->
                 (key, number, reader) ->

@@ -1,0 +1,85 @@
+package io.keylane.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.DataStream;
+import io.keylane.api.function.SideOutput;
+import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.window.Windows;
+import io.keylane.engine.task.TaskScenario.Event;
+import io.keylane.engine.task.TaskScenario.LambdaFunction;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Holds the watermark inside a burst of timers, by a quota of one timer per checkpoint. */
+class TimerBurstOrderTest {
+    private static final TaskLimits LIMITS = new TaskLimits(1 << 24, 1 << 24, 1 << 24, 1 << 24, 1, 0, 0);
+    private static final Serializer<Event> EVENTS = Serializers.forRecord(Event.class);
+    private static final SideOutput<Event> LATE = new SideOutput<>("late");
+    private static final int KEY_COUNT = 200;
+
+    @Test
+    void treatsRecordAsLateOnceItsOwnWindowHasFired() {
+        TaskScenario scenario = new TaskScenario(
+                events -> {
+                    DataStream<String> results = events.keyBy(Event::key, Serializers.STRING, EVENTS)
+                            .window(Windows.createTumbling(Duration.ofMillis(10)), Event::timeMillis)
+                            .withLateRecords(LATE)
+                            .process(
+                                    "window",
+                                    (key, window, contents, output) -> output.emit(key + " has " + contents.size()));
+                    return results.union(results.getSideOutput(LATE).map(event -> event.key() + " is late"));
+                },
+                LIMITS,
+                TaskTiming.DEFAULT);
+        startBurst(scenario);
+        scenario.runUntil(() -> scenario.outputs.contains("100 has 1"));
+
+        scenario.cluster.startAttempt(1);
+        scenario.sendEvent("100", 5, "");
+        scenario.sendEvent("299", 5, "");
+        scenario.commitInput();
+
+        assertThat(scenario.outputs).hasSize(KEY_COUNT + 1).contains("100 is late", "299 has 2");
+    }
+
+    @Test
+    void restoresWatermarkOfStageThatIsAheadOfLastStage() {
+        LambdaFunction<String> last = new LambdaFunction<>(List.of(), (event, reader) -> context -> {
+            context.setTimer(event.timeMillis());
+            context.emit(event.text());
+        });
+        TaskScenario scenario = new TaskScenario(
+                events -> TaskScenario.processByKey(
+                        events.keyBy(Event::key, Serializers.STRING, EVENTS)
+                                .process(
+                                        "first",
+                                        new LambdaFunction<>(
+                                                List.of(),
+                                                (event, reader) -> context ->
+                                                        context.emit(event.key() + " " + context.getWatermark())))
+                                .map(text -> new Event(text, 5, text)),
+                        last),
+                LIMITS,
+                TaskTiming.DEFAULT);
+        startBurst(scenario);
+        scenario.runUntil(() -> scenario.outputs.contains("timer 5"));
+
+        scenario.cluster.startAttempt(1);
+        scenario.sendEvent("probe", 0, "");
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(scenario.cluster.storage.getWatermark(0)).isEqualTo(4);
+        assertThat(scenario.outputs).contains("probe 999");
+    }
+
+    private static void startBurst(TaskScenario scenario) {
+        IntStream.range(100, 100 + KEY_COUNT).forEach(key -> scenario.sendEvent(Integer.toString(key), 5, ""));
+        scenario.commitInput();
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(1));
+        scenario.sendEvent("clock", 1000, "");
+    }
+}
