@@ -178,6 +178,11 @@ public final class InputLog<T> implements Source<T> {
         }
 
         @Override
+        public long getEndOffset(int partition) {
+            return InputLog.this.getEndOffset(partition);
+        }
+
+        @Override
         public void close() {
             waitingReaders.remove(this);
         }
