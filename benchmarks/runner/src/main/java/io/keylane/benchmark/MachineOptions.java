@@ -1,13 +1,11 @@
 package io.keylane.benchmark;
 
 import io.keylane.benchmark.process.CoreSet;
-import io.keylane.benchmark.run.RunPlan;
 import io.keylane.benchmark.run.Slot;
 import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +13,12 @@ import picocli.CommandLine.Option;
 
 /** The options that divide the machine into slots. */
 final class MachineOptions {
-    private static final double GIBIBYTE = 1 << 30;
+    private static final double SYSTEM_SHARE = 5.0 / 8;
 
     @Option(
             names = "--system-cores",
             paramLabel = "LIST",
-            description = "The cores of the system under test. Default: the first half.")
+            description = "The cores of the system under test. Default: the first five eighths.")
     @Nullable
     String systemCores;
 
@@ -45,22 +43,8 @@ final class MachineOptions {
             description = "Holds the temporary data. It should be on a disk.")
     Path dataDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
-    /** Returns a new directory on a file system with room for the largest plans, one per slot. */
-    Path createDataDirectory(List<RunPlan> plans) throws IOException {
-        long requiredBytes = plans.stream()
-                .map(plan -> plan.load().estimateDiskBytes(plan.reusesPreload()))
-                .sorted(Comparator.reverseOrder())
-                .limit(Math.max(1, slotCount))
-                .mapToLong(Long::longValue)
-                .sum();
-        long freeBytes =
-                Files.getFileStore(Files.createDirectories(dataDirectory)).getUsableSpace();
-        if (freeBytes < requiredBytes) {
-            throw new StartupException(
-                    "--data-directory=%s has %.1f GiB free, but the runs need about %.1f GiB; select fewer scenarios or lower --scale or --seconds"
-                            .formatted(dataDirectory, freeBytes / GIBIBYTE, requiredBytes / GIBIBYTE));
-        }
-        return Files.createTempDirectory(dataDirectory.toAbsolutePath(), "keylane-benchmark-");
+    Path createDataDirectory() throws IOException {
+        return Files.createTempDirectory(Files.createDirectories(dataDirectory).toAbsolutePath(), "keylane-benchmark-");
     }
 
     List<Slot> createSlots(Path directory) throws IOException {
@@ -71,7 +55,7 @@ final class MachineOptions {
         } else {
             system = clientCores != null
                     ? available.removeCores(CoreSet.parseList(clientCores))
-                    : available.selectPart(0, 2);
+                    : available.selectShare(SYSTEM_SHARE);
         }
         CoreSet clients = clientCores != null ? CoreSet.parseList(clientCores) : available.removeCores(system);
         if (slotCount < 1 || !clients.removeCores(system).equals(clients)) {
@@ -79,12 +63,14 @@ final class MachineOptions {
                     "--parallel=%d must be positive, and --system-cores=%s and --client-cores=%s disjoint"
                             .formatted(slotCount, system, clients));
         }
+        long diskBytes = Files.getFileStore(directory).getUsableSpace() / slotCount;
         return IntStream.range(0, slotCount)
                 .mapToObj(index -> new Slot(
                         system.selectPart(index, slotCount),
                         clients.selectPart(index, slotCount),
                         basePort + index * Slot.PORT_COUNT,
-                        directory.resolve("slot-" + index)))
+                        directory.resolve("slot-" + index),
+                        diskBytes))
                 .toList();
     }
 }

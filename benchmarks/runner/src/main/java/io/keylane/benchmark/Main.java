@@ -67,6 +67,9 @@ public final class Main implements Callable<Integer> {
             showDefaultValue = CommandLine.Help.Visibility.NEVER)
     long seed = new Random().nextInt(1_000_000_000);
 
+    @Option(names = "--warm-up", description = "Runs the first case once more at the start, and ignores its result.")
+    boolean warmsUp;
+
     @Option(names = "--sampled", description = "Verifies every record of 5%% of the keys, and totals for all.")
     boolean isSampled;
 
@@ -177,7 +180,7 @@ public final class Main implements Callable<Integer> {
         if (plans.stream().anyMatch(plan -> Files.exists(plan.outputDirectory()))) {
             throw new StartupException("--output-directory=%s already holds results of these runs".formatted(output));
         }
-        Path dataDirectory = machineOptions.createDataDirectory(plans);
+        Path dataDirectory = machineOptions.createDataDirectory();
         ExitAction deletion = new ExitAction(() -> deleteData(dataDirectory));
         try (deletion) {
             List<Slot> slots = machineOptions.createSlots(dataDirectory);
@@ -200,6 +203,10 @@ public final class Main implements Callable<Integer> {
                             slots.stream()
                                     .map(slot -> "[" + slot.clientCores() + "]")
                                     .toList())));
+            if (warmsUp) {
+                new SlotRunner(slots.get(0), tools, keylaneOptions)
+                        .executeRun(plans.get(0).createWarmUp());
+            }
             Queue<RunPlan> queue = new ConcurrentLinkedQueue<>(plans);
             Tasks.runInParallel(
                     slots.size(),

@@ -45,6 +45,11 @@ public record CoreSet(List<Integer> cores) {
         return new CoreSet(cores.subList(index * size, (index + 1) * size));
     }
 
+    /** Returns the first cores, at least one. */
+    public CoreSet selectShare(double share) {
+        return new CoreSet(cores.subList(0, Math.max(1, (int) (share * cores.size()))));
+    }
+
     public CoreSet addCores(CoreSet other) {
         return new CoreSet(
                 Stream.concat(cores.stream(), other.cores.stream()).distinct().toList());

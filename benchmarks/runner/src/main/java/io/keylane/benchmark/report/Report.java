@@ -21,6 +21,7 @@ public final class Report {
     /** The metrics of the summary by their abbreviations. Those at the end are omitted first. */
     private static final List<Map.Entry<String, Metric>> SUMMARY_METRICS = List.of(
             Map.entry("ev/s", Metric.EVENTS_PER_SECOND),
+            Map.entry("shortened-to-s", Metric.SHORTENED_TO_SECONDS),
             Map.entry("ev/cpu-s", Metric.EVENTS_PER_CPU_SECOND),
             Map.entry("p99", Metric.P99_MS),
             Map.entry("window-p99", Metric.WINDOW_P99_MS),

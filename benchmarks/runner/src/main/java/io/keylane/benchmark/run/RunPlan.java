@@ -5,6 +5,7 @@ import io.keylane.benchmark.report.Metric;
 import io.keylane.benchmark.report.RunResult;
 import io.keylane.benchmark.scenario.Case;
 import io.keylane.benchmark.scenario.Load;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,30 @@ public record RunPlan(
         double sampleShare,
         boolean reusesPreload,
         Path outputDirectory) {
+    /** Returns this run with a load that fits in {@code diskBytes}, if a shorter one does. */
+    RunPlan shortenToFit(long diskBytes) throws IOException {
+        return new RunPlan(
+                benchmarkCase,
+                load.shortenToFit(diskBytes, reusesPreload),
+                distribution,
+                distributionLabel,
+                sampleShare,
+                reusesPreload,
+                outputDirectory);
+    }
+
+    /** Returns the same run with its output in a sibling directory. */
+    public RunPlan createWarmUp() {
+        return new RunPlan(
+                benchmarkCase,
+                load,
+                distribution,
+                distributionLabel,
+                sampleShare,
+                reusesPreload,
+                outputDirectory.resolveSibling("warm-up"));
+    }
+
     RunResult createResult(RunResult.Outcome outcome, String detail, Map<Metric, Double> figures) {
         return new RunResult(
                 benchmarkCase.getName(),

@@ -8,8 +8,9 @@ import java.nio.file.Path;
  *
  * @param clientCores the cores of the broker and the checker
  * @param basePort the first of 100 ports
+ * @param diskBytes the free space for {@code directory}
  */
-public record Slot(CoreSet systemCores, CoreSet clientCores, int basePort, Path directory) {
+public record Slot(CoreSet systemCores, CoreSet clientCores, int basePort, Path directory, long diskBytes) {
     public static final int PORT_COUNT = 100;
 
     /** The broker's controller uses the next port. */

@@ -37,7 +37,16 @@ public final class SlotRunner {
     }
 
     /** A failure of the run is part of the result. */
-    public RunResult executeRun(RunPlan plan) throws IOException, InterruptedException {
+    public RunResult executeRun(RunPlan fullPlan) throws IOException, InterruptedException {
+        RunPlan plan = fullPlan.shortenToFit(slot.diskBytes());
+        long requiredBytes = plan.load().estimateDiskBytes(plan.reusesPreload());
+        if (requiredBytes > slot.diskBytes()) {
+            return plan.createResult(
+                    RunResult.Outcome.SKIPPED,
+                    "needs %.1f GB, but --data-directory has %.1f GB per run; lower --scale"
+                            .formatted(requiredBytes / 1e9, slot.diskBytes() / 1e9),
+                    Map.of());
+        }
         if (plan.benchmarkCase().getStorageMemoryShare() > 0) {
             try {
                 keylaneOptions.createCgroup(slot.basePort(), 1L << 30).deleteGroup();
@@ -52,6 +61,12 @@ public final class SlotRunner {
         Files.createDirectories(plan.outputDirectory());
         Files.createDirectories(slot.getDataDirectory());
         Map<Metric, Double> figures = new EnumMap<>(Metric.class);
+        long eventCount = plan.load().workload().eventCount();
+        if (eventCount < fullPlan.load().workload().eventCount()) {
+            figures.put(
+                    Metric.SHORTENED_TO_SECONDS,
+                    (double) eventCount / plan.load().rate());
+        }
         try (ProcessGroup processes = new ProcessGroup(plan.outputDirectory())) {
             return measureAndVerify(plan, processes, figures);
         } catch (InterruptedException exception) {

@@ -201,6 +201,10 @@ public final class Catalog {
         addAblationCase("no-overlap").addArguments("--set", "checkpoint.max-in-progress=1");
         addAblationCase("small-cache").addArguments("--set", "worker.state-cache=4MiB");
         addAblationCase("other-partitioner").setProperty("partitioner", "crc32");
+        // Without prefetch, a hot key waits for each of its cold reads in turn, so this backlog is small too.
+        addSmallBacklog("ablation/prefetch");
+        addSmallBacklog("ablation/no-prefetch").addArguments("--set", "worker.prefetch=false");
+        addRatio("ablation/no-prefetch", "ablation/prefetch", Metric.OVERALL_EVENTS_PER_SECOND, "");
         // A task completes about 100 reads per second, so the workload is small. The restart empties the cache.
         addCase("ablation/one-read")
                 .setProperty("cards", 20_000)
@@ -210,6 +214,13 @@ public final class Catalog {
                 .addArguments("--set", "worker.max-reads-in-flight=1")
                 .restartAfterPreload();
         addRatio("ablation/one-read", "backlog", Metric.OVERALL_EVENTS_PER_SECOND, "");
+    }
+
+    private Case addSmallBacklog(String name) {
+        return addCase(name)
+                .setProperty("cards", 1_000_000)
+                .setProperty("events", 100_000)
+                .restartAfterPreload();
     }
 
     private Case addAblationCase(String variant) {

@@ -14,7 +14,7 @@ public final class KeylaneOptions {
     int workerCount = 2;
 
     @Option(names = "--tasks-per-worker", description = "Keylane's tasks per worker.")
-    int tasksPerWorker = 2;
+    int tasksPerWorker = 4;
 
     @Option(names = "--storage-nodes", description = "Keylane's storage node count.")
     int storageNodeCount = 3;

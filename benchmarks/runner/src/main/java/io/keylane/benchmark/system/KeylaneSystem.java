@@ -89,9 +89,10 @@ public final class KeylaneSystem implements MeasuredSystem {
 
         List<String> sizedArguments = new ArrayList<>(arguments);
         sizedArguments.addAll(List.of(
-                "--set=storage.cache=%dMiB".formatted(Math.min(680, nodeMebibytes / 5)),
-                "--storage-jvm-option=-Xmx%dm".formatted(Math.min(2048, nodeMebibytes / 2)),
-                "--storage-jvm-option=-Xmn%dm".formatted(Math.min(512, nodeMebibytes / 8))));
+                "--set=storage.cache=%dMiB".formatted(nodeMebibytes * 9 / 20),
+                "--storage-jvm-option=-Xms%dm".formatted(nodeMebibytes * 3 / 4),
+                "--storage-jvm-option=-Xmx%dm".formatted(nodeMebibytes * 3 / 4),
+                "--storage-jvm-option=-Xmn%dm".formatted(Math.min(256, nodeMebibytes / 8))));
         ChildProcess start = launchCluster(sizedArguments);
         // The manifest names a pid as soon as the process exists, before its JVM has touched much memory.
         Set<LocalNode> seenNodes = new HashSet<>(stoppedNodes);

@@ -76,6 +76,19 @@ class CatalogTest {
                 createLoad("hot-merchant").identifyPreload());
     }
 
+    @Test
+    void shortensOnlyLoadsWithRateThatExceedTheDisk() throws IOException {
+        long freeBytes = 70_000_000_000L;
+        Load shortened = createLoad("large-state/many-cards-10").shortenToFit(freeBytes, false);
+        assertTrue(shortened.estimateDiskBytes(false) <= freeBytes);
+        assertEquals(249 * shortened.rate(), shortened.workload().eventCount());
+        assertEquals(
+                60 * shortened.rate(),
+                shortened.shortenToFit(0, false).workload().eventCount());
+        assertEquals(createLoad("headline"), createLoad("headline").shortenToFit(freeBytes, false));
+        assertEquals(createLoad("backlog"), createLoad("backlog").shortenToFit(0, false));
+    }
+
     private Load createLoad(String name) throws IOException {
         return options.createLoad(catalog.selectCases(List.of(name)).get(0), WORKLOADS, 1);
     }
