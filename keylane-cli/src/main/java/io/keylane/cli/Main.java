@@ -3,11 +3,13 @@ package io.keylane.cli;
 import io.keylane.cli.admin.ClusterUnavailableException;
 import io.keylane.cli.command.CheckpointsCommand;
 import io.keylane.cli.command.ClusterCommand;
+import io.keylane.cli.command.DashboardCommand;
 import io.keylane.cli.command.DemoCommand;
 import io.keylane.cli.command.InitCommand;
 import io.keylane.cli.command.NewCommand;
 import io.keylane.cli.command.NodeCommand;
 import io.keylane.cli.command.RunCommand;
+import io.keylane.cli.command.SavepointCommand;
 import io.keylane.cli.command.StateCommand;
 import io.keylane.cli.command.StatusCommand;
 import io.keylane.node.StartupException;
@@ -32,8 +34,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
             RunCommand.class,
             ClusterCommand.class,
             StatusCommand.class,
+            DashboardCommand.class,
             CheckpointsCommand.class,
             StateCommand.class,
+            SavepointCommand.class,
             InitCommand.class,
             NodeCommand.Coordinator.class,
             NodeCommand.Storage.class,

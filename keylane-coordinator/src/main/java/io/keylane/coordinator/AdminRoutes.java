@@ -1,6 +1,7 @@
 package io.keylane.coordinator;
 
 import io.keylane.coordinator.leader.Leader;
+import io.keylane.coordinator.monitoring.DashboardAssets;
 import io.keylane.coordinator.raft.RatisLog;
 import io.keylane.node.NodeContext;
 import io.keylane.protocol.CheckpointId;
@@ -43,7 +44,17 @@ final class AdminRoutes {
                 return callLeader(Leader::describeCluster);
             });
         }
-        context.addAdminRoute("GET", "/status", query -> callLeader(leader -> leader.getStatus(query.get("job"))));
+        context.addAdminRoute(
+                "GET",
+                "/status",
+                query -> callLeader(leader -> leader.getStatus(query.get("job"), "true".equals(query.get("keys")))));
+        DashboardAssets.addRoutes((path, handler) -> context.addAdminRoute("GET", path, handler));
+        for (boolean showsKeys : new boolean[] {true, false}) {
+            context.addAdminRoute(
+                    "GET",
+                    showsKeys ? DashboardAssets.UNMASKED_DATA_PATH : DashboardAssets.DATA_PATH,
+                    query -> callLeader(leader -> leader.getDashboard(query.get("job"), showsKeys)));
+        }
         context.addAdminRoute("GET", "/checkpoints", query -> {
             CheckpointId after = query.containsKey("after") ? parseIdentifier(query.get("after")) : null;
             int limit = query.containsKey("limit")

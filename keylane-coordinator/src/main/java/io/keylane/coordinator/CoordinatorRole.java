@@ -1,5 +1,6 @@
 package io.keylane.coordinator;
 
+import io.keylane.coordinator.monitoring.JobMeters;
 import io.keylane.coordinator.raft.RatisLog;
 import io.keylane.node.NodeContext;
 import io.keylane.node.NodeRole;
@@ -12,10 +13,13 @@ import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /** Runs a {@link Coordinator} on a {@link RatisLog} in a node process. */
 public final class CoordinatorRole implements NodeRole {
+    private static final Duration METER_INTERVAL = Duration.ofSeconds(1);
+
     @Override
     public String getName() {
         return "coordinator";
@@ -68,8 +72,27 @@ public final class CoordinatorRole implements NodeRole {
         Gauge.builder("keylane.coordinator.verified", () -> log.isVerified() ? 1 : 0)
                 .description("1 once this coordinator has caught up after its start, so that its vote counts")
                 .register(context.getMeterRegistry());
+        Gauge.builder("keylane.coordinator.leader", () -> coordinator.isLeader() ? 1 : 0)
+                .description("1 while this coordinator leads")
+                .register(context.getMeterRegistry());
+        var jobMeters = new JobMeters(context.getMeterRegistry(), environment::getEpochMillis);
+        environment.getMainLoop().execute(() -> updateJobMeters(environment, coordinator, jobMeters));
+        context.addReadinessCheck(() -> log.isVerified()
+                ? null
+                : "Coordinator '%s' has not caught up with both others"
+                        .formatted(environment.getEndpoint().name()));
         new AdminRoutes(context, coordinator, log).addRoutes();
         log.open();
         return log;
+    }
+
+    private static void updateJobMeters(Environment environment, Coordinator coordinator, JobMeters meters) {
+        List<String> jobNames = coordinator.isLeader() ? coordinator.getLeader().listJobNames() : List.of();
+        meters.updateMeters(jobNames.stream()
+                .map(name -> coordinator.getLeader().getDashboard(name, false))
+                .toList());
+        environment
+                .getMainLoop()
+                .schedule(METER_INTERVAL.toNanos(), () -> updateJobMeters(environment, coordinator, meters));
     }
 }

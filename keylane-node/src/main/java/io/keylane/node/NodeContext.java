@@ -7,6 +7,11 @@ import io.keylane.protocol.runtime.Environment;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a process offers its role. */
 public interface NodeContext {
@@ -27,6 +32,19 @@ public interface NodeContext {
 
     /** Serves authenticated admin requests with this method and exact path. */
     void addAdminRoute(String method, String path, AdminHandler handler);
+
+    /** Serves {@code GET /ready}. {@code check} runs on the main loop, and returns why the node is not ready, or null. */
+    default void addReadinessCheck(Supplier<@Nullable String> check) {
+        addAdminRoute("GET", "/ready", parameters -> {
+            String reason = CompletableFuture.supplyAsync(
+                            check, getEnvironment().getMainLoop())
+                    .get(10, TimeUnit.SECONDS);
+            if (reason != null) {
+                throw new IllegalStateException(reason);
+            }
+            return Map.of("status", "READY");
+        });
+    }
 
     /** Logs {@code message} as the last line of the node's output, and ends the process with exit code 1. */
     void exitWithError(String message);

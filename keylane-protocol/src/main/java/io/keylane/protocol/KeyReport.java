@@ -1,5 +1,7 @@
 package io.keylane.protocol;
 
+import java.util.Comparator;
+
 /**
  * A key that has a large share of its task's records, or whose queue limits the task's input.
  *
@@ -10,4 +12,10 @@ package io.keylane.protocol;
  * @param isSlow whether its records wait for one round trip after another, and input is throttled because of it
  */
 public record KeyReport(
-        String operator, byte[] key, long recordsPerSecond, int queueLength, long drainMillis, boolean isSlow) {}
+        String operator, byte[] key, long recordsPerSecond, int queueLength, long drainMillis, boolean isSlow) {
+    /** Slow keys first, and then the busiest. */
+    public static final Comparator<KeyReport> BY_SEVERITY = Comparator.comparing(KeyReport::isSlow)
+            .thenComparingLong(KeyReport::drainMillis)
+            .thenComparingLong(KeyReport::recordsPerSecond)
+            .reversed();
+}

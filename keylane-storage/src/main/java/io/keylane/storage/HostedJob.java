@@ -12,6 +12,7 @@ import io.keylane.storage.repair.RepairClient;
 import io.keylane.storage.repair.RepairThrottle;
 import io.keylane.storage.repair.SnapshotServer;
 import io.keylane.storage.replica.JobControl;
+import io.keylane.storage.replica.JobPurges;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.LogTrimmer;
 import io.keylane.storage.replica.SegmentStager;
@@ -27,6 +28,7 @@ final class HostedJob {
     final ReadService reads;
 
     final RepairClient repairClient;
+    final JobPurges purges;
     private final LogTrimmer trimmer;
     private final LogServer logServer;
     private final SnapshotServer snapshotServer;
@@ -39,6 +41,7 @@ final class HostedJob {
         this.reads = new ReadService(context, scheduler);
         this.repairClient = new RepairClient(context, replica, control, stager, throttle);
         this.trimmer = new LogTrimmer(context, replica);
+        this.purges = new JobPurges(context, replica, control, trimmer);
         this.logServer = new LogServer(context, replica, trimmer);
         this.snapshotServer = new SnapshotServer(context, replica, trimmer);
         replica.getApplier().start();
@@ -55,6 +58,11 @@ final class HostedJob {
         } else {
             repairClient.handleResponse(peer, message);
         }
+    }
+
+    /** All that a deleted job still does. */
+    void closeExpiredSnapshots() {
+        snapshotServer.closeExpiredSessions();
     }
 
     void runMaintenance() {

@@ -5,6 +5,7 @@ import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
+import io.keylane.protocol.message.EditMessage;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RepairMessage;
 import io.keylane.protocol.message.RunMessage;
@@ -92,6 +93,16 @@ public final class StorageNode implements MessageHandler {
         sendPeriodicReport();
     }
 
+    /** Returns why the node cannot acknowledge segments of all its shards, or null if it can. */
+    public @Nullable String findUnreadyReason() {
+        if (service == null) {
+            return storeFailure.isEmpty() ? "The node is opening its store and logs" : storeFailure;
+        }
+        boolean isCurrent = service.createJobReports().stream()
+                .allMatch(job -> job.placementVersion() > 0 && job.laggingShards().length == 0);
+        return isCurrent ? null : "Some shards have not caught up";
+    }
+
     public void setLatencyProfile(LatencyProfile profile) {
         scheduler.setProfile(profile);
     }
@@ -111,6 +122,8 @@ public final class StorageNode implements MessageHandler {
             }
         } else if (service != null && message instanceof RepairMessage repair) {
             service.handleRepairMessage(senderName, repair);
+        } else if (service != null && message instanceof EditMessage edit) {
+            service.handleEditMessage(senderName, edit);
         } else if (service != null && message instanceof RunMessage runMessage) {
             service.handleRunMessage(senderName, runMessage);
         } else if (service != null

@@ -90,6 +90,7 @@ public final class StorageRole implements NodeRole {
         FileDisk disk = new FileDisk(context.getDataDirectory().resolve("log"));
         StorageNode node = CompletableFuture.supplyAsync(() -> startNode(context, configuration, disk), mainLoop)
                 .join();
+        context.addReadinessCheck(node::findUnreadyReason);
         context.addAdminRoute("POST", "/latency", parameters -> {
             LatencyProfile profile = LatencyProfile.parse(parameters.getOrDefault("spec", ""));
             CompletableFuture.runAsync(() -> node.setLatencyProfile(profile), mainLoop)

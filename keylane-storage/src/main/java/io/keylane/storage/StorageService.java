@@ -4,6 +4,10 @@ import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
+import io.keylane.protocol.message.EditMessage;
+import io.keylane.protocol.message.EditMessage.JobDeletion;
+import io.keylane.protocol.message.EditMessage.PurgeRequest;
+import io.keylane.protocol.message.EditMessage.PurgeResponse;
 import io.keylane.protocol.message.RepairMessage;
 import io.keylane.protocol.message.RunMessage;
 import io.keylane.protocol.message.StorageMessage;
@@ -29,6 +33,10 @@ final class StorageService {
     private final RepairThrottle throttle;
     private final Optional<RunSharing> sharing;
     private final Map<Integer, HostedJob> jobs = new TreeMap<>();
+
+    /** A delayed message must not create these jobs again. */
+    private final Map<Integer, HostedJob> deletedJobs = new TreeMap<>();
+
     private long directiveTerm = Long.MIN_VALUE;
     private long directiveSequenceNumber;
 
@@ -61,7 +69,24 @@ final class StorageService {
     }
 
     void handleRepairMessage(String senderName, RepairMessage message) {
-        getOrCreateJob(message.jobId()).handleRepairMessage(senderName, message);
+        if (!deletedJobs.containsKey(message.jobId())) {
+            getOrCreateJob(message.jobId()).handleRepairMessage(senderName, message);
+        }
+    }
+
+    void handleEditMessage(String senderName, EditMessage message) {
+        if (message instanceof JobDeletion deletion && jobs.containsKey(deletion.jobId())) {
+            HostedJob job = getOrCreateJob(deletion.jobId());
+            jobs.remove(deletion.jobId());
+            deletedJobs.put(deletion.jobId(), job);
+            job.control.deleteJob();
+        } else if (message instanceof PurgeRequest request && jobs.containsKey(request.jobId())) {
+            context.sendMessage(
+                    senderName,
+                    new PurgeResponse(
+                            request.purgeId(),
+                            getOrCreateJob(request.jobId()).purges.advancePurge(request)));
+        }
     }
 
     void handleRunMessage(String senderName, RunMessage message) {
@@ -70,7 +95,8 @@ final class StorageService {
 
     /** Returns whether the placement is new. */
     boolean handlePlacement(PlacementUpdate update) {
-        boolean isNew = getOrCreateJob(update.jobId()).control.handlePlacement(update.placement());
+        boolean isNew = !deletedJobs.containsKey(update.jobId())
+                && getOrCreateJob(update.jobId()).control.handlePlacement(update.placement());
         if (isNew) {
             sharing.ifPresent(runs -> runs.updatePlacement(update.jobId(), update.placement()));
         }
@@ -87,7 +113,9 @@ final class StorageService {
         }
         int jobCount = jobs.size();
         for (StorageJobDirective jobDirective : directive.jobs()) {
-            getOrCreateJob(jobDirective.jobId()).control.handleDirective(jobDirective, isLatest);
+            if (!deletedJobs.containsKey(jobDirective.jobId())) {
+                getOrCreateJob(jobDirective.jobId()).control.handleDirective(jobDirective, isLatest);
+            }
         }
         return jobs.size() > jobCount;
     }
@@ -117,6 +145,7 @@ final class StorageService {
 
     private void runMaintenance() {
         jobs.values().forEach(HostedJob::runMaintenance);
+        deletedJobs.values().forEach(HostedJob::closeExpiredSnapshots);
         sharing.ifPresent(runs -> runs.runMaintenance(
                 jobs.values().stream().map(job -> job.control.getCommitRate()).toList()));
         context.getMetrics()

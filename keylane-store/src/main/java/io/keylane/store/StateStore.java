@@ -4,6 +4,7 @@ import io.keylane.api.serialization.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The committed entries of all shards of one storage node. It has no write-ahead log: after a crash, each shard is at
@@ -44,6 +45,19 @@ public interface StateStore extends AutoCloseable {
     /** Returns how this store shares flushes and merges with other replicas, if it can. */
     default Optional<RunExchange> getRunExchange() {
         return Optional.empty();
+    }
+
+    /**
+     * Starts to rewrite {@code shards} without their deleted and overwritten entries. The result completes, on any thread,
+     * when those are left only in free space. A store that keeps no old versions has nothing to do.
+     */
+    default CompletableFuture<Boolean> purgeShards(List<Long> shards) {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    /** Starts to overwrite all free space. The result completes, on any thread, when that is durable. */
+    default CompletableFuture<Boolean> overwriteFreeSpace() {
+        return CompletableFuture.completedFuture(true);
     }
 
     /** Deletes the shard's entries, and durably resets its position to {@link ShardPosition#INITIAL}. */

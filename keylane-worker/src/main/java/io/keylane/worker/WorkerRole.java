@@ -13,7 +13,6 @@ import io.keylane.node.config.Setting;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Runs a {@link Worker} with a job from the class path. */
 public final class WorkerRole implements NodeRole {
@@ -34,8 +33,10 @@ public final class WorkerRole implements NodeRole {
         EventLoop mainLoop = context.getEnvironment().getMainLoop();
         Worker worker = CompletableFuture.supplyAsync(() -> startWorker(context, job, settings), mainLoop)
                 .join();
-        return () -> CompletableFuture.supplyAsync(worker::leaveJob, mainLoop)
-                .thenCompose(Function.identity())
+        context.addReadinessCheck(
+                () -> worker.isReady() ? null : "The worker is not admitted by a leading coordinator, or is leaving");
+        return () -> CompletableFuture.completedFuture(worker)
+                .thenComposeAsync(Worker::leaveJob, mainLoop)
                 .thenRunAsync(worker::close, mainLoop)
                 .join();
     }

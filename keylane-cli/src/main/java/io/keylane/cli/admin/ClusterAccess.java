@@ -11,7 +11,16 @@ import java.util.Arrays;
 import java.util.List;
 
 /** The credentials and addresses with which a command reaches a cluster. */
-public record ClusterAccess(Path securityDirectory, boolean isTlsEnabled, List<NodeEndpoint> adminEndpoints) {
+public record ClusterAccess(
+        Path securityDirectory,
+        boolean isTlsEnabled,
+        List<NodeEndpoint> adminEndpoints,
+        List<NodeEndpoint> coordinators) {
+    /** Creates an access for the admin API only. */
+    public ClusterAccess(Path securityDirectory, boolean isTlsEnabled, List<NodeEndpoint> adminEndpoints) {
+        this(securityDirectory, isTlsEnabled, adminEndpoints, List.of());
+    }
+
     public static ClusterAccess fromConfiguration(Configuration configuration) {
         List<NodeEndpoint> adminEndpoints = configuration
                 .get(Settings.ADMIN_ENDPOINTS)
@@ -20,7 +29,11 @@ public record ClusterAccess(Path securityDirectory, boolean isTlsEnabled, List<N
                         .toList());
         boolean isTlsEnabled = CommonSettings.isTlsEnabled(configuration)
                 || !adminEndpoints.stream().allMatch(ClusterAccess::isLoopback);
-        return new ClusterAccess(configuration.get(CommonSettings.SECURITY_DIRECTORY), isTlsEnabled, adminEndpoints);
+        return new ClusterAccess(
+                configuration.get(CommonSettings.SECURITY_DIRECTORY),
+                isTlsEnabled,
+                adminEndpoints,
+                configuration.get(CommonSettings.COORDINATORS));
     }
 
     private static boolean isLoopback(NodeEndpoint endpoint) {

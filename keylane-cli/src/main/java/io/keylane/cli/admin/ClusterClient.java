@@ -87,6 +87,18 @@ public final class ClusterClient {
         return callLeader(Leader::response);
     }
 
+    public StatusResponse getStatusWithKeys() {
+        Map<String, String> parameters = new HashMap<>(jobParameters);
+        parameters.put("keys", "true");
+        return callLeader(leader -> client.getJson(leader.address(), "/status", parameters, StatusResponse.class));
+    }
+
+    /** Returns the leader's answer to a request that need not name a job. */
+    public String forwardRequest(String path, Map<String, String> parameters) {
+        return retryRequest(() -> client.sendRequest(
+                "GET", findLeader("/cluster", ClusterResponse.class).address(), path, parameters));
+    }
+
     /** Returns the newest checkpoints, or with {@code afterIdentifier} the oldest ones after it. */
     public CheckpointsResponse getCheckpoints(int limit, @Nullable String afterIdentifier) {
         Map<String, String> parameters = new HashMap<>(jobParameters);

@@ -1,8 +1,11 @@
 package io.keylane.cli.command;
 
+import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.local.LocalNode;
 import io.keylane.cli.process.Installation;
+import io.keylane.node.StartupException;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +22,9 @@ import picocli.CommandLine.Parameters;
             AddNodeCommand.class,
             AddJobCommand.class,
             DecommissionCommand.class,
-            ClusterShowCommand.class
+            ClusterShowCommand.class,
+            UpgradeCommand.class,
+            RestartCommand.class
         })
 public final class ClusterCommand {
     static final class DirectoryOption {
@@ -37,6 +42,15 @@ public final class ClusterCommand {
             @Parameters(paramLabel = "NAME", description = "A node, such as storage-0.") String nodeName) {
         LocalNode node = directory.openCluster().startNode(nodeName);
         System.out.printf("%s is running with pid %d.%n", node.name(), node.pid());
+    }
+
+    @Command(name = "delete-job", description = "Deletes all state of a job whose workers have ended.")
+    void deleteJob(@Mixin ClusterTarget target) throws IOException {
+        if (target.jobName == null) {
+            throw new StartupException("--job must name the job to delete");
+        }
+        target.runOperation(ClusterClient::deleteJob);
+        System.out.printf("Job %s is deleted.%n", target.jobName);
     }
 
     @Command(name = "set-latency", description = "Changes the injected storage latency.")

@@ -1,11 +1,14 @@
 package io.keylane.cli.command;
 
+import io.keylane.api.JobGraph;
 import io.keylane.cli.local.ClusterManifest;
 import io.keylane.cli.local.ClusterSpec;
 import io.keylane.cli.local.JobSpec;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.process.Installation;
+import io.keylane.cli.process.Jobs;
 import io.keylane.cli.process.Role;
+import io.keylane.node.StartupException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +47,16 @@ final class ClusterStartCommand implements Runnable {
             description = "Injected storage latency, such as none or fixed:50ms. Default: ${DEFAULT-VALUE}.")
     String latency = "remote";
 
+    @Option(names = "--restore", paramLabel = "SAVEPOINT", description = "Creates the job from a savepoint.")
+    @Nullable
+    Path savepoint;
+
+    @Option(names = "--repeat-output", description = StateLoads.REPEAT_OUTPUT_DESCRIPTION)
+    boolean repeatsOutput;
+
+    @Option(names = "--import", paramLabel = "PATH", description = "Creates the job from files, as state import does.")
+    List<Path> importPaths = new ArrayList<>();
+
     @Option(names = "--coordinator-jvm-option", paramLabel = "OPTION", description = "Follows the default options.")
     List<String> coordinatorJvmOptions = new ArrayList<>();
 
@@ -71,10 +84,32 @@ final class ClusterStartCommand implements Runnable {
                         Role.STORAGE, storageJvmOptions,
                         Role.WORKER, workerJvmOptions));
         var cluster = new LocalCluster(Installation.getCurrent(), directory);
-        cluster.startCluster(spec);
+        if (savepoint == null && importPaths.isEmpty()) {
+            cluster.startCluster(spec);
+        } else {
+            startWithState(cluster, spec);
+        }
         ClusterManifest manifest = cluster.readManifest();
         System.out.printf(
                 "Job %s is running on %d nodes, from port %d. Logs are in %s.%n",
                 job.jobName(), manifest.nodes().size(), manifest.basePort(), directory.resolve("logs"));
+    }
+
+    private void startWithState(LocalCluster cluster, ClusterSpec spec) {
+        Path restored = savepoint;
+        if (restored != null && !importPaths.isEmpty()) {
+            throw new StartupException("--restore and --import exclude each other");
+        }
+        JobGraph graph = Jobs.buildGraph(spec.jobName(), spec.jobArguments(), spec.jobClassPath());
+        cluster.createMaintenance().startWithState(spec, () -> {
+            String name = cluster.getJobName(cluster.findWorker(null));
+            var loads = new StateLoads(cluster.createClient(name), name, graph, false);
+            if (restored != null) {
+                loads.restoreSavepoint(restored, repeatsOutput);
+            } else {
+                loads.importFiles(importPaths);
+            }
+            return loads;
+        });
     }
 }

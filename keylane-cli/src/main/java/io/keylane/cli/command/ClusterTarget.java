@@ -9,6 +9,7 @@ import io.keylane.cli.process.Jobs;
 import io.keylane.cli.process.Settings;
 import io.keylane.node.config.Configuration;
 import io.keylane.worker.WorkerConfiguration;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,29 @@ final class ClusterTarget {
         return new ClusterClient(ClusterAccess.fromConfiguration(loadConfiguration()), jobName);
     }
 
+    /** An operation on a cluster's stored state. */
+    interface StateOperation {
+        void runOperation(ClusterClient client) throws IOException;
+    }
+
+    /** Runs {@code operation}. A stopped local cluster runs without its workers meanwhile. */
+    void runOperation(StateOperation operation) throws IOException {
+        LocalCluster cluster = findLocalCluster();
+        if (cluster == null || !cluster.readManifest().findLiveNodes().isEmpty()) {
+            operation.runOperation(createClient());
+            return;
+        }
+        cluster.createMaintenance().runWithoutWorkers(() -> {
+            operation.runOperation(createClient());
+            return cluster;
+        });
+    }
+
+    /** Requires {@link #loadJob}, or the option. */
+    String getJobName() {
+        return Objects.requireNonNull(jobName);
+    }
+
     /** Returns the graph of the job that the configuration's workers run, and selects that job. */
     JobGraph loadJob(List<String> classPaths) {
         LocalCluster cluster = findLocalCluster();
@@ -66,7 +90,7 @@ final class ClusterTarget {
         return Jobs.buildGraph(name, configuration.get(WorkerConfiguration.JOB_ARGUMENTS), classPath);
     }
 
-    private Configuration loadConfiguration() {
+    Configuration loadConfiguration() {
         LocalCluster cluster = findLocalCluster();
         return cluster != null
                 ? cluster.loadConfiguration()

@@ -2,23 +2,28 @@ package io.keylane.cli.command;
 
 import io.keylane.api.JobGraph;
 import io.keylane.cli.state.StateExporter;
+import io.keylane.cli.transfer.StateEraser;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "state", description = "Reads committed state.")
+@Command(name = "state", description = "Reads, imports and erases committed state.")
 public final class StateCommand {
     /** Unlike {@code System.out}, it reports a closed pipe or a full disk. */
     private static final OutputStream STANDARD_OUTPUT = new FileOutputStream(FileDescriptor.out);
 
     @Command(name = "export", description = "Prints all state and timers of one checkpoint as JSON Lines.")
     void exportState(@Mixin ClusterTarget target, @Mixin ClassPathOption classPath) throws IOException {
-        createExporter(target, classPath).exportState(STANDARD_OUTPUT);
+        JobGraph graph = target.loadJob(classPath.classPaths);
+        target.runOperation(client -> new StateExporter(client, graph).exportState(STANDARD_OUTPUT));
     }
 
     @Command(name = "get", description = "Prints the state and timers of one key as JSON.")
@@ -29,11 +34,54 @@ public final class StateCommand {
             @Parameters(paramLabel = "OPERATOR", description = "The name of a keyed operator.") String operator,
             @Parameters(paramLabel = "KEY", description = "A string key as it is; any other key as JSON.") String key)
             throws IOException {
-        createExporter(target, classPath).exportKey(operator, key, STANDARD_OUTPUT);
+        JobGraph graph = target.loadJob(classPath.classPaths);
+        target.runOperation(client -> new StateExporter(client, graph).exportKey(operator, key, STANDARD_OUTPUT));
     }
 
-    private static StateExporter createExporter(ClusterTarget target, ClassPathOption classPath) {
+    @Command(
+            name = "import",
+            description = "Creates a job from files in the format of export. Repeat it to continue after a failure.")
+    void importState(
+            @Mixin ClusterTarget target,
+            @Mixin ClassPathOption classPath,
+            @Option(names = "--replace", description = StateLoads.REPLACE_DESCRIPTION) boolean replacesJob,
+            @Parameters(paramLabel = "PATH", arity = "1..*", description = "Files, or directories of files.")
+                    List<Path> paths)
+            throws IOException {
         JobGraph graph = target.loadJob(classPath.classPaths);
-        return new StateExporter(target.createClient(), graph);
+        target.runOperation(
+                client -> new StateLoads(client, target.getJobName(), graph, replacesJob).importFiles(paths));
+    }
+
+    @Command(name = "discard-import", description = "Deletes what an unfinished import or restore has loaded.")
+    void discardImport(@Mixin ClusterTarget target) throws IOException {
+        target.runOperation(client -> System.out.println(
+                client.discardImport() ? "The import is discarded." : "The job has no unfinished import."));
+    }
+
+    @Command(name = "erase", description = "Deletes all state and timers of keys, also from the storage nodes' files.")
+    void eraseKeys(
+            @Mixin ClusterTarget target,
+            @Mixin ClassPathOption classPath,
+            @Option(
+                            names = "--timeout",
+                            paramLabel = "SECONDS",
+                            defaultValue = "3600",
+                            description = "The wait for the storage nodes' files. Default: ${DEFAULT-VALUE}.")
+                    int timeoutSeconds,
+            @Parameters(index = "0", paramLabel = "OPERATOR", description = "The name of a keyed operator.")
+                    String operator,
+            @Parameters(index = "1..*", arity = "1..*", paramLabel = "KEY", description = "As for state get.")
+                    List<String> keys)
+            throws IOException {
+        JobGraph graph = target.loadJob(classPath.classPaths);
+        target.runOperation(client -> new StateEraser(
+                        client, target.getJobName(), graph, Duration.ofSeconds(timeoutSeconds))
+                .eraseKeys(
+                        operator,
+                        keys,
+                        erasure -> System.out.printf(
+                                "Erased %d entries at checkpoint %s.%n", erasure.entryCount(), erasure.checkpoint())));
+        System.out.println("No storage node's files hold the erased entries any more.");
     }
 }

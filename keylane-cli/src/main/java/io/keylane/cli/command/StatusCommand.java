@@ -1,12 +1,15 @@
 package io.keylane.cli.command;
 
+import io.keylane.cli.admin.ClusterClient;
 import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.KeyStatus;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.protocol.Failure;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Shows the condition of the job and its nodes.")
 public final class StatusCommand implements Callable<Integer> {
@@ -16,15 +19,19 @@ public final class StatusCommand implements Callable<Integer> {
     @Mixin
     JsonOption output;
 
+    @Option(names = "--show-keys", description = "Shows hot and slow keys unmasked.")
+    boolean showsKeys;
+
     @Override
     public Integer call() throws IOException {
-        output.printValue(target.createClient().getStatus(), StatusCommand::printStatus);
+        ClusterClient client = target.createClient();
+        output.printValue(showsKeys ? client.getStatusWithKeys() : client.getStatus(), StatusCommand::printStatus);
         return 0;
     }
 
     private static void printStatus(StatusResponse status) {
         printField("Job", "%s, %s, attempt %d".formatted(status.job(), status.jobState(), status.attempt()));
-        printField("Reason", status.reason());
+        printField("Diagnosis", status.diagnosis());
         printField("Leader", status.leader());
         CheckpointSummary checkpoint = status.lastCheckpoint();
         if (checkpoint != null) {
@@ -42,6 +49,17 @@ public final class StatusCommand implements Callable<Integer> {
             if (failure.partition() >= 0) {
                 printField("  record", "partition %d, offset %d".formatted(failure.partition(), failure.offset()));
             }
+        }
+        for (KeyStatus key : status.keys()) {
+            printField(
+                    key.isSlow() ? "Slow key" : "Hot key",
+                    "%s in %s, key group %d, %d records/s, %d queued"
+                            .formatted(
+                                    key.key(),
+                                    key.operator(),
+                                    key.keyGroup(),
+                                    key.recordsPerSecond(),
+                                    key.queueLength()));
         }
         for (var worker : status.workers()) {
             printField(

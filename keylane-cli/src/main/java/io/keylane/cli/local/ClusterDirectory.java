@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  */
 public final class ClusterDirectory {
     /** An operation on the files. */
-    interface FileOperation<T> {
+    public interface FileOperation<T> {
         T runOperation() throws IOException;
     }
 

@@ -71,7 +71,11 @@ public final class LocalCluster {
         return new ClusterResizer(this, directory, launcher);
     }
 
-    String getJobName(LocalNode worker) {
+    public ClusterMaintenance createMaintenance() {
+        return new ClusterMaintenance(this, directory, launcher);
+    }
+
+    public String getJobName(LocalNode worker) {
         return WorkerConfiguration.getJobName(loadConfiguration(worker));
     }
 

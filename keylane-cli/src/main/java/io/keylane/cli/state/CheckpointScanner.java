@@ -2,7 +2,10 @@ package io.keylane.cli.state;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.cli.admin.ClusterUnavailableException;
+import io.keylane.cli.process.ProgressReporter;
 import io.keylane.engine.client.StateClient;
+import io.keylane.engine.edit.PortableEntries;
+import io.keylane.engine.edit.ShardRange;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.StorageKeys;
@@ -10,7 +13,6 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -20,7 +22,7 @@ import java.util.concurrent.TimeUnit;
  * Visits the live entries of a pinned checkpoint on the calling thread. A range has one page in flight or queued, so
  * {@link #MAX_OPEN_RANGE_COUNT} bounds the memory, however slow the visitor is.
  */
-final class CheckpointScanner {
+public final class CheckpointScanner {
     static final int MAX_OPEN_RANGE_COUNT = 32;
 
     /** Reads pages of the pinned checkpoint. */
@@ -29,12 +31,16 @@ final class CheckpointScanner {
         void requestPage(ShardRange range, StateClient.PageCallback callback);
     }
 
-    interface EntryVisitor {
-        /** Returns whether the scan continues. */
-        boolean visitEntry(StateEntry entry) throws IOException;
+    /** Receives pages as {@link PortableEntries} converts them. */
+    public interface PageVisitor {
+        void visitPage(int shard, byte[] entries, boolean isLast) throws IOException;
     }
 
-    private record Page(ShardRange range, byte[] entries, boolean isLast) {}
+    interface EntryVisitor {
+        void visitEntry(StateEntry entry) throws IOException;
+    }
+
+    private record Page(ShardRange range, PortableEntries converter, byte[] entries, boolean isLast) {}
 
     private final PinnedCheckpoint checkpoint;
     private final PageSource source;
@@ -46,56 +52,49 @@ final class CheckpointScanner {
         this.pageTimeout = pageTimeout;
     }
 
-    PinnedCheckpoint getCheckpoint() {
+    public PinnedCheckpoint getCheckpoint() {
         return checkpoint;
     }
 
-    /** The entries of one range are in order, but ranges interleave. */
-    void scanRanges(List<ShardRange> ranges, EntryVisitor visitor) throws IOException {
+    /** The pages of one range are in order, but ranges interleave. */
+    public void scanPages(List<ShardRange> ranges, PageVisitor visitor) throws IOException {
         BlockingQueue<Page> pages = new LinkedBlockingQueue<>();
-        Iterator<ShardRange> unopenedRanges = ranges.iterator();
-        int openRangeCount = 0;
-        while (openRangeCount > 0 || unopenedRanges.hasNext()) {
-            if (openRangeCount < MAX_OPEN_RANGE_COUNT && unopenedRanges.hasNext()) {
-                requestPage(unopenedRanges.next(), pages);
-                openRangeCount++;
-                continue;
+        ProgressReporter progress = new ProgressReporter("Reading checkpoint " + checkpoint.checkpoint());
+        for (int openedCount = 0, finishedCount = 0; finishedCount < ranges.size(); ) {
+            while (openedCount - finishedCount < MAX_OPEN_RANGE_COUNT && openedCount < ranges.size()) {
+                ShardRange range = ranges.get(openedCount++);
+                requestPage(range, new PortableEntries(checkpoint, range.shard()), pages);
             }
             Page page = takePage(pages);
-            if (!visitPage(page, visitor, pages)) {
-                return;
-            }
+            visitor.visitPage(page.range().shard(), page.converter().convertPage(page.entries()), page.isLast());
             if (page.isLast()) {
-                openRangeCount--;
+                finishedCount++;
+            } else {
+                requestPage(page.range().continueAfter(page.entries()), page.converter(), pages);
             }
+            progress.recordProgress((double) finishedCount / ranges.size(), page.entries().length);
         }
     }
 
-    private boolean visitPage(Page page, EntryVisitor visitor, BlockingQueue<Page> pages) throws IOException {
-        long watermark = checkpoint.keyGroupWatermarks()[page.range().shard()];
-        byte[] bytes = page.entries();
-        ByteReader reader = new ByteReader(bytes);
+    /** Visits the entries that belong to keys. */
+    void scanRanges(List<ShardRange> ranges, EntryVisitor visitor) throws IOException {
+        scanPages(ranges, (shard, entries, isLast) -> visitEntries(entries, visitor));
+    }
+
+    static void visitEntries(byte[] entries, EntryVisitor visitor) throws IOException {
         EntryCursor cursor = new EntryCursor();
-        while (reader.getRemainingBytes() > 0) {
+        for (ByteReader reader = new ByteReader(entries); reader.getRemainingBytes() > 0; ) {
             cursor.readEntry(reader);
-            // Replicas reclaim expired entries at different times.
-            if (cursor.isLive(watermark)) {
-                byte[] value = copyBytes(bytes, cursor.getValueOffset(), cursor.getValueLength());
-                var key = StorageKeys.decodeKey(copyBytes(bytes, cursor.getKeyOffset(), cursor.getKeyLength()));
-                if (!visitor.visitEntry(new StateEntry(key, value, cursor.getExpiry()))) {
-                    return false;
-                }
+            byte[] key = Arrays.copyOfRange(entries, cursor.getKeyOffset(), cursor.getCellOffset());
+            if (!StorageKeys.isInternal(key)) {
+                byte[] value = Arrays.copyOfRange(entries, cursor.getValueOffset(), reader.getPosition());
+                visitor.visitEntry(new StateEntry(StorageKeys.decodeKey(key), value, cursor.getExpiry()));
             }
         }
-        if (!page.isLast()) {
-            byte[] lastKey = copyBytes(bytes, cursor.getKeyOffset(), cursor.getKeyLength());
-            requestPage(page.range().continueAfter(lastKey), pages);
-        }
-        return true;
     }
 
-    private void requestPage(ShardRange range, BlockingQueue<Page> pages) {
-        source.requestPage(range, (entries, isLast) -> pages.add(new Page(range, entries, isLast)));
+    private void requestPage(ShardRange range, PortableEntries converter, BlockingQueue<Page> pages) {
+        source.requestPage(range, (entries, isLast) -> pages.add(new Page(range, converter, entries, isLast)));
     }
 
     private Page takePage(BlockingQueue<Page> pages) throws InterruptedIOException {
@@ -110,9 +109,5 @@ final class CheckpointScanner {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("The scan was interrupted");
         }
-    }
-
-    private static byte[] copyBytes(byte[] bytes, int offset, int length) {
-        return Arrays.copyOfRange(bytes, offset, offset + length);
     }
 }

@@ -1,82 +1,39 @@
 package io.keylane.cli.state;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.keylane.api.JobGraph;
-import io.keylane.api.graph.Operation;
-import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
-import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
-import io.keylane.node.StartupException;
-import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.format.StorageKeys;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 
-/** Writes entries as JSON objects, through the job's serializers. State that the job no longer declares is Base64. */
+/** Writes entries as JSON objects. {@link EntryParser} is its inverse. */
 final class EntryRenderer {
-    private record StateFormat(StateSchema schema, Serializer<?> key, Serializer<?> mapKey, Serializer<?> value) {}
+    private EntryRenderer() {}
 
-    private final List<StateFormat> formatsByStateId = new ArrayList<>();
-
-    EntryRenderer(JobGraph graph, StateCatalog catalog) {
-        catalog.schemas().forEach(schema -> formatsByStateId.add(findFormat(graph, schema)));
-    }
-
-    Serializer<?> getKeySerializer(int stateId) {
-        return formatsByStateId.get(stateId).key();
-    }
-
-    void writeEntry(StateEntry entry, JsonGenerator generator) throws IOException {
-        StateFormat format = formatsByStateId.get(entry.key().stateId());
+    static void writeEntry(StateEntry entry, StateFormat format, JsonGenerator generator) throws IOException {
+        StorageKeys.DecodedKey key = entry.key();
         generator.writeStartObject();
         generator.writeStringField("operator", format.schema().operator());
-        generator.writePOJOField("key", format.key().fromBytes(entry.key().key()));
-        if (entry.key().isTimer()) {
-            generator.writeNumberField("timer", entry.key().timeMillis());
-            generator.writeStringField(
-                    "tag", Serializers.STRING.fromBytes(entry.key().suffix()));
+        format.key().writeField(generator, "key", key.key());
+        if (key.isTimer()) {
+            generator.writeNumberField(key.isProcessingTimer() ? "processing_timer" : "timer", key.timeMillis());
+            generator.writeStringField("tag", Serializers.STRING.fromBytes(key.suffix()));
         } else {
             generator.writeStringField("state", format.schema().state());
             if (format.schema().kind() == StateSchema.Kind.MAP) {
-                generator.writePOJOField(
-                        "map_key", format.mapKey().fromBytes(entry.key().suffix()));
+                format.mapKey().writeField(generator, "map_key", key.suffix());
+            } else if (format.schema().kind() == StateSchema.Kind.LIST) {
+                generator.writeNumberField("index", Serializers.LONG.fromBytes(key.suffix()));
             }
-            generator.writePOJOField("value", format.value().fromBytes(entry.value()));
+            format.value().writeField(generator, "value", entry.value());
             if (entry.expiry() != State.NO_EXPIRY) {
                 generator.writeNumberField("expiry", entry.expiry());
             }
         }
+        if (!format.isDeclared()) {
+            generator.writeBooleanField("is_removed", true);
+        }
         generator.writeEndObject();
-    }
-
-    private static StateFormat findFormat(JobGraph graph, StateSchema schema) {
-        Serializer<?> key = Serializers.BYTES;
-        Serializer<?> mapKey = Serializers.BYTES;
-        Serializer<?> value = Serializers.BYTES;
-        for (Operation.Process<?, ?, ?> process : graph.getOperations(Operation.Process.class)) {
-            if (!process.name().equals(schema.operator())) {
-                continue;
-            }
-            key = requireFormat(schema, process.keySerializer(), schema.keyFormat());
-            for (State<?> state : process.states()) {
-                if (state.getName().equals(schema.state())) {
-                    value = requireFormat(schema, state.getValueSerializer(), schema.valueFormat());
-                    if (state instanceof MapState<?, ?> map) {
-                        mapKey = requireFormat(schema, map.getKeySerializer(), schema.mapKeyFormat());
-                    }
-                }
-            }
-        }
-        return new StateFormat(schema, key, mapKey, value);
-    }
-
-    private static Serializer<?> requireFormat(StateSchema schema, Serializer<?> serializer, String storedFormat) {
-        if (!serializer.getFormat().equals(storedFormat)) {
-            throw new StartupException("operator='%s' state='%s' is stored with format=%s, but the job has format=%s"
-                    .formatted(schema.operator(), schema.state(), storedFormat, serializer.getFormat()));
-        }
-        return serializer;
     }
 }

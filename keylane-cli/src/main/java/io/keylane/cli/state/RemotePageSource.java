@@ -5,6 +5,7 @@ import io.keylane.engine.client.ClientContext;
 import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.client.PageReader;
 import io.keylane.engine.client.StateClient;
+import io.keylane.engine.edit.ShardRange;
 import io.keylane.node.ClientEnvironment;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.message.StorageMessage;

@@ -1,31 +1,16 @@
 package io.keylane.cli.state;
 
-import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
-import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.SerializationFeature;
 import io.keylane.api.JobGraph;
 import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.admin.ClusterUnavailableException;
-import io.keylane.node.admin.AdminJson;
+import io.keylane.node.StartupException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.time.Duration;
 
-/** Reads the committed state of a running job. Each call pins the next checkpoint that completes. */
+/** Prints committed state as JSON. Each call pins a checkpoint. */
 public final class StateExporter {
-    /** Renders the fields of state values, not the results of their methods. */
-    static final ObjectMapper MAPPER = AdminJson.MAPPER
-            .copy()
-            .setVisibility(PropertyAccessor.GETTER, Visibility.NONE)
-            .setVisibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
-            .setVisibility(PropertyAccessor.FIELD, Visibility.ANY)
-            .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
-
-    private static final int MAX_PIN_COUNT = 3;
-    private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(15);
     private static final int BUFFER_BYTES = 1 << 20;
 
     private interface QueryAction {
@@ -69,27 +54,20 @@ public final class StateExporter {
         runPinned(output, query -> query.writeKeyEntries(operator, keyText));
     }
 
-    /** A replica that restarts loses its pins. Output from two checkpoints is never mixed. */
+    /** Output from two checkpoints is never mixed. */
     private void runPinned(OutputStream output, QueryAction action) throws IOException {
-        for (int pinCount = 1; ; pinCount++) {
+        PinnedScan.runScan(client, scanner -> {
             var deferredOutput = new DeferredOutput(output);
-            try (var pin = new CheckpointPin(client);
-                    var source = new RemotePageSource(client.getAccess(), pin.getCheckpoint())) {
-                JsonGenerator generator = MAPPER.createGenerator(deferredOutput);
-                var scanner = new CheckpointScanner(pin.getCheckpoint(), source, PAGE_TIMEOUT);
-                try {
-                    action.runQuery(new StateQuery(scanner, graph, generator));
-                    generator.flush();
-                    return;
-                } catch (ClusterUnavailableException exception) {
-                    if (deferredOutput.hasPassedOutput()) {
-                        throw new ClusterUnavailableException(exception.getMessage() + "; the output is incomplete");
-                    }
-                    if (pinCount == MAX_PIN_COUNT) {
-                        throw exception;
-                    }
-                }
+            JsonGenerator generator = ValueJson.MAPPER.createGenerator(deferredOutput);
+            try {
+                action.runQuery(new StateQuery(scanner, graph, generator));
+            } catch (ClusterUnavailableException exception) {
+                throw deferredOutput.hasPassedOutput()
+                        ? new StartupException(exception.getMessage() + "; the output is incomplete", exception)
+                        : exception;
             }
-        }
+            generator.flush();
+            return scanner.getCheckpoint();
+        });
     }
 }

@@ -7,6 +7,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.state.State;
 import io.keylane.cli.admin.ClusterUnavailableException;
 import io.keylane.engine.client.StateClient;
+import io.keylane.engine.edit.ShardRange;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.Placement;
@@ -69,7 +70,7 @@ class CheckpointScannerTest {
                 IntStream.range(0, SHARD_COUNT).mapToObj(ShardRange::ofShard).toList(), entry -> {
                     assertThat(requestCount - entries.size())
                             .isLessThanOrEqualTo(CheckpointScanner.MAX_OPEN_RANGE_COUNT);
-                    return entries.add(entry);
+                    entries.add(entry);
                 });
         assertThat(entries).hasSize(5 * SHARD_COUNT);
     }
@@ -77,7 +78,7 @@ class CheckpointScannerTest {
     @Test
     void failsWhenNoReplicaAnswers() {
         var silentScanner = new CheckpointScanner(CHECKPOINT, (range, callback) -> {}, Duration.ZERO);
-        assertThatThrownBy(() -> silentScanner.scanRanges(List.of(ShardRange.ofShard(0)), entry -> true))
+        assertThatThrownBy(() -> silentScanner.scanRanges(List.of(ShardRange.ofShard(0)), entry -> {}))
                 .isInstanceOf(ClusterUnavailableException.class)
                 .hasMessageContaining("checkpoint 1-7");
     }

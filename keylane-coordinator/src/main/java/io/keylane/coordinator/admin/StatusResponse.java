@@ -1,6 +1,7 @@
 package io.keylane.coordinator.admin;
 
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.Measurements;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param underReplicatedShardCount shards with a replica that lags or whose node is unavailable
  * @param failure the last reported failure, until the job has run for a while without one
  * @param restartCount the consecutive failures that determine the restart back-off
+ * @param diagnosis one line that says why the job is slow or stuck, or that it is not
+ * @param keys the hot and slow keys, the worst first
  */
 public record StatusResponse(
         String job,
@@ -33,7 +36,33 @@ public record StatusResponse(
         @Nullable Failure failure,
         int restartCount,
         List<WorkerStatus> workers,
-        List<StorageNodeStatus> storageNodes) {
+        List<StorageNodeStatus> storageNodes,
+        String diagnosis,
+        Measurements measurements,
+        List<KeyStatus> keys) {
+
+    public StatusResponse withDiagnosis(String newDiagnosis, Measurements newMeasurements, List<KeyStatus> newKeys) {
+        return new StatusResponse(
+                job,
+                jobState,
+                reason,
+                attempt,
+                leader,
+                term,
+                lastCheckpoint,
+                publishedEpoch,
+                keyGroupCount,
+                placementVersion,
+                underReplicatedShardCount,
+                movingShardCount,
+                failure,
+                restartCount,
+                workers,
+                storageNodes,
+                newDiagnosis,
+                newMeasurements,
+                newKeys);
+    }
 
     /** @param taskCount the worker's tasks in the current attempt; 0 if it stands by */
     public record WorkerStatus(

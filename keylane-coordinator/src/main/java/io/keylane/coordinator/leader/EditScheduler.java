@@ -76,7 +76,8 @@ final class EditScheduler {
             return createDirective(
                     request,
                     EditStatus.REFUSED,
-                    "job='%s' exists. Pass --replace to discard its state".formatted(request.jobName()));
+                    "job='%s' exists; only an import or restore with --replace discards its state"
+                            .formatted(request.jobName()));
         } else if (edited != null && edited.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
             return createDirective(request, EditStatus.REFUSED, "The coordinators have lost committed log entries");
         }

@@ -3,6 +3,7 @@ package io.keylane.coordinator.leader;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.ClusterResponse;
+import io.keylane.coordinator.admin.DashboardResponse;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.log.ReplicatedLog;
@@ -18,6 +19,7 @@ import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import io.keylane.protocol.message.ControlMessage.WorkerStatistics;
 import io.keylane.protocol.message.EditMessage.EditDirective;
 import io.keylane.protocol.message.EditMessage.EditRequest;
 import io.keylane.protocol.message.Message;
@@ -43,6 +45,7 @@ public final class Leader implements MessageHandler {
     private final LeaderContext context;
     private final StorageRegistry storage;
     private final StorageAdmin storageAdmin;
+    private final JobMonitors monitors;
     private final Map<String, JobController> controllers = new TreeMap<>();
     private EventLoop.ScheduledAction tickAction;
 
@@ -56,6 +59,7 @@ public final class Leader implements MessageHandler {
         this.context = new LeaderContext(environment, settings, state, log, term, sentMessageCount);
         this.storage = new StorageRegistry(context);
         this.storageAdmin = new StorageAdmin(context, storage);
+        this.monitors = new JobMonitors(context, storage);
         state.getJobs().forEach(job -> getController(job.name()));
         this.tickAction =
                 environment.getMainLoop().schedule(settings.timeouts().tick().toNanos(), this::handleTick);
@@ -66,7 +70,11 @@ public final class Leader implements MessageHandler {
         if (message instanceof StorageReport report) {
             storage.handleReport(report);
         } else if (message instanceof WorkerReport report) {
-            claimWorker(senderName, report.jobName()).handleReport(senderName, report);
+            JobController controller = claimWorker(senderName, report.jobName());
+            controller.handleReport(senderName, report);
+            monitors.updateProgress(controller);
+        } else if (message instanceof WorkerStatistics statistics && controllers.containsKey(statistics.jobName())) {
+            monitors.getMonitor(statistics.jobName()).handleStatistics(senderName, statistics);
         } else if (message instanceof WorkerRegistration registration) {
             claimWorker(senderName, registration.jobName()).handleRegistration(registration);
         } else if (message instanceof LoadReport report && controllers.containsKey(report.jobName())) {
@@ -96,6 +104,9 @@ public final class Leader implements MessageHandler {
             }
             return;
         }
+        if (command.change() instanceof Change.CompleteCheckpoint completion) {
+            monitors.getMonitor(command.jobName()).handleCompletion(completion);
+        }
         JobController controller = getController(command.jobName());
         controller.handleCommit(getJob(controller), command.change());
     }
@@ -110,7 +121,20 @@ public final class Leader implements MessageHandler {
     }
 
     public StatusResponse getStatus(@Nullable String jobName) {
-        return new StatusReporter(context, storage).createStatus(findController(jobName));
+        return getStatus(jobName, false);
+    }
+
+    public StatusResponse getStatus(@Nullable String jobName, boolean showsKeys) {
+        return monitors.createStatus(findController(jobName), showsKeys);
+    }
+
+    /** Shows the first job if {@code jobName} is null. */
+    public DashboardResponse getDashboard(@Nullable String jobName, boolean showsKeys) {
+        List<String> jobNames = listJobNames();
+        return monitors.createDashboard(
+                jobNames,
+                findController(jobName == null && !jobNames.isEmpty() ? jobNames.get(0) : jobName),
+                showsKeys);
     }
 
     public ClusterResponse describeCluster() {
@@ -191,6 +215,7 @@ public final class Leader implements MessageHandler {
     }
 
     private void dropController(String jobName) {
+        monitors.removeMonitor(jobName);
         JobController controller = controllers.remove(jobName);
         if (controller != null) {
             if (controller.deletion != null) {
@@ -204,6 +229,7 @@ public final class Leader implements MessageHandler {
         context.clock.getNanos();
         controllers.values().removeIf(JobController::isUnused);
         controllers.values().forEach(JobController::update);
+        controllers.values().forEach(monitors::updateProgress);
         storageAdmin.update();
         tickAction = context.environment
                 .getMainLoop()
@@ -238,7 +264,7 @@ public final class Leader implements MessageHandler {
     }
 
     /** A job counts from the start of its import. */
-    private List<String> listJobNames() {
+    public List<String> listJobNames() {
         return controllers.keySet().stream()
                 .map(ImportNames::toJobName)
                 .distinct()

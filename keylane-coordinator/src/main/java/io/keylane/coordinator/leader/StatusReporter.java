@@ -7,6 +7,7 @@ import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
 import io.keylane.coordinator.planning.StorageNodeView;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.Measurements;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
@@ -66,7 +67,10 @@ final class StatusReporter {
                     null,
                     0,
                     controller == null ? List.of() : describeWorkers(controller, null),
-                    describeStorageNodes(nodes, null));
+                    describeStorageNodes(nodes, null),
+                    reason,
+                    Measurements.NONE,
+                    List.of());
         }
         ShardHealth shards = countUnhealthyShards(job.placement(), nodes);
         Condition condition = findCondition(controller, job, shards);
@@ -87,7 +91,10 @@ final class StatusReporter {
                 failureCount == 0 ? null : job.lifecycle().failure(),
                 failureCount,
                 describeWorkers(controller, job),
-                describeStorageNodes(nodes, job.placement()));
+                describeStorageNodes(nodes, job.placement()),
+                condition.reason(),
+                Measurements.NONE,
+                List.of());
     }
 
     private Condition findCondition(JobController controller, JobRecord job, ShardHealth shards) {

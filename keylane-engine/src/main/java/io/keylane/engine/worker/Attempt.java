@@ -9,6 +9,7 @@ import io.keylane.engine.task.ExchangeReceiver;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.engine.task.TaskListener;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
@@ -190,6 +191,10 @@ final class Attempt {
                 .mapToLong(keyGroup -> Objects.requireNonNull(tasksByIndex.get(owners[keyGroup]))
                         .getRecordCount(keyGroup))
                 .toArray();
+    }
+
+    List<KeyReport> getKeyReports() {
+        return tasks.stream().flatMap(task -> task.getKeyReports().stream()).toList();
     }
 
     long getUnpublishedBytes() {

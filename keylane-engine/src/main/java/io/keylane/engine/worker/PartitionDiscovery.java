@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * Periodically looks for source partitions that one attempt does not read. A failed lookup is repeated after the same
  * interval. Thread ownership: the main loop; the blocking lookups run on a loop of their own.
  */
-final class PartitionDiscovery {
+public final class PartitionDiscovery {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionDiscovery.class);
 
     private record PartitionKey(String source, int partition) {
@@ -44,7 +44,7 @@ final class PartitionDiscovery {
     }
 
     /** Returns each partition of each source at the offset where a new job starts. It blocks. */
-    static List<SourcePosition> discoverPartitions(JobGraph graph) {
+    public static List<SourcePosition> discoverPartitions(JobGraph graph) {
         List<SourcePosition> positions = new ArrayList<>();
         for (Operation.Read<?> read : graph.getOperations(Operation.Read.class)) {
             for (PartitionOffset start : read.source().discoverPartitions()) {

@@ -104,6 +104,12 @@ public final class Worker implements MessageHandler {
         transport.setHandler(this);
         sendHeartbeat();
         sendLoadReport();
+        sendStatistics(new StatisticsSampler(context));
+    }
+
+    /** Returns whether the leading coordinator has admitted this worker, and it is not leaving. */
+    public boolean isReady() {
+        return leaderName != null && !isClosed && getPhase() != ControlMessage.WorkerPhase.LEAVING;
     }
 
     /**
@@ -334,6 +340,17 @@ public final class Worker implements MessageHandler {
                             attempt.getRecordCounts()));
         }
         loop.schedule(context.settings().membership().loadReportIntervalNanos(), this::sendLoadReport);
+    }
+
+    private void sendStatistics(StatisticsSampler sampler) {
+        if (isClosed) {
+            return;
+        }
+        Message statistics = sampler.takeSample(attempt == null ? List.of() : attempt.getKeyReports());
+        if (attempt != null && leaderName != null) {
+            transport.sendMessage(leaderName, statistics);
+        }
+        loop.schedule(StatisticsSampler.INTERVAL_NANOS, () -> sendStatistics(sampler));
     }
 
     /** Sends one report for all changes in the actions that are already queued on the loop. */

@@ -108,6 +108,11 @@ public final class JobModel {
         return shards;
     }
 
+    /** Removes a key's state and timers from the next checkpoint on. */
+    public void eraseKey(String operator, String key) {
+        getKeyModel(operator, key).eraseState();
+    }
+
     /** Returns whether the last checkpoint covers all input, and all timers that the input makes due. */
     public boolean isCaughtUp() {
         long inputWatermark = getInputWatermark();

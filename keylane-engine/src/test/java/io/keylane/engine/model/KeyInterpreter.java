@@ -262,4 +262,10 @@ final class KeyInterpreter implements KeyContext<Observation> {
                 new StoredEntry(
                         operator, key, state.getName(), (String) mapKey, (String) value, state.computeExpiry(value)));
     }
+
+    void eraseState() {
+        values.clear();
+        timers.clear();
+        processingTimers.clear();
+    }
 }

@@ -73,6 +73,10 @@ final class KeyModel {
         advanceWatermark(Math.max(watermark, checkpointWatermark), "the checkpoint");
     }
 
+    void eraseState() {
+        interpreter.eraseState();
+    }
+
     long getWatermark() {
         return watermark;
     }

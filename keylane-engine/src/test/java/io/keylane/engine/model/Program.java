@@ -32,7 +32,7 @@ public record Program(
     static final String CHAINED_OPERATOR = "chained";
 
     static final int FIRST_TIMER_PARTITION = 100;
-    static final String FIRST_OPERATOR = "first";
+    public static final String FIRST_OPERATOR = "first";
 
     public static Program createRandom(RandomGenerator random) {
         long seed = random.nextLong();
@@ -77,7 +77,7 @@ public record Program(
     }
 
     /** Keys and map keys are prefixes of each other, and one is empty. */
-    static String formatKey(int index) {
+    public static String formatKey(int index) {
         return index == 0 ? "" : Integer.toBinaryString(index);
     }
 }

@@ -1,6 +1,5 @@
 package io.keylane.node.admin;
 
-import io.keylane.node.security.ClusterCredentials;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
@@ -9,6 +8,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Decides which admin requests a node accepts: those signed as {@link AdminSigner} describes, and monitoring requests
@@ -19,23 +19,29 @@ import java.util.Set;
  */
 final class AdminAuthenticator {
     static final String REFUSAL =
-            "Expected a signed request, or 'Authorization: Bearer <monitor.token>' for GET /health"
-                    + " and /metrics; admin.token is a bearer token only with TLS";
+            "Expected a signed request, or 'Authorization: Bearer <monitor.token>' for GET /health,"
+                    + " /ready, /metrics and /dashboard/data; admin.token is a bearer token only with TLS";
 
-    private static final Set<String> MONITORING_PATHS = Set.of("/health", "/metrics");
+    private static final Set<String> MONITORING_PATHS = Set.of("/health", "/ready", "/metrics", "/dashboard/data");
+
+    /** The dashboard's page and scripts are the same for all clusters. The page then asks for the token. */
+    private static final Pattern STATIC_PATH = Pattern.compile("/dashboard(/[a-z]+\\.(js|css))?");
+
     private static final int MAX_OPEN_CHALLENGE_COUNT = 4096;
 
-    private final ClusterCredentials credentials;
+    private final String adminToken;
+    private final String monitorToken;
     private final AdminSigner signer;
     private final boolean isTlsEnabled;
 
     /** Oldest first. */
     private final Set<String> openChallenges = new LinkedHashSet<>();
 
-    AdminAuthenticator(ClusterCredentials credentials, boolean isTlsEnabled) {
-        this.credentials = credentials;
+    AdminAuthenticator(String adminToken, String monitorToken, boolean isTlsEnabled) {
+        this.adminToken = adminToken;
+        this.monitorToken = monitorToken;
         this.isTlsEnabled = isTlsEnabled;
-        signer = new AdminSigner(credentials.getAdminToken());
+        signer = new AdminSigner(adminToken);
     }
 
     /** Adds a new challenge, and the node's proof for the nonce of {@code request}, to {@code responseHeaders}. */
@@ -62,6 +68,12 @@ final class AdminAuthenticator {
                             signer.signRequest(challenge, request.method().name(), request.uri()),
                             request.headers().get(AdminSigner.PROOF_HEADER));
         }
+        if (request.method().equals(HttpMethod.GET)
+                && STATIC_PATH
+                        .matcher(new QueryStringDecoder(request.uri()).rawPath())
+                        .matches()) {
+            return true;
+        }
         String[] fields =
                 request.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
         if (fields.length != 2 || !fields[0].equalsIgnoreCase("Bearer")) {
@@ -69,8 +81,8 @@ final class AdminAuthenticator {
         }
         boolean isMonitoring = request.method().equals(HttpMethod.GET)
                 && MONITORING_PATHS.contains(new QueryStringDecoder(request.uri()).rawPath());
-        return (isMonitoring && AdminSigner.isSameSecret(credentials.getMonitorToken(), fields[1]))
-                || (isTlsEnabled && AdminSigner.isSameSecret(credentials.getAdminToken(), fields[1]));
+        return (isMonitoring && AdminSigner.isSameSecret(monitorToken, fields[1]))
+                || (isTlsEnabled && AdminSigner.isSameSecret(adminToken, fields[1]));
     }
 
     /** Adds the proof for the response to an accepted request that named {@code challenge}. */

@@ -3,6 +3,7 @@ package io.keylane.node.admin;
 import io.keylane.node.StartupException;
 import io.keylane.node.config.CommonSettings;
 import io.keylane.node.loop.SocketLoop;
+import io.keylane.node.security.ClusterAuthority;
 import io.keylane.node.security.ClusterCredentials;
 import io.keylane.node.security.TlsContexts;
 import io.keylane.protocol.runtime.EventLoop;
@@ -23,6 +24,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.ExecutorService;
@@ -60,7 +62,28 @@ public final class AdminServer implements AutoCloseable {
             ClusterCredentials credentials,
             @Nullable TlsContexts tls,
             Consumer<Throwable> failureHandler) {
-        authenticator = new AdminAuthenticator(credentials, tls != null);
+        this(
+                address,
+                new AdminAuthenticator(credentials.getAdminToken(), credentials.getMonitorToken(), tls != null),
+                tls,
+                failureHandler);
+    }
+
+    /** Listens on a loopback port for a tool's own monitoring routes, which accept only {@code monitorToken}. */
+    public AdminServer(int port, String monitorToken, Consumer<Throwable> failureHandler) {
+        this(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+                new AdminAuthenticator(ClusterAuthority.generateSecret(), monitorToken, false),
+                null,
+                failureHandler);
+    }
+
+    private AdminServer(
+            InetSocketAddress address,
+            AdminAuthenticator authenticator,
+            @Nullable TlsContexts tls,
+            Consumer<Throwable> failureHandler) {
+        this.authenticator = authenticator;
         SslContext context = tls == null ? null : tls.createServerContext();
         loop = new SocketLoop("admin-loop", failureHandler);
         try {
@@ -171,6 +194,11 @@ public final class AdminServer implements AutoCloseable {
             message.headers()
                     .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
                     .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes())
+                    .set(
+                            HttpHeaderNames.CONTENT_SECURITY_POLICY,
+                            "default-src 'self'; img-src data:; frame-ancestors 'none'")
+                    .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                    .set("x-content-type-options", "nosniff")
                     .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
             if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
                 message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");

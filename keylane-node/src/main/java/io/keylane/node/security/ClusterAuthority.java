@@ -189,7 +189,7 @@ public final class ClusterAuthority {
         return generator.generateKeyPair();
     }
 
-    private static String generateSecret() {
+    public static String generateSecret() {
         byte[] secret = new byte[32];
         RANDOM.nextBytes(secret);
         return HexFormat.of().formatHex(secret) + "\n";

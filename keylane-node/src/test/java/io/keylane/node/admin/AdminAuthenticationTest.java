@@ -36,7 +36,7 @@ class AdminAuthenticationTest {
         securityDirectory = directory.resolve("security");
         ClusterAuthority.createCluster(securityDirectory);
         credentials = ClusterCredentials.load(securityDirectory);
-        authenticator = new AdminAuthenticator(credentials, false);
+        authenticator = new AdminAuthenticator(credentials.getAdminToken(), credentials.getMonitorToken(), false);
         mockServer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         mockServer.start();
     }

@@ -110,6 +110,11 @@ public final class StorageKeys {
         return new ByteReader(timerKey, 1, Long.BYTES).readLong() ^ Long.MIN_VALUE;
     }
 
+    /** Consumes the start of a key, and returns its state id; -1 or an unused id for timers and internal entries. */
+    public static int readStateId(ByteReader reader) {
+        return reader.readVarInt() - 1;
+    }
+
     public static DecodedKey decodeKey(byte[] storageKey) {
         ByteReader reader = new ByteReader(storageKey);
         int prefix = reader.readVarInt();

@@ -2,6 +2,9 @@ package io.keylane.protocol.message;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.GraphVertex;
+import io.keylane.protocol.KeyReport;
+import io.keylane.protocol.Measurements;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
@@ -111,6 +114,10 @@ public sealed interface ControlMessage extends Message {
             boolean needsCheckpoint,
             String waitReason,
             @Nullable Failure failure)
+            implements ControlMessage {}
+
+    /** Sent to the leader each second, for display only. */
+    record WorkerStatistics(String jobName, List<GraphVertex> graph, Measurements measurements, List<KeyReport> keys)
             implements ControlMessage {}
 
     /** A worker of an attempt. Its index in the assignment is also the index of its output stream. */

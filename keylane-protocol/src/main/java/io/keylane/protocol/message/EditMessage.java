@@ -78,8 +78,8 @@ public sealed interface EditMessage extends Message {
     record JobDeletion(int jobId) implements EditMessage {}
 
     /**
-     * Asks a storage node to remove from its disk what a job has deleted or overwritten in {@code shards} up to
-     * {@code checkpoint}. Repeated until the response says that it is complete.
+     * Asks a storage node to drop what a job has deleted or overwritten in {@code shards} up to {@code checkpoint} from its
+     * log and its runs, or, if {@code shards} is empty, to overwrite its store's free space. Repeated until the response says that it is complete.
      */
     record PurgeRequest(long purgeId, int jobId, CheckpointId checkpoint, int[] shards) implements EditMessage {}
 

@@ -20,6 +20,7 @@ import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedNetwork;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,11 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     private final OutputChecker outputs = new OutputChecker();
     private final List<CheckpointId> committedEpochs = new ArrayList<>(List.of(CheckpointId.INITIAL));
     private final Map<CheckpointId, List<JobModel.ShardState>> expectedStates = new HashMap<>();
+    private final Map<Integer, Runnable> erasuresByAttempt = new HashMap<>();
+
+    /** The last epoch of the restore that has created the job, or -1. The model has no state for these epochs. */
+    private long restoredEpoch = -1;
+
     private @Nullable JobRecord job;
     private @Nullable JobModel model;
 
@@ -51,10 +57,12 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     @Override
     public Message interceptMessage(String senderName, String receiverName, Message message) {
         if (message instanceof StorageMessage.StageRequest request
-                && hasJobId(request.client().jobId())) {
+                && hasJobId(request.client().jobId())
+                && request.checkpoint().epoch() > restoredEpoch) {
             staging.recordRequest(request);
         } else if (message instanceof StorageMessage.StageResponse response
-                && hasJobId(response.client().jobId())) {
+                && hasJobId(response.client().jobId())
+                && response.checkpoint().epoch() > restoredEpoch) {
             staging.recordResponse(senderName, response);
         }
         return message;
@@ -62,9 +70,12 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
 
     /** Must receive each revision of the job when it is committed. */
     public void checkRevision(JobRecord revision) {
+        if (job != null && job.jobId() != revision.jobId()) {
+            continueAfterRestore(revision.getCompleted());
+        }
         job = revision;
         checkLifecycle(revision.lifecycle());
-        if (model == null && revision.attempt().number() > 0) {
+        if (model == null && !revision.attempt().workers().isEmpty()) {
             model = new JobModel(
                     program,
                     input,
@@ -82,12 +93,20 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         }
     }
 
+    /** Announces that a checkpoint of {@code attempt}, if it completes one, erases a key. */
+    public void expectErasure(int attempt, String operator, String key) {
+        erasuresByAttempt.put(attempt, () -> model.eraseKey(operator, key));
+    }
+
     public void checkVisibleOutputs(List<Observation> observations) {
         outputs.checkVisibleOutputs(observations);
     }
 
     /** Checks the entries that {@code holder} has for one shard at {@code checkpoint}. */
     public void checkShard(String holder, int shard, CheckpointId checkpoint, byte[] entries) {
+        if (checkpoint.epoch() < restoredEpoch) {
+            return;
+        }
         if (checkpoint.epoch() >= committedEpochs.size()
                 || !checkpoint.equals(committedEpochs.get((int) checkpoint.epoch()))) {
             throw new PromiseViolation(P2, "%s has applied checkpoint=%s, which is not committed", holder, checkpoint);
@@ -141,8 +160,21 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
                 .formatted(getCompleted(), getUnpublishedCount(), model == null ? "" : model.describeProgress());
     }
 
+    /** The restored job must have exactly the state of the last checkpoint of the job that it replaces. */
+    private void continueAfterRestore(CheckpointId restored) {
+        List<JobModel.ShardState> savedState = expectedStates.get(getCompleted());
+        restoredEpoch = restored.epoch();
+        committedEpochs.clear();
+        committedEpochs.addAll(Collections.nCopies((int) restoredEpoch + 1, restored));
+        expectedStates.clear();
+        expectedStates.put(restored, savedState);
+        erasuresByAttempt.clear();
+        staging.forgetSegments();
+    }
+
     private void checkCheckpoint(RecoveryPoint point) {
         CheckpointId checkpoint = point.checkpoint();
+        erasuresByAttempt.getOrDefault(checkpoint.attempt(), () -> {}).run();
         List<Observation> observations = new ArrayList<>();
         for (long epoch = committedEpochs.size(); epoch <= checkpoint.epoch(); epoch++) {
             committedEpochs.add(new CheckpointId(checkpoint.attempt(), epoch));

@@ -47,6 +47,14 @@ public final class StagingObserver {
         });
     }
 
+    /** Starts again for a job that replaces the observed one. */
+    void forgetSegments() {
+        outboxes.clear();
+        acknowledged.clear();
+        stagingIndexes.clear();
+        stagedCountsAtSync.clear();
+    }
+
     void recordRequest(StageRequest request) {
         stagingIndexes.putIfAbsent(request.checkpoint(), stagingIndexes.size());
         Map<Integer, byte[]> shardOutboxes = outboxes.computeIfAbsent(request.checkpoint(), unused -> new TreeMap<>());

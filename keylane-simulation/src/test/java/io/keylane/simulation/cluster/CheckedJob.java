@@ -1,5 +1,7 @@
 package io.keylane.simulation.cluster;
 
+import io.keylane.coordinator.state.Change;
+import io.keylane.coordinator.state.ImportNames;
 import io.keylane.engine.model.InputGenerator;
 import io.keylane.engine.model.InputLog;
 import io.keylane.engine.model.InputRecord;
@@ -14,6 +16,13 @@ public final class CheckedJob {
     final InputLog<InputRecord> input;
     final InputGenerator generator;
     final SimulatedDestination destination;
+
+    /** The argument of the workers that start from now on. Two versions never run together. */
+    int version;
+
+    /** Whether no worker may start. */
+    boolean isSuspended;
+
     private final PromiseChecker checker;
     private final TestCluster cluster;
 
@@ -25,7 +34,9 @@ public final class CheckedJob {
         this.destination = destination;
         this.checker = new PromiseChecker(cluster.getConfiguration().program(), input);
         cluster.getLog().addCommitObserver(command -> {
-            if (command.jobName().equals(name)) {
+            if (command.jobName().equals(name)
+                    || (command.change() instanceof Change.FinishImport
+                            && ImportNames.toJobName(command.jobName()).equals(name))) {
                 checker.checkRevision(cluster.getLog().getCommittedState().findJob(name));
             }
         });

@@ -31,7 +31,7 @@ public abstract class Host {
 
     /** Starts a process, unless one runs or the host is retired. */
     public final void start() {
-        if (!isRunning() && !isRetired) {
+        if (!isRunning() && !isRetired && canStart()) {
             SimulatedNode node = simulation.startNode(name);
             node.setLoopDelay(this::drawLoopDelayNanos);
             startProcess(node);
@@ -89,6 +89,10 @@ public abstract class Host {
     }
 
     abstract void startProcess(SimulatedNode node);
+
+    boolean canStart() {
+        return true;
+    }
 
     void handleProcessEnd(boolean isPowerLoss) {}
 

@@ -1,25 +1,30 @@
 package io.keylane.simulation.cluster;
 
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.client.ClientContext;
 import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.client.PageReader;
+import io.keylane.engine.edit.PortableEntries;
+import io.keylane.engine.edit.ShardRange;
 import io.keylane.protocol.PinnedCheckpoint;
-import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.simulation.check.PromiseChecker;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 
-/** A tool that reads a pinned checkpoint page by page while the job continues, and checks each shard. */
+/** A tool that reads a pinned checkpoint page by page while the job continues, as a savepoint does, and checks each shard. */
 public final class StateExport {
     private static final int CLIENT_INDEX = -2;
     private static final int PAGE_ENTRY_COUNT = 10;
-    private static final byte[] NO_BYTES = {};
+
+    /** One page in the form that a savepoint stores. */
+    record Block(int shard, byte[] entries) {}
+
+    final PinnedCheckpoint pin;
+    final List<Block> blocks = new ArrayList<>();
 
     private final SimulatedNode node;
-    private final PinnedCheckpoint pin;
     private final PromiseChecker checker;
     private final PageReader reader;
     private int unfinishedShardCount;
@@ -36,7 +41,7 @@ public final class StateExport {
         node.getTransport().setHandler((senderName, message) -> reader.handleResponse((StorageMessage) message));
         unfinishedShardCount = pin.placement().getShardCount();
         for (int shard = 0; shard < pin.placement().getShardCount(); shard++) {
-            readPage(shard, NO_BYTES, new ByteWriter());
+            readPage(ShardRange.ofShard(shard), new PortableEntries(pin, shard), new ByteWriter());
         }
     }
 
@@ -49,24 +54,25 @@ public final class StateExport {
         node.crash();
     }
 
-    private void readPage(int shard, byte[] fromKey, ByteWriter entries) {
-        reader.scanEntries(shard, pin.checkpoint(), true, fromKey, NO_BYTES, PAGE_ENTRY_COUNT, (page, isLast) -> {
-            entries.writeBytes(page);
-            if (isLast) {
-                checker.checkShard("The export", shard, pin.checkpoint(), entries.toByteArray());
-                unfinishedShardCount--;
-            } else {
-                readPage(shard, getNextKey(page), entries);
-            }
-        });
-    }
-
-    private static byte[] getNextKey(byte[] page) {
-        EntryCursor cursor = new EntryCursor();
-        for (ByteReader pageReader = new ByteReader(page); pageReader.getRemainingBytes() > 0; ) {
-            cursor.readEntry(pageReader);
-        }
-        byte[] lastKey = Arrays.copyOfRange(page, cursor.getKeyOffset(), cursor.getCellOffset());
-        return Arrays.copyOf(lastKey, lastKey.length + 1);
+    private void readPage(ShardRange range, PortableEntries converter, ByteWriter entries) {
+        reader.scanEntries(
+                range.shard(),
+                pin.checkpoint(),
+                true,
+                range.fromKey(),
+                range.toKey(),
+                PAGE_ENTRY_COUNT,
+                (page, isLast) -> {
+                    entries.writeBytes(page);
+                    blocks.add(new Block(range.shard(), converter.convertPage(page)));
+                    if (!isLast) {
+                        readPage(range.continueAfter(page), converter, entries);
+                        return;
+                    }
+                    if (checker.hasJobId(pin.jobId())) {
+                        checker.checkShard("The export", range.shard(), pin.checkpoint(), entries.toByteArray());
+                    }
+                    unfinishedShardCount--;
+                });
     }
 }

@@ -122,9 +122,8 @@ public final class StorageHost extends Host {
         cluster.getJobs().stream()
                 .map(CheckedJob::getChecker)
                 .filter(checker -> checker.hasJobId(ShardReplica.getJobId(storeShard)))
-                .findFirst()
-                .orElseThrow()
-                .checkShard(getName(), ShardReplica.getIndex(storeShard), checkpoint, entries.toByteArray());
+                .forEach(checker -> checker.checkShard(
+                        getName(), ShardReplica.getIndex(storeShard), checkpoint, entries.toByteArray()));
     }
 
     /** Returns a view of {@code target} that passes the method name and arguments of each successful call to {@code observer}. */

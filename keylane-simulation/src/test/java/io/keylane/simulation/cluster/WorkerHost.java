@@ -34,13 +34,18 @@ public final class WorkerHost extends Host {
                 TestCluster.COORDINATOR_ENDPOINTS,
                 PreparedJob.prepareJob(
                                 job.createProgram(() -> worker.getPhase() == WorkerPhase.COLD),
-                                List.of(),
+                                List.of("version-" + job.version),
                                 configuration.tasksPerWorker())
                         .withName(job.name),
                 configuration.worker(),
                 new CompositeMeterRegistry(),
                 this::handleRefusal);
         node.getMainLoop().execute(worker::start);
+    }
+
+    @Override
+    boolean canStart() {
+        return !job.isSuspended;
     }
 
     /** Ends the process as SIGTERM does, and then runs {@code onExit}. That never happens if it crashes before. */
@@ -58,7 +63,11 @@ public final class WorkerHost extends Host {
 
     /** A worker for which no key group is left exits, and a supervisor restarts it. */
     private void handleRefusal(String reason) {
-        assertThat(reason).as("reason for refusing %s", getName()).contains("more tasks than its keyGroupCount");
+        assertThat(reason)
+                .as("reason for refusing %s", getName())
+                .containsAnyOf(
+                        "more tasks than its keyGroupCount",
+                        job.version > 0 ? "shared arguments differ" : "more tasks");
         kill();
         cluster.getSimulation().schedule(RESTART_DELAY.toNanos(), this::start);
     }

@@ -31,5 +31,8 @@ public enum Fault {
     CALLBACK_ERROR,
     SECOND_JOB,
     EXPORT,
+    UPGRADE,
+    ERASURE,
+    SAVEPOINT_AND_RESTORE,
     STOP
 }

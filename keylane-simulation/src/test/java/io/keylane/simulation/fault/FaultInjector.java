@@ -11,6 +11,7 @@ import io.keylane.protocol.testing.SimulatedNetwork;
 import io.keylane.simulation.cluster.Host;
 import io.keylane.simulation.cluster.SimulatedDestination.Outcome;
 import io.keylane.simulation.cluster.StateExport;
+import io.keylane.simulation.cluster.StateOperations;
 import io.keylane.simulation.cluster.StorageHost;
 import io.keylane.simulation.cluster.TestCluster;
 import io.keylane.simulation.cluster.WorkerHost;
@@ -39,6 +40,7 @@ public final class FaultInjector {
     private final RandomGenerator random;
     private final DataLoss dataLoss;
     private final StorageResizing resizing;
+    private final StateOperations operations;
     private final Map<Class<?>, Fault> faultsByTrigger = new HashMap<>();
     private int activeCount;
 
@@ -48,6 +50,7 @@ public final class FaultInjector {
         this.random = cluster.getSimulation().createRandom();
         this.dataLoss = new DataLoss(cluster);
         this.resizing = new StorageResizing(cluster);
+        this.operations = new StateOperations(cluster);
         cluster.getLog().addCommitObserver(this::scheduleResumption);
         cluster.getLog().addCommitObserver(this::injectTriggeredFault);
     }
@@ -63,7 +66,9 @@ public final class FaultInjector {
                             Change.CompleteCheckpoint.class,
                             Change.CompleteCheckpoint.class,
                             Change.StartAttempt.class,
-                            Change.ChangePlacement.class),
+                            Change.ChangePlacement.class,
+                            Change.StartEdit.class,
+                            Change.CommitEdit.class),
                     fault);
         }
     }
@@ -74,7 +79,7 @@ public final class FaultInjector {
     }
 
     public boolean hasActiveFault() {
-        return activeCount > 0;
+        return activeCount > 0 || operations.isBusy();
     }
 
     private void injectTriggeredFault(Command command) {
@@ -143,6 +148,9 @@ public final class FaultInjector {
             case CALLBACK_ERROR -> runOnce(cluster::failNextCallback);
             case SECOND_JOB -> runOnce(cluster::startSecondJob);
             case EXPORT -> exportState();
+            case UPGRADE -> runOnce(operations::upgradeJob);
+            case ERASURE -> runOnce(operations::eraseKey);
+            case SAVEPOINT_AND_RESTORE -> runOnce(operations::restoreJob);
             case STOP ->
                 runOnce(() -> cluster.callLeader(leader -> leader.stopJob(ProgramJob.NAME))
                         .isDone());

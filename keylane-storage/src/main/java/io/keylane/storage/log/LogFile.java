@@ -55,7 +55,7 @@ public final class LogFile {
         return jobId;
     }
 
-    long getNumber() {
+    public long getNumber() {
         return number;
     }
 

@@ -124,7 +124,13 @@ public final class SegmentLog {
                         && isDurable(file.getEntries().get(0)));
     }
 
-    /** Requires {@link #hasDeletableFile}. */
+    /** Makes the next record start a file, and returns the number of the last one before it. */
+    public long closeLastFile() {
+        isLastFileWritable = false;
+        return files.isEmpty() ? 0 : getLastFile().getNumber();
+    }
+
+    /** Requires {@link #hasDeletableFile}, or a log that is durable and gets no further record. */
     public void deleteOldestFile() {
         LogFile file = files.remove(0);
         diskBytes -= file.getEntries().stream().mapToLong(LogEntry::getLength).sum();

@@ -77,6 +77,20 @@ public final class JobControl {
         return true;
     }
 
+    /** Deletes all shards and the log. The job must get no further message. */
+    public void deleteJob() {
+        job.getShards().forEach(shard -> shard.peers = List.of());
+        job.getPins().setCheckpoints(List.of());
+        job.deleteShards(job.getShards());
+        job.getApplier().raiseDirectiveEpoch(Long.MAX_VALUE);
+        job.getLog().runWhenDurable(() -> {
+            job.getApplier().applySegments();
+            while (!job.getLog().getFiles().isEmpty()) {
+                job.getLog().deleteOldestFile();
+            }
+        });
+    }
+
     /** Records when each commit became known. Called periodically. */
     public void sampleCommit() {
         CheckpointId commit = job.getProgress().getHighestCommit();

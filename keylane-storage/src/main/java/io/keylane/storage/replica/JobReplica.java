@@ -256,6 +256,14 @@ public final class JobReplica {
         return durablePublishedEpoch;
     }
 
+    /** Starts a log file with the job's state, and returns the number of the one before it. */
+    long startLogFile() {
+        long lastNumber = log.closeLastFile();
+        loggedState = null;
+        logState();
+        return lastNumber;
+    }
+
     /** Logs the job's state if it has changed. */
     void logState() {
         LogRecord.JobState state = createState();

@@ -32,6 +32,9 @@ public final class LogTrimmer {
     private final SegmentLog log;
     private final StorageSettings.Log settings;
     private final Map<String, Lease> leases = new TreeMap<>();
+    /** Files up to this number hold erased entries, so they are deleted as soon as no recovery needs them. */
+    private long lastPurgedFileNumber;
+
     private boolean isPolling;
     private long nextPollNanos;
     private long nextPollBytes;
@@ -50,12 +53,22 @@ public final class LogTrimmer {
         leases.put(holder, new Lease(afterEpoch, context.getNanos() + durationNanos));
     }
 
+    /** Starts to delete all current files. */
+    public void purgeFiles() {
+        lastPurgedFileNumber = job.startLogFile();
+    }
+
+    /** Returns whether a file that {@link #purgeFiles} found still exists. */
+    public boolean isPurging() {
+        return !log.getFiles().isEmpty() && log.getFiles().get(0).getNumber() <= lastPurgedFileNumber;
+    }
+
     /** Called periodically. */
     public void trimLog() {
         long appendedBytes = deletedBytes + getWeightBytes();
         // A poll visits every shard, so it waits until time has passed or the log has grown.
         boolean isDue = context.getNanos() - nextPollNanos >= 0 || appendedBytes >= nextPollBytes;
-        boolean isLarge = getWeightBytes() > Math.min(getRetainedBytes(), getFlushBytes(0));
+        boolean isLarge = isPurging() || getWeightBytes() > Math.min(getRetainedBytes(), getFlushBytes(0));
         if (isPolling || !isDue || !isLarge || log.getFiles().size() < 2) {
             return;
         }
@@ -108,10 +121,11 @@ public final class LogTrimmer {
         while (log.hasDeletableFile()) {
             LogFile file = files.get(0);
             long remainingBytes = getWeightBytes() - file.getWeightBytes();
+            boolean isKeptForPeers = remainingBytes < getRetainedBytes()
+                    || (file.getMaxEpoch() > leasedEpoch && remainingBytes < maxLeasedBytes);
             if (file.getMaxCheckpoint().isAfter(flushed)
                     || file.getMaxEpoch() > job.getDurablePublishedEpoch()
-                    || remainingBytes < getRetainedBytes()
-                    || (file.getMaxEpoch() > leasedEpoch && remainingBytes < maxLeasedBytes)) {
+                    || (isKeptForPeers && !isPurging())) {
                 return;
             }
             job.getShards().forEach(shard -> shard.getHistory().discardThrough(file.getMaxEpoch()));
@@ -125,7 +139,7 @@ public final class LogTrimmer {
         List<Long> storeShards = new ArrayList<>();
         for (ShardReplica shard : job.getShards()) {
             if (shard.applied.isAfter(shard.durable)
-                    && getBytesAfter(shard.durable) >= getFlushBytes(shard.getIndex())) {
+                    && (isPurging() || getBytesAfter(shard.durable) >= getFlushBytes(shard.getIndex()))) {
                 storeShards.add(shard.getStoreShard());
             }
         }

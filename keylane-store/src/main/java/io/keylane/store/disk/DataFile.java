@@ -4,6 +4,8 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.StoreException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The extents of all runs of all shards. With one file, a commit needs one fsync however many shards changed, and a run
@@ -11,6 +13,9 @@ import io.micrometer.core.instrument.MeterRegistry;
  */
 public final class DataFile {
     private static final byte[] PADDING = new byte[ExtentAllocator.PAGE_BYTES];
+
+    private static final int OVERWRITE_BYTES = 1 << 20;
+    private static final int MAX_UNSYNCED_OVERWRITE_BYTES = 16 << 20;
 
     private final StoreDisk disk;
     private final ExtentAllocator allocator = new ExtentAllocator();
@@ -54,6 +59,34 @@ public final class DataFile {
         if (disk.getDataBytes() > endAddress + endAddress / 8) {
             disk.truncateData(endAddress);
         }
+    }
+
+    /** Writes zeros to all that is free now, and cuts off the free end. {@code onProgress} may throw to cancel it. */
+    public void overwriteFreeSpace(Runnable onProgress) {
+        byte[] zeros = new byte[OVERWRITE_BYTES];
+        long unsyncedBytes = 0;
+        for (var range = reserveRangeToOverwrite(0);
+                range != null;
+                range = reserveRangeToOverwrite(range.getKey() + range.getValue())) {
+            disk.writeData(range.getKey(), zeros, 0, Math.toIntExact(range.getValue()));
+            freeExtent(range.getKey(), range.getValue());
+            unsyncedBytes += range.getValue();
+            // A large burst of writes would delay the node's log.
+            if (unsyncedBytes >= MAX_UNSYNCED_OVERWRITE_BYTES) {
+                disk.syncData();
+                unsyncedBytes = 0;
+            }
+            onProgress.run();
+        }
+        disk.syncData();
+    }
+
+    private synchronized Map.@Nullable Entry<Long, Long> reserveRangeToOverwrite(long minAddress) {
+        var range = allocator.reserveFreeRange(minAddress, OVERWRITE_BYTES);
+        if (range == null && disk.getDataBytes() > allocator.getEndAddress()) {
+            disk.truncateData(allocator.getEndAddress());
+        }
+        return range;
     }
 
     /** Reports corruption if the file ends before its last extent. */

@@ -1,8 +1,10 @@
 package io.keylane.store.disk;
 
 import io.keylane.store.StoreException;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The free space of the data file. An extent is a whole number of pages, so a torn write cannot damage a neighbor.
@@ -80,6 +82,21 @@ final class ExtentAllocator {
         } else {
             addFreeExtent(start, end);
         }
+    }
+
+    /** Allocates the first free range at or above {@code minAddress}, up to {@code maxLength}. Returns null if there is none. */
+    Map.@Nullable Entry<Long, Long> reserveFreeRange(long minAddress, long maxLength) {
+        var free = freeLengthsByAddress.floorEntry(minAddress);
+        if (free == null || free.getKey() + free.getValue() <= minAddress) {
+            free = freeLengthsByAddress.higherEntry(minAddress);
+        }
+        if (free == null) {
+            return null;
+        }
+        long address = Math.max(minAddress, free.getKey());
+        long length = Math.min(maxLength, free.getKey() + free.getValue() - address);
+        reserveExtent(address, length);
+        return Map.entry(address, length);
     }
 
     long getEndAddress() {

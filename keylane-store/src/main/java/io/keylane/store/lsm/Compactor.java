@@ -98,8 +98,22 @@ final class Compactor {
                     .next();
             urgentCandidates.remove(shard);
             candidates.remove(shard);
-            merge = beginMerge(shard);
+            merge = beginMerge(shard, chooseLocalInputCount(shard));
         }
+        runMerge(merge, merger);
+    }
+
+    /** Merges all of a shard's runs now, which drops each deleted and overwritten entry. */
+    void mergeAllRuns(Shard shard, RunMerger merger) {
+        Merge merge;
+        try (var unused = lock.acquire()) {
+            lock.waitUntil(shard.compactingRuns::isEmpty);
+            merge = beginMerge(shard, shard.isDeleted ? 0 : shard.view.runs().length);
+        }
+        runMerge(merge, merger);
+    }
+
+    private void runMerge(@Nullable Merge merge, RunMerger merger) {
         if (merge == null) {
             return;
         }
@@ -144,9 +158,8 @@ final class Compactor {
                         statistics, idleCount, watermark, CompactionPolicy.getSizeRatio(shard.id));
     }
 
-    private @Nullable Merge beginMerge(Shard shard) {
+    private @Nullable Merge beginMerge(Shard shard, int inputCount) {
         Run[] runs = shard.view.runs();
-        int inputCount = chooseLocalInputCount(shard);
         if (inputCount == 0) {
             return null;
         }

@@ -10,6 +10,7 @@ import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
 import io.keylane.store.disk.StoreDisk;
 import io.keylane.store.key.Keys;
+import io.keylane.store.memtable.Memtable;
 import io.keylane.store.memtable.ParsedSegment;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -39,6 +41,7 @@ public final class LsmStateStore implements StateStore {
     private final Committer committer;
     private final Compactor compactor;
     private final Flusher flusher;
+    private final Purger purger;
     private final RunExchange runExchange;
     private final ParsedSegment parsedSegment;
     private final BackgroundThreads threads;
@@ -57,6 +60,7 @@ public final class LsmStateStore implements StateStore {
                 writeBuffer,
                 new RunProducer(context, compactor),
                 new RunConsumer(context, writeBuffer.getFlushQueue(), flusher, compactor, committer));
+        purger = new Purger(context, compactor, committer, this::flushShards);
         parsedSegment = new ParsedSegment(context.hasher());
         threads = new BackgroundThreads(lock);
     }
@@ -89,6 +93,7 @@ public final class LsmStateStore implements StateStore {
             threads.startThread("compaction-" + index, () -> compactor.compactNextShard(merger));
         }
         threads.startThread("flush", flusher::flushNextMemtable);
+        threads.startThread("purge", purger::runNextRequest);
         threads.startThread("commit", committer::commitNextChanges);
         threads.startThread("maintenance", new Maintenance(context, writeBuffer)::runNextRound);
     }
@@ -174,6 +179,16 @@ public final class LsmStateStore implements StateStore {
     }
 
     @Override
+    public CompletableFuture<Boolean> purgeShards(List<Long> shardIds) {
+        return purger.purgeShards(shardIds);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> overwriteFreeSpace() {
+        return purger.overwriteFreeSpace();
+    }
+
+    @Override
     public void deleteShard(long shardId) {
         deleteShards(List.of(shardId));
     }
@@ -199,7 +214,9 @@ public final class LsmStateStore implements StateStore {
     private void flushShards(List<Shard> flushedShards) {
         flushedShards.forEach(writeBuffer::sealMemtable);
         for (Shard shard : flushedShards) {
-            lock.waitUntil(() -> shard.view.memtables().length == 0);
+            // A purge runs beside the writer, so it waits only for the memtables that the shard has now.
+            List<Memtable> sealed = List.of(shard.view.memtables());
+            lock.waitUntil(() -> Arrays.stream(shard.view.memtables()).noneMatch(sealed::contains));
         }
     }
 

@@ -5,8 +5,10 @@ import io.keylane.store.run.IndexCache;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunGroup;
 import io.keylane.store.run.RunLayout;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ final class RunRegistry {
     private final ReadEpochs readEpochs;
     private final AtomicLong directoryBytes = new AtomicLong();
     private final AtomicLong dataBytes = new AtomicLong();
+    private final Set<Run> allocatedRuns = ConcurrentHashMap.newKeySet();
     private volatile long interleavedFilterBytes;
 
     RunRegistry(MemoryBudget budget, IndexCache indexes, ReadEpochs readEpochs) {
@@ -31,7 +34,13 @@ final class RunRegistry {
         filters = new FilterCache(budget.getMaxFilterBytes(), budget.getMaxIdleFilterBytes());
     }
 
+    /** Returns the runs whose extents have not been freed. */
+    Set<Run> copyAllocatedRuns() {
+        return new HashSet<>(allocatedRuns);
+    }
+
     void registerRun(Run run) {
+        allocatedRuns.add(run);
         filters.addRun(run);
         addToTotals(run, 1);
     }
@@ -41,7 +50,10 @@ final class RunRegistry {
             if (run.removeReference()) {
                 filters.removeRun(run);
                 addToTotals(run, -1);
-                readEpochs.runAfterCurrentReads(run::freeExtents);
+                readEpochs.runAfterCurrentReads(() -> {
+                    run.freeExtents();
+                    allocatedRuns.remove(run);
+                });
             }
         }
     }

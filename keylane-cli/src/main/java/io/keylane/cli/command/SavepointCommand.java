@@ -1,0 +1,66 @@
+package io.keylane.cli.command;
+
+import io.keylane.api.JobGraph;
+import io.keylane.cli.transfer.SavepointManifest;
+import io.keylane.cli.transfer.SavepointSource;
+import io.keylane.cli.transfer.SavepointWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "savepoint", aliases = "backup", description = "Copies a job's state to a directory, and restores it.")
+public final class SavepointCommand {
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+
+    @Command(name = "create", description = "Copies one checkpoint to a directory, while the job continues.")
+    void createSavepoint(
+            @Mixin ClusterTarget target,
+            @Option(names = "--stop", description = "Stops the job first, so that a restore repeats no output.")
+                    boolean stopsJob,
+            @Parameters(paramLabel = "SAVEPOINT", description = "A new or empty directory.") Path directory)
+            throws IOException {
+        target.runOperation(client -> {
+            var writer = new SavepointWriter(client, directory);
+            if (stopsJob) {
+                client.stopJob(STOP_TIMEOUT);
+            }
+            printSavepoint("Saved", writer.writeSavepoint());
+        });
+    }
+
+    @Command(name = "verify", description = "Reads a savepoint and checks all its checksums.")
+    void verifySavepoint(@Parameters(paramLabel = "SAVEPOINT") Path directory) throws IOException {
+        try (var source = new SavepointSource(directory)) {
+            source.verifyBlocks();
+            printSavepoint("Verified", source.getManifest());
+        }
+    }
+
+    @Command(name = "restore", description = "Creates a job from a savepoint. Repeat it to continue after a failure.")
+    void restoreSavepoint(
+            @Mixin ClusterTarget target,
+            @Mixin ClassPathOption classPath,
+            @Option(names = "--replace", description = StateLoads.REPLACE_DESCRIPTION) boolean replacesJob,
+            @Option(names = "--repeat-output", description = StateLoads.REPEAT_OUTPUT_DESCRIPTION)
+                    boolean repeatsOutput,
+            @Parameters(paramLabel = "SAVEPOINT") Path directory)
+            throws IOException {
+        JobGraph graph = target.loadJob(classPath.classPaths);
+        target.runOperation(client -> new StateLoads(client, target.getJobName(), graph, replacesJob)
+                .restoreSavepoint(directory, repeatsOutput));
+    }
+
+    private static void printSavepoint(String action, SavepointManifest manifest) {
+        System.out.printf(
+                "%s checkpoint %s of job %s: %d bytes.%n",
+                action,
+                manifest.checkpoint(),
+                manifest.job(),
+                Arrays.stream(manifest.shardFileBytes()).sum());
+    }
+}

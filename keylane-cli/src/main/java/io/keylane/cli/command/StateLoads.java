@@ -1,0 +1,35 @@
+package io.keylane.cli.command;
+
+import io.keylane.api.JobGraph;
+import io.keylane.cli.admin.ClusterClient;
+import io.keylane.cli.transfer.ExportFiles;
+import io.keylane.cli.transfer.SavepointManifest;
+import io.keylane.cli.transfer.SavepointRestorer;
+import io.keylane.cli.transfer.StateImporter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+
+/** The two ways to load a job's state, for their own commands and for {@code cluster start}. */
+record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean replacesJob) {
+    static final String REPLACE_DESCRIPTION = "Discards the state of an existing job, once the new state is complete.";
+    static final String REPEAT_OUTPUT_DESCRIPTION =
+            "Accepts that results which were published after the savepoint appear again.";
+
+    void importFiles(List<Path> paths) throws IOException {
+        try (var source = new ExportFiles(paths, graph)) {
+            new StateImporter(client, jobName, graph, source, replacesJob, StateImporter.OutputGuard.NONE)
+                    .importState();
+            System.out.printf("Imported %s into job %s.%n", source.describeCounts(), jobName);
+        }
+    }
+
+    void restoreSavepoint(Path directory, boolean repeatsOutput) throws IOException {
+        SavepointManifest manifest =
+                SavepointRestorer.restoreSavepoint(client, jobName, graph, directory, replacesJob, repeatsOutput);
+        System.out.printf(
+                "Restored job %s from checkpoint %s of %s.%n",
+                jobName, manifest.checkpoint(), Instant.ofEpochMilli(manifest.creationEpochMillis()));
+    }
+}

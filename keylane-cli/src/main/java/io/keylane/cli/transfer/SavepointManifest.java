@@ -1,0 +1,81 @@
+package io.keylane.cli.transfer;
+
+import com.fasterxml.jackson.core.JacksonException;
+import io.keylane.node.PrivateFiles;
+import io.keylane.node.StartupException;
+import io.keylane.node.admin.AdminJson;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateCatalog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file {@code manifest.json} of a savepoint. It is written last, so a directory without it is incomplete.
+ *
+ * @param streamCount the output streams of the job instance
+ * @param shardFileBytes the size of each shard's file
+ */
+public record SavepointManifest(
+        String job,
+        String jobInstanceId,
+        CheckpointId checkpoint,
+        long creationEpochMillis,
+        int streamCount,
+        List<SourcePosition> sourceOffsets,
+        StateCatalog catalog,
+        long[] keyGroupWatermarks,
+        long[] shardFileBytes) {
+    static final String FILE_NAME = "manifest.json";
+
+    private static final int FORMAT_VERSION = 1;
+
+    private record Envelope(
+            int formatVersion, long checksum, @Nullable SavepointManifest savepoint) {}
+
+    public static SavepointManifest readManifest(Path directory) throws IOException {
+        Path file = directory.resolve(FILE_NAME);
+        if (!Files.isRegularFile(file)) {
+            throw new StartupException("%s is not a complete savepoint: it has no %s".formatted(directory, FILE_NAME));
+        }
+        Envelope envelope;
+        try {
+            envelope = AdminJson.MAPPER.readValue(file.toFile(), Envelope.class);
+        } catch (JacksonException exception) {
+            int lineNumber = exception.getLocation() == null
+                    ? 1
+                    : exception.getLocation().getLineNr();
+            throw new StartupException(
+                    "%s:%d: %s".formatted(file, lineNumber, exception.getOriginalMessage()), exception);
+        }
+        if (envelope != null && envelope.formatVersion != FORMAT_VERSION) {
+            throw new StartupException(
+                    "%s has format_version=%d, expected %d".formatted(file, envelope.formatVersion, FORMAT_VERSION));
+        } else if (envelope == null
+                || envelope.savepoint == null
+                || envelope.savepoint.computeChecksum() != envelope.checksum) {
+            throw new StartupException("%s is damaged: its checksum does not match".formatted(file));
+        }
+        return envelope.savepoint;
+    }
+
+    void writeManifest(Path directory) throws IOException {
+        PrivateFiles.writeFile(
+                directory.resolve(FILE_NAME),
+                AdminJson.MAPPER
+                                .writerWithDefaultPrettyPrinter()
+                                .writeValueAsString(new Envelope(FORMAT_VERSION, computeChecksum(), this))
+                        + "\n");
+    }
+
+    /** Covers the content rather than the text, so line endings and indentation do not matter. */
+    long computeChecksum() throws IOException {
+        CRC32C checksum = new CRC32C();
+        checksum.update(AdminJson.MAPPER.writeValueAsBytes(this));
+        return checksum.getValue();
+    }
+}

@@ -1,0 +1,95 @@
+package io.keylane.cli.transfer;
+
+import io.keylane.api.JobGraph;
+import io.keylane.cli.admin.ClusterClient;
+import io.keylane.cli.admin.ClusterUnavailableException;
+import io.keylane.cli.process.ProgressReporter;
+import io.keylane.cli.state.PinnedScan;
+import io.keylane.cli.state.StateFormat;
+import io.keylane.cli.state.ValueJson;
+import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.engine.client.ClientSettings;
+import io.keylane.engine.edit.DiskPurge;
+import io.keylane.engine.edit.EditException;
+import io.keylane.engine.edit.KeyEraser;
+import io.keylane.engine.edit.StateEditor;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.message.EditMessage.EditGrant;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Erases keys from a job's state, and then from the storage nodes' disks. */
+public final class StateEraser {
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    /** The job completes no checkpoint while the command waits for its attempt. */
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
+
+    private static final Duration EDIT_TIMEOUT = Duration.ofMinutes(2);
+
+    private final ClusterClient client;
+    private final String jobName;
+    private final JobGraph graph;
+    private final Duration purgeTimeout;
+    private final ProgressReporter progress = new ProgressReporter("Erasing");
+
+    public StateEraser(ClusterClient client, String jobName, JobGraph graph, Duration purgeTimeout) {
+        this.client = client;
+        this.jobName = jobName;
+        this.graph = graph;
+        this.purgeTimeout = purgeTimeout;
+    }
+
+    /** Calls {@code onCommit} when the job no longer has the keys, and returns when no storage node's file has them. */
+    public void eraseKeys(String operator, List<String> keyTexts, Consumer<KeyEraser.Erasure> onCommit)
+            throws IOException {
+        // A wrong argument must not interrupt the job.
+        StateCatalog catalog = PinnedScan.readCatalog(client);
+        ValueJson<?> keyFormat = StateFormat.selectOperator(StateFormat.listFormats(graph, catalog), operator)
+                .get(0)
+                .key();
+        List<byte[]> keys = keyTexts.stream().map(keyFormat::serializeArgument).toList();
+        for (int attemptCount = 1; ; attemptCount++) {
+            try (ToolSession session = new ToolSession(client.getAccess())) {
+                runErasure(session, operator, keys, onCommit);
+                return;
+            } catch (EditException exception) {
+                if (!exception.isFenced() || attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw new StartupException(String.valueOf(exception.getMessage()), exception);
+                }
+            }
+        }
+    }
+
+    private void runErasure(
+            ToolSession session, String operator, List<byte[]> keys, Consumer<KeyEraser.Erasure> onCommit)
+            throws IOException {
+        var editor = new StateEditor(
+                session.getEnvironment(), client.getAccess().coordinators(), jobName, null, ClientSettings.DEFAULT);
+        EditGrant grant = session.awaitStep(
+                session.submitStep(editor::startEdit), START_TIMEOUT, editor::getWaitReason, progress);
+        KeyEraser.Erasure erasure = session.awaitStep(
+                session.submitStep(() -> KeyEraser.eraseKeys(editor, grant, operator, keys)
+                        .thenCompose(result -> editor.finishEdit(new long[0]).thenApply(checkpoint -> result))),
+                EDIT_TIMEOUT,
+                editor::getWaitReason,
+                progress);
+        onCommit.accept(erasure);
+        // The status omits nodes that were decommissioned and have ended.
+        List<String> nodeNames = client.getStatus().storageNodes().stream()
+                .map(StatusResponse.StorageNodeStatus::name)
+                .filter(name -> editor.getPlacement().nodes().stream()
+                        .anyMatch(node -> node.name().equals(name)))
+                .toList();
+        var purge = new DiskPurge(session.getEnvironment(), grant.jobId(), nodeNames, erasure);
+        try {
+            session.awaitStep(session.submitStep(purge::startPurge), purgeTimeout, purge::getWaitReason, progress);
+        } catch (ClusterUnavailableException exception) {
+            throw new StartupException(
+                    exception.getMessage() + ". Their disks may still hold the keys: repeat the command", exception);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package io.keylane.cli.transfer;
+
+import io.keylane.api.JobGraph;
+import io.keylane.cli.admin.ClusterClient;
+import io.keylane.cli.admin.ClusterUnavailableException;
+import io.keylane.cli.process.ProgressReporter;
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.engine.client.ClientSettings;
+import io.keylane.engine.edit.EditException;
+import io.keylane.engine.edit.StateEditor;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.EditMessage.EditGrant;
+import io.keylane.protocol.message.EditMessage.ImportPlan;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Loads an {@link ImportSource} into a job of its own, which becomes the real job in one last commit. Until then an
+ * existing job keeps its state and continues to run. Each epoch commits its position in the source, so the same command
+ * continues an interrupted import.
+ */
+public final class StateImporter {
+    private static final int MAX_EPOCHS_IN_FLIGHT = 4;
+    private static final int MAX_ATTEMPT_COUNT = 5;
+    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Decides whether the imported job may publish to the job's destination. */
+    public interface OutputGuard {
+        OutputGuard NONE = (instanceId, isFinal) -> {};
+
+        /** Is called before the load, and with {@code isFinal} directly before the imported job can start. */
+        void checkOutput(String instanceId, boolean isFinal);
+    }
+
+    private final ClusterClient client;
+    private final String jobName;
+    private final ImportSource source;
+    private final List<SourcePosition> positions;
+    private final boolean replacesJob;
+    private final OutputGuard guard;
+    private final ProgressReporter progress = new ProgressReporter("Importing");
+    private boolean hasStarted;
+    private boolean hasCommitted;
+
+    public StateImporter(
+            ClusterClient client,
+            String jobName,
+            JobGraph graph,
+            ImportSource source,
+            boolean replacesJob,
+            OutputGuard guard) {
+        this.client = client;
+        this.jobName = jobName;
+        this.source = source;
+        this.positions = SourceAlignment.alignPositions(source.getPositions(), graph);
+        this.replacesJob = replacesJob;
+        this.guard = guard;
+    }
+
+    public void importState() throws IOException {
+        try {
+            for (int attemptCount = 1; !tryImport(attemptCount == MAX_ATTEMPT_COUNT); attemptCount++) {
+                progress.recordWait("a new attempt");
+            }
+        } catch (IOException | RuntimeException exception) {
+            if (hasCommitted) {
+                System.err.println(
+                        "The import is unfinished, and no job has changed. Repeat the command to continue it,"
+                                + " or discard it with \"keylane state discard-import\".");
+            } else if (hasStarted && !(exception instanceof ClusterUnavailableException)) {
+                client.discardImport();
+            }
+            throw exception;
+        }
+    }
+
+    /** Returns false if a new editor must continue. */
+    private boolean tryImport(boolean isLastAttempt) throws IOException {
+        var plan = new ImportPlan(
+                UUID.randomUUID().toString(), source.getKeyGroupCount(), positions, source.getCatalog(), replacesJob);
+        try (ToolSession session = new ToolSession(client.getAccess())) {
+            var editor = new StateEditor(
+                    session.getEnvironment(), client.getAccess().coordinators(), jobName, plan, ClientSettings.DEFAULT);
+            EditGrant grant = awaitStep(session, editor, session.submitStep(editor::startEdit));
+            int keyGroupCount = grant.placement().getShardCount();
+            if ((plan.keyGroupCount() != 0 && plan.keyGroupCount() != keyGroupCount)
+                    || !source.seekProgress(grant.progress(), keyGroupCount)) {
+                System.err.println("Discarding an unfinished import of other input.");
+                client.discardImport();
+                return false;
+            }
+            hasStarted = true;
+            hasCommitted = !grant.progress().isEmpty();
+            if (hasCommitted) {
+                System.err.println("Continuing an unfinished import.");
+            }
+            guard.checkOutput(grant.instanceId(), false);
+            writeBatches(session, editor);
+            stopReplacedJob();
+            guard.checkOutput(grant.instanceId(), true);
+            long[] watermarks = source.getWatermarks(keyGroupCount);
+            awaitStep(session, editor, session.submitStep(() -> editor.finishEdit(watermarks)));
+            return true;
+        } catch (EditException exception) {
+            if (exception.isFenced() && !isLastAttempt) {
+                return false;
+            }
+            throw new StartupException(String.valueOf(exception.getMessage()), exception);
+        }
+    }
+
+    private void writeBatches(ToolSession session, StateEditor editor) throws IOException {
+        ArrayDeque<CompletableFuture<CheckpointId>> commits = new ArrayDeque<>();
+        for (ImportSource.Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+            Map<Integer, byte[]> entries = batch.entries().takeEntries();
+            String batchProgress = batch.progress();
+            commits.addLast(session.submitStep(() -> editor.writeEpoch(entries, batchProgress)));
+            hasCommitted = true;
+            if (commits.size() == MAX_EPOCHS_IN_FLIGHT) {
+                awaitStep(session, editor, commits.removeFirst());
+            }
+            progress.recordProgress(batch.fraction(), batch.inputBytes());
+        }
+        for (CompletableFuture<CheckpointId> commit : commits) {
+            awaitStep(session, editor, commit);
+        }
+    }
+
+    /** A job that completes checkpoints publishes them before it ends. Any other one is replaced as it is. */
+    private void stopReplacedJob() {
+        JobState state = replacesJob ? client.getStatus().jobState() : null;
+        if (state == JobState.RUNNING || state == JobState.FINISHED) {
+            client.stopJob(STOP_TIMEOUT);
+        }
+    }
+
+    private <T> T awaitStep(ToolSession session, StateEditor editor, CompletableFuture<T> step) throws IOException {
+        return session.awaitStep(step, STEP_TIMEOUT, editor::getWaitReason, progress);
+    }
+}

@@ -1,0 +1,57 @@
+package io.keylane.cli.transfer;
+
+import io.keylane.cli.admin.ClusterAccess;
+import io.keylane.cli.admin.ClusterUnavailableException;
+import io.keylane.cli.process.ProgressReporter;
+import io.keylane.node.ClientEnvironment;
+import io.keylane.protocol.runtime.Environment;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Runs a tool's state machine on an event loop that is connected to the cluster, for a thread that blocks. */
+final class ToolSession implements AutoCloseable {
+    private static final long POLL_MILLIS = 200;
+
+    private final CompletableFuture<Boolean> loopFailure = new CompletableFuture<>();
+    private final ClientEnvironment environment;
+
+    ToolSession(ClusterAccess access) {
+        environment = ClientEnvironment.open(
+                access.securityDirectory(), access.isTlsEnabled(), loopFailure::completeExceptionally);
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    /** Starts {@code step} on the loop. */
+    <T> CompletableFuture<T> submitStep(Supplier<CompletableFuture<T>> step) {
+        return CompletableFuture.completedFuture(step).thenComposeAsync(Supplier::get, environment.getMainLoop());
+    }
+
+    /** Returns the result of a step, and shows what it waits for meanwhile. */
+    <T> T awaitStep(CompletableFuture<T> step, Duration timeout, Supplier<String> waitReason, ProgressReporter progress)
+            throws IOException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (step.handle((result, failure) -> false)
+                .completeOnTimeout(true, POLL_MILLIS, TimeUnit.MILLISECONDS)
+                .join()) {
+            if (loopFailure.isDone()) {
+                Futures.getResult(loopFailure);
+            } else if (System.nanoTime() - deadlineNanos >= 0) {
+                throw new ClusterUnavailableException(
+                        "Waited %d s for %s".formatted(timeout.toSeconds(), waitReason.get()));
+            }
+            progress.recordWait(waitReason.get());
+        }
+        return Futures.getResult(step);
+    }
+
+    @Override
+    public void close() {
+        environment.close();
+    }
+}

@@ -1,0 +1,65 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.DashboardResponse;
+import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.coordinator.monitoring.JobMonitor;
+import io.keylane.coordinator.state.JobRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds the monitors of a leadership's jobs, and builds the responses that show them. */
+final class JobMonitors {
+    private static final int LISTED_CHECKPOINT_COUNT = 5;
+
+    private final LeaderContext context;
+    private final StatusReporter reporter;
+    private final Map<String, JobMonitor> monitors = new HashMap<>();
+
+    JobMonitors(LeaderContext context, StorageRegistry storage) {
+        this.context = context;
+        this.reporter = new StatusReporter(context, storage);
+    }
+
+    JobMonitor getMonitor(String jobName) {
+        return monitors.computeIfAbsent(jobName, name -> new JobMonitor(context.environment));
+    }
+
+    void removeMonitor(String jobName) {
+        monitors.remove(jobName);
+    }
+
+    void updateProgress(JobController controller) {
+        JobRecord job = controller.findJob();
+        if (job != null) {
+            getMonitor(job.name())
+                    .updateProgress(job, controller.getTracker(job).getVisibleEpoch(job));
+        }
+    }
+
+    StatusResponse createStatus(@Nullable JobController controller, boolean showsKeys) {
+        StatusResponse status = reporter.createStatus(controller);
+        JobRecord job = controller == null ? null : controller.findJob();
+        return job == null ? status : getMonitor(job.name()).diagnoseStatus(status, job, showsKeys);
+    }
+
+    DashboardResponse createDashboard(List<String> jobNames, @Nullable JobController controller, boolean showsKeys) {
+        StatusResponse status = createStatus(controller, showsKeys);
+        JobMonitor monitor = getMonitor(status.job());
+        List<CheckpointSummary> history =
+                context.state.getHistory(status.job()).listCheckpoints(null, Integer.MAX_VALUE);
+        List<CheckpointSummary> checkpoints = new ArrayList<>();
+        int declinedCount = 0;
+        for (int index = history.size() - 1; index >= 0 && declinedCount < LISTED_CHECKPOINT_COUNT; index--) {
+            boolean isDeclined = history.get(index).outcome() == CheckpointSummary.Outcome.DECLINED;
+            declinedCount += isDeclined ? 1 : 0;
+            if (isDeclined || checkpoints.size() < LISTED_CHECKPOINT_COUNT) {
+                checkpoints.add(history.get(index));
+            }
+        }
+        return new DashboardResponse(jobNames, status, monitor.getGraph(), monitor.getSamples(), checkpoints);
+    }
+}

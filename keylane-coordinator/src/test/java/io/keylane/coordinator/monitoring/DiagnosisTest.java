@@ -1,0 +1,143 @@
+package io.keylane.coordinator.monitoring;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.KeyStatus;
+import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.KeyReport;
+import io.keylane.protocol.Measurements;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DiagnosisTest {
+    private static final KeyStatus HOT_KEY = new KeyStatus("card", "****4242", 3, 60_000, 10, 0, false);
+    private static final KeyStatus SLOW_KEY = new KeyStatus("card", "****4242", 3, 150, 1200, 8000, true);
+
+    private JobState state = JobState.RUNNING;
+    private String reason = "";
+    private Failure failure;
+    private Measurements figures = new Measurements(100_000, 5000, 6, 700, 0, 900, 10, 0.4);
+    private List<KeyStatus> keys = List.of(HOT_KEY);
+    private Duration outputDelay = Duration.ofMillis(50);
+    private Duration watermarkDelay = Duration.ZERO;
+
+    private String describeCondition() {
+        var worker = new StatusResponse.WorkerStatus("worker-0", true, 4, 9, 9, "");
+        var status = new StatusResponse(
+                "job",
+                state,
+                reason,
+                1,
+                "leader",
+                1,
+                null,
+                9,
+                16,
+                1,
+                0,
+                0,
+                failure,
+                3,
+                List.of(worker),
+                List.of(),
+                "",
+                Measurements.NONE,
+                List.of());
+        return new Diagnosis(
+                        status, figures, keys, outputDelay, watermarkDelay, new SourcePosition("payments", 2, "", 0, 0))
+                .describeCondition();
+    }
+
+    @Test
+    void blamesNoHotKeyWhileJobKeepsUp() {
+        assertThat(describeCondition()).isEqualTo("Healthy: 100,000 records/s");
+        figures = Measurements.NONE;
+        assertThat(describeCondition()).isEqualTo("Healthy: no new input");
+        reason = "5 shards are under-replicated";
+        assertThat(describeCondition()).isEqualTo("Degraded: 5 shards are under-replicated; no new input");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "STARTING, Starting",
+        "RESTARTING, Starting",
+        "STALLED, Stuck",
+        "STOPPING, Stopping",
+        "STOPPED, Stopped",
+        "FAILED, Failed"
+    })
+    void namesReasonOfJobThatDoesNotRun(JobState haltedState, String expectedPrefix) {
+        state = haltedState;
+        reason = "the reason";
+        assertThat(describeCondition()).isEqualTo(expectedPrefix + ": the reason");
+    }
+
+    @Test
+    void namesFailedRecordWhileNextAttemptStarts() {
+        state = JobState.STARTING;
+        failure = new Failure(false, "ArithmeticException\n\tat Job", "card", 2, 77);
+        assertThat(describeCondition())
+                .isEqualTo("Failing: 3 attempts in a row have failed at offset 77 of partition 2: ArithmeticException");
+    }
+
+    @Test
+    void blamesSlowKeyForStalledCheckpointsUnlessStorageIsSlow() {
+        state = JobState.STALLED;
+        keys = List.of(SLOW_KEY);
+        assertThat(describeCondition())
+                .startsWith("Slow: key '****4242' of operator 'card' waits for one read")
+                .endsWith("1,200 queued records need 8,000 ms");
+        state = JobState.RUNNING;
+        figures = new Measurements(100, 5000, 400, 700, 0, 900, 10, 0.1);
+        assertThat(describeCondition()).startsWith("Slow: a state read takes 400 ms");
+    }
+
+    @Test
+    void reportsUnpublishedOutputBeforeItsBacklog() {
+        outputDelay = Duration.ofSeconds(12);
+        figures = new Measurements(0, 900_000, 0, 0, 0, 0, 0, 0);
+        assertThat(describeCondition()).endsWith("has not accepted their output for 12 s");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            0.95 | 700 |    0 | true  | key '****4242' of operator 'card' saturates its task with 60,000 records/s
+            0.95 | 700 |    0 | false | a task is busy 95% of the time at 100,000 records/s; add workers
+            0.30 | 700 | 2000 | true  | the tasks wait for 2,000 external calls
+            0.30 | 700 |    0 | true  | the tasks wait for 700 state reads of 6 ms
+            0.30 |   0 |    0 | true  | the tasks wait for their source or for checkpoints
+            """)
+    void namesCauseOfBacklog(
+            double busyFraction, long readCount, long callCount, boolean hasHotKey, String expectedCause) {
+        figures = new Measurements(100_000, 900_000, 6, readCount, callCount, 900, 10, busyFraction);
+        keys = hasHotKey ? keys : List.of();
+        assertThat(describeCondition()).isEqualTo("Slow: 900,000 records behind, because " + expectedCause);
+    }
+
+    @Test
+    void namesPartitionThatHoldsBackWatermark() {
+        watermarkDelay = Duration.ofSeconds(45);
+        assertThat(describeCondition()).contains("45 s", "partition 2 of source 'payments'");
+    }
+
+    @Test
+    void masksShortKeysEntirelyAndKeepsKeysOnOneLine() {
+        var catalog = new StateCatalog(List.of(new StateSchema("card", "", StateSchema.Kind.TIMERS, "string", "", "")));
+        BiFunction<String, Boolean, String> formatKey = (key, isShown) -> KeyStatus.fromReport(
+                        new KeyReport("card", key.getBytes(UTF_8), 1, 1, 0, false), catalog, 16, isShown)
+                .key();
+        assertThat(formatKey.apply("4111111111114242", false)).isEqualTo("****4242");
+        assertThat(formatKey.apply("card-123456", false)).isEqualTo("****");
+        assertThat(formatKey.apply("a\nb", true)).isEqualTo("a?b");
+    }
+}

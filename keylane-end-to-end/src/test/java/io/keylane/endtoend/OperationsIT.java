@@ -1,0 +1,52 @@
+package io.keylane.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.cli.demo.Checker;
+import io.keylane.cli.local.LocalCluster;
+import io.keylane.cli.local.LocalNode;
+import io.keylane.cli.process.Installation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Operates the fraud job on real processes under load. The checker then verifies that each result appeared once. */
+class OperationsIT extends FraudClusterFixture {
+    private static final String[] SMALL_CLUSTER = {"--set", "job.key-groups=32", "--set", "worker.warm-up=0s"};
+
+    @Test
+    void keepsOutputExactThroughSavepointsUpgradeRollingRestartAndRestore() throws IOException {
+        Checker.Workload workload = createTopics("smoke");
+        Path running = directory.resolveSibling("taken while running");
+        Path stopped = directory.resolveSibling("taken at the stop");
+        startCluster(workload, SMALL_CLUSTER).requireSuccess();
+        var producer = checker.startCommand("produce", workload, "--rate", "3000");
+        Keylane.waitUntil("input is committed", () -> Keylane.getCommittedCount(getTarget()) > 0);
+
+        int attempt = getStatus().path("attempt").asInt();
+        Keylane.runCommand("savepoint", "create", getTarget(), running).requireSuccess();
+        assertThat(getStatus().path("attempt").asInt()).isEqualTo(attempt);
+        List<Long> pids = listPids();
+        Keylane.runCommand("cluster", "upgrade", getTarget(), "--", checker.getJobArguments(workload))
+                .requireSuccess();
+        Keylane.runCommand("cluster", "restart", getTarget()).requireSuccess();
+        assertThat(listPids()).doesNotContainAnyElementsOf(pids);
+        Keylane.runCommand("savepoint", "create", getTarget(), "--stop", stopped)
+                .requireSuccess();
+        stopCluster();
+
+        directory = directory.resolveSibling("cluster 2");
+        cluster = new LocalCluster(Installation.getCurrent(), directory);
+        startCluster(workload, "--restore", running.toString())
+                .requireFailure("after the savepoint", "--repeat-output");
+        startCluster(workload, "--restore", stopped.toString()).requireSuccess();
+        producer.waitForReport();
+        verifyOutput(workload);
+        stopCluster();
+    }
+
+    private List<Long> listPids() {
+        return cluster.readManifest().nodes().stream().map(LocalNode::pid).toList();
+    }
+}

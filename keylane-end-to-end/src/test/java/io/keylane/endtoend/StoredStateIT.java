@@ -1,0 +1,136 @@
+package io.keylane.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.JobState;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Changes the stored state of one job, on real processes, in each way that an operator can. */
+class StoredStateIT extends AccountClusterFixture {
+    private static final long RECORD_COUNT = 1000;
+    private static final String KEY = AccountJob.selectKey(1);
+
+    @Test
+    void importsEvolvesAndErasesState() throws Exception {
+        startCluster(RECORD_COUNT);
+        waitForOffset(RECORD_COUNT);
+        runCommand("cluster stop").requireSuccess();
+        List<String> exported =
+                runCommand("state export").requireSuccess().output().lines().toList();
+        assertThat(cluster.readManifest().findLiveNodes()).isEmpty();
+        assertThat(String.join("\n", exported))
+                .contains("\"index\":2", "\"map_key\":2", "\"processing_timer\"", "\"timer\"");
+
+        startCluster(2 * RECORD_COUNT);
+        waitForOffset(2 * RECORD_COUNT);
+        Set<String> expectedEntries = exportEntries();
+        importFiles(exported);
+        // The imported job reads the second half again, and must arrive at the same state.
+        waitForOffset(2 * RECORD_COUNT);
+        assertThat(exportEntries()).isEqualTo(expectedEntries);
+
+        runCommand("cluster upgrade", "--", "retyped", 0).requireFailure("state='account'", "field='count'");
+        runCommand("cluster upgrade", "--", "extended", 2 * RECORD_COUNT).requireSuccess();
+        assertThat(runCommand("state get", AccountJob.OPERATOR, KEY).output())
+                .contains("{\"owner\":null,\"count\":40}");
+
+        eraseKey();
+    }
+
+    private void importFiles(List<String> exported) throws IOException {
+        Path files = Files.createDirectory(directory.resolveSibling("export"));
+        Files.writeString(files.resolve("a.jsonl"), "\uFEFF" + String.join("\r\n\r\n", exported.subList(0, 100)));
+        Path second = Files.writeString(files.resolve("b.jsonl"), exported.get(100) + "\n{\"operator\":\"ledger\"\n");
+        int attempt = getAttempt();
+        runCommand("state import", files).requireFailure("exists", "--replace");
+        runCommand("state import", "--replace", files).requireFailure(second + ":2: ");
+        assertThat(getAttempt()).isEqualTo(attempt);
+
+        Files.write(second, exported.subList(100, exported.size()));
+        assertThat(runCommand("state import", "--replace", files)
+                        .requireSuccess()
+                        .output())
+                .contains((exported.size() - 1) + " entries");
+        Keylane.waitUntil("the replaced job's log is deleted", () -> findFiles(
+                        file -> file.getFileName().toString().startsWith("job-1-"))
+                .isEmpty());
+    }
+
+    private void eraseKey() {
+        Set<String> otherEntries = new HashSet<>(exportEntries());
+        assertThat(otherEntries.removeIf(line -> line.contains(KEY))).isTrue();
+        assertThat(findFiles(StoredStateIT::containsKey))
+                .anyMatch(file -> file.endsWith("data"))
+                .anyMatch(file -> file.toString().endsWith(".log"));
+
+        runCommand("state erase", "misspelt", KEY).requireFailure("misspelt", AccountJob.OPERATOR);
+        runCommand("state erase", AccountJob.OPERATOR, KEY).requireSuccess();
+
+        assertThat(findFiles(StoredStateIT::containsKey)).isEmpty();
+        assertThat(exportEntries()).isEqualTo(otherEntries);
+        Keylane.waitUntil(
+                "the job continues",
+                () -> cluster.createClient(null).getStatus().jobState() == JobState.RUNNING);
+    }
+
+    private void waitForOffset(long offset) {
+        Keylane.waitUntil("input is committed", () -> {
+            CheckpointSummary checkpoint =
+                    cluster.createClient(null).getStatus().lastCheckpoint();
+            return checkpoint != null && checkpoint.sourceOffsets().get(0).offset() == offset;
+        });
+    }
+
+    private int getAttempt() {
+        return cluster.createClient(null).getStatus().attempt();
+    }
+
+    private Set<String> exportEntries() {
+        return runCommand("state export")
+                .requireSuccess()
+                .output()
+                .lines()
+                .skip(1)
+                .collect(Collectors.toSet());
+    }
+
+    /** Searches the whole cluster directory. Files may be deleted meanwhile. */
+    private List<Path> findFiles(Predicate<Path> condition) {
+        List<Path> found = new ArrayList<>();
+        for (Deque<File> pending = new ArrayDeque<>(List.of(directory.toFile())); !pending.isEmpty(); ) {
+            File file = pending.pop();
+            pending.addAll(List.of(Objects.requireNonNullElse(file.listFiles(), new File[0])));
+            if (file.isFile() && condition.test(file.toPath())) {
+                found.add(file.toPath());
+            }
+        }
+        return found;
+    }
+
+    private static boolean containsKey(Path file) {
+        try {
+            return Files.readString(file, StandardCharsets.ISO_8859_1).contains(KEY);
+        } catch (NoSuchFileException deleted) {
+            return false;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package io.keylane.engine.edit;
+
+import io.keylane.protocol.message.EditMessage.PurgeRequest;
+import io.keylane.protocol.message.EditMessage.PurgeResponse;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.MessageHandler;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+
+/**
+ * Has storage nodes remove erased entries from their disks. First all of them rewrite the shards and delete their logs.
+ * Then, when no node can copy an old run from another any more, they overwrite their free space. Nodes that no longer
+ * hold the shards take part too.
+ *
+ * <p>Thread ownership: the environment's main loop.
+ */
+public final class DiskPurge implements MessageHandler {
+    private static final long REQUEST_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+    private final Environment environment;
+    private final List<String> nodeNames;
+    private final Map<String, String> waitReasonsByNode = new ConcurrentSkipListMap<>();
+    private final CompletableFuture<Boolean> purged = new CompletableFuture<>();
+    private PurgeRequest request;
+
+    public DiskPurge(Environment environment, int jobId, List<String> nodeNames, KeyEraser.Erasure erasure) {
+        this.environment = environment;
+        this.nodeNames = nodeNames;
+        this.request =
+                new PurgeRequest(environment.createRandom().nextLong(), jobId, erasure.checkpoint(), erasure.shards());
+    }
+
+    /** Becomes the handler of the transport, which must know the nodes. */
+    public CompletableFuture<Boolean> startPurge() {
+        environment.getTransport().setHandler(this);
+        awaitAllNodes();
+        sendRequests();
+        return purged;
+    }
+
+    /** Any thread may call it. */
+    public String getWaitReason() {
+        return waitReasonsByNode.entrySet().stream()
+                .map(entry -> "%s (%s)".formatted(entry.getKey(), entry.getValue()))
+                .collect(Collectors.joining(", "));
+    }
+
+    @Override
+    public void handleMessage(String senderName, Message message) {
+        if (!(message instanceof PurgeResponse response) || response.purgeId() != request.purgeId()) {
+            return;
+        }
+        waitReasonsByNode.computeIfPresent(
+                senderName, (name, previous) -> response.waitReason().isEmpty() ? null : response.waitReason());
+        if (waitReasonsByNode.isEmpty() && request.shards().length == 0) {
+            purged.complete(true);
+        } else if (waitReasonsByNode.isEmpty()) {
+            request = new PurgeRequest(request.purgeId() + 1, request.jobId(), request.checkpoint(), new int[0]);
+            awaitAllNodes();
+        }
+    }
+
+    private void awaitAllNodes() {
+        nodeNames.forEach(name -> waitReasonsByNode.put(name, "an answer"));
+    }
+
+    private void sendRequests() {
+        if (!purged.isDone()) {
+            waitReasonsByNode
+                    .keySet()
+                    .forEach(name -> environment.getTransport().sendMessage(name, request));
+            environment.getMainLoop().schedule(REQUEST_INTERVAL_NANOS, this::sendRequests);
+        }
+    }
+}

@@ -1,0 +1,258 @@
+package io.keylane.engine.edit;
+
+import io.keylane.engine.client.ClientContext;
+import io.keylane.engine.client.ClientSettings;
+import io.keylane.engine.client.RemoteStateClient;
+import io.keylane.engine.client.StateClient;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.EditMessage.EditDirective;
+import io.keylane.protocol.message.EditMessage.EditGrant;
+import io.keylane.protocol.message.EditMessage.EditRequest;
+import io.keylane.protocol.message.EditMessage.EditStatus;
+import io.keylane.protocol.message.EditMessage.ImportPlan;
+import io.keylane.protocol.message.EditMessage.StagedEdit;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.protocol.runtime.Environment;
+import io.keylane.protocol.runtime.MessageHandler;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only writer of a job's shards for one attempt, in the protocol of {@link EditMessage}. It retries until a step
+ * succeeds or the coordinators end the edit, which fails all futures with an {@link EditException}.
+ *
+ * <p>Thread ownership: the environment's main loop, on which the futures complete.
+ */
+public final class StateEditor implements MessageHandler {
+    private static final int CLIENT_INDEX = -3;
+    private static final long REQUEST_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+    private static final byte[] NO_BYTES = {};
+
+    private final Environment environment;
+    private final List<NodeEndpoint> coordinators;
+    private final String jobName;
+    private final @Nullable ImportPlan importPlan;
+    private final ClientSettings settings;
+    private final long editorId;
+    private final CompletableFuture<EditGrant> granted = new CompletableFuture<>();
+    private final CompletableFuture<CheckpointId> finished = new CompletableFuture<>();
+    private final NavigableMap<Long, CompletableFuture<CheckpointId>> commitsByEpoch = new TreeMap<>();
+    private @Nullable Session session;
+    private @Nullable StagedEdit staged;
+    private long @Nullable [] finalWatermarks;
+    private volatile String waitReason = "a leading coordinator";
+
+    private static final class Session {
+        final EditGrant grant;
+        final RemoteStateClient client;
+        Placement placement;
+        CheckpointId completed;
+        long lastEpoch;
+
+        Session(EditGrant grant, RemoteStateClient client) {
+            this.grant = grant;
+            this.client = client;
+            placement = grant.placement();
+            completed = grant.completed();
+            lastEpoch = completed.epoch();
+        }
+    }
+
+    /** Without an {@code importPlan}, the editor interrupts the job and changes its state in place. */
+    public StateEditor(
+            Environment environment,
+            List<NodeEndpoint> coordinators,
+            String jobName,
+            @Nullable ImportPlan importPlan,
+            ClientSettings settings) {
+        this.environment = environment;
+        this.coordinators = coordinators;
+        this.jobName = jobName;
+        this.importPlan = importPlan;
+        this.settings = settings;
+        this.editorId = environment.createRandom().nextLong();
+    }
+
+    /** Becomes the transport's handler and asks for an attempt. The methods below require the result. */
+    public CompletableFuture<EditGrant> startEdit() {
+        coordinators.forEach(environment.getTransport()::registerEndpoint);
+        environment.getTransport().setHandler(this);
+        sendPeriodicRequest();
+        return granted;
+    }
+
+    /** Reads a page of the state at the start of the edit, or at a later commit. */
+    public void scanEntries(ShardRange range, int maxEntryCount, StateClient.PageCallback callback) {
+        Session current = getSession();
+        current.client.scanEntries(
+                range.shard(), current.grant.completed(), range.fromKey(), range.toKey(), maxEntryCount, callback);
+    }
+
+    /**
+     * Stages the next epoch, and returns the checkpoint that covers it.
+     *
+     * @param entriesByShard in the format of {@code Entries}; shards may be missing
+     * @param progress null if the epoch must be committed only together with a later one
+     */
+    public CompletableFuture<CheckpointId> writeEpoch(Map<Integer, byte[]> entriesByShard, @Nullable String progress) {
+        if (finished.isDone()) {
+            return finished;
+        }
+        Session current = getSession();
+        long epoch = ++current.lastEpoch;
+        List<Segment> segments = IntStream.range(0, current.placement.getShardCount())
+                .mapToObj(shard -> new Segment(shard, entriesByShard.getOrDefault(shard, NO_BYTES), NO_BYTES))
+                .toList();
+        CompletableFuture<CheckpointId> commit = new CompletableFuture<>();
+        commitsByEpoch.put(epoch, commit);
+        current.client.stageEpoch(epoch, Long.MIN_VALUE, segments, placementVersion -> {
+            if (progress != null) {
+                staged = new StagedEdit(epoch, placementVersion, progress);
+                sendRequest();
+            }
+        });
+        return commit;
+    }
+
+    /** Ends the edit, whose epochs must all be committed. Only an import uses {@code keyGroupWatermarks}. */
+    public CompletableFuture<CheckpointId> finishEdit(long[] keyGroupWatermarks) {
+        finalWatermarks = keyGroupWatermarks;
+        sendRequest();
+        return finished;
+    }
+
+    /** Fails {@code future} if the edit fails. */
+    void propagateFailure(CompletableFuture<?> future) {
+        var unused = finished.whenComplete((checkpoint, failure) -> {
+            if (failure != null) {
+                future.completeExceptionally(failure);
+            }
+        });
+    }
+
+    public Placement getPlacement() {
+        return getSession().placement;
+    }
+
+    /** Returns what the current step waits for. Any thread may call it. */
+    public String getWaitReason() {
+        return waitReason;
+    }
+
+    @Override
+    public void handleMessage(String senderName, Message message) {
+        if (finished.isDone()) {
+            return;
+        }
+        if (message instanceof StorageMessage response && session != null) {
+            if (response.client().jobId() == session.grant.jobId()
+                    && response.client().attempt() == session.grant.attempt()) {
+                session.client.handleResponse(senderName, response);
+            }
+        } else if (message instanceof EditDirective directive && directive.editorId() == editorId) {
+            handleDirective(directive);
+        }
+    }
+
+    @Override
+    public void handleDisconnect(String nodeName) {
+        if (session != null) {
+            session.client.handleDisconnect(nodeName);
+        }
+    }
+
+    private void handleDirective(EditDirective directive) {
+        EditGrant grant = directive.grant();
+        if (grant != null) {
+            handleGrant(grant);
+        } else if (directive.status() == EditStatus.WAITING) {
+            waitReason = directive.reason();
+        } else if (directive.status() == EditStatus.FINISHED && finalWatermarks != null) {
+            getSession().client.close();
+            finished.complete(getSession().completed);
+        } else {
+            var failure = new EditException(directive.reason(), directive.status() != EditStatus.REFUSED);
+            if (session != null) {
+                session.client.close();
+            }
+            finished.completeExceptionally(failure);
+            granted.completeExceptionally(failure);
+            List.copyOf(commitsByEpoch.values()).forEach(commit -> commit.completeExceptionally(failure));
+        }
+    }
+
+    private void handleGrant(EditGrant grant) {
+        waitReason = "a quorum of the storage nodes, or a leading coordinator";
+        if (session == null) {
+            session = openSession(grant);
+            granted.complete(grant);
+            return;
+        }
+        Session current = session;
+        if (grant.jobId() != current.grant.jobId() || grant.attempt() != current.grant.attempt()) {
+            return;
+        }
+        if (grant.placement().version() > current.placement.version()) {
+            current.placement = grant.placement();
+            grant.placement().nodes().forEach(environment.getTransport()::registerEndpoint);
+            current.client.updatePlacement(grant.placement());
+        }
+        if (grant.completed().isAfter(current.completed)) {
+            current.completed = grant.completed();
+            current.client.completeCheckpoint(grant.completed().epoch());
+            while (!commitsByEpoch.isEmpty()
+                    && commitsByEpoch.firstKey() <= grant.completed().epoch()) {
+                commitsByEpoch.pollFirstEntry().getValue().complete(grant.completed());
+            }
+        }
+    }
+
+    private Session openSession(EditGrant grant) {
+        grant.placement().nodes().forEach(environment.getTransport()::registerEndpoint);
+        var context = new ClientContext(
+                environment.getMainLoop(),
+                environment.getTransport(),
+                new StorageMessage.Client(grant.jobId(), grant.attempt(), CLIENT_INDEX),
+                settings);
+        int[] shards = IntStream.range(0, grant.placement().getShardCount()).toArray();
+        return new Session(
+                grant,
+                new RemoteStateClient(
+                        context, shards, grant.completed(), grant.placement(), new CompositeMeterRegistry()));
+    }
+
+    private Session getSession() {
+        return Objects.requireNonNull(session, "The edit has not been granted");
+    }
+
+    private void sendPeriodicRequest() {
+        if (!finished.isDone()) {
+            sendRequest();
+            environment.getMainLoop().schedule(REQUEST_INTERVAL_NANOS, this::sendPeriodicRequest);
+        }
+    }
+
+    private void sendRequest() {
+        var request = new EditRequest(
+                jobName,
+                editorId,
+                importPlan,
+                session == null ? 0 : session.grant.jobId(),
+                session == null ? 0 : session.grant.attempt(),
+                staged,
+                finalWatermarks);
+        coordinators.forEach(coordinator -> environment.getTransport().sendMessage(coordinator.name(), request));
+    }
+}

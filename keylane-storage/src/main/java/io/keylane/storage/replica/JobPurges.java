@@ -1,0 +1,95 @@
+package io.keylane.storage.replica;
+
+import io.keylane.protocol.message.EditMessage.PurgeRequest;
+import io.keylane.storage.runtime.StorageContext;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Removes one job's erased entries from this node's log and store. Thread ownership: the main loop. */
+public final class JobPurges {
+    private static final int MAX_PURGE_COUNT = 64;
+
+    private static final class Purge {
+        final CompletableFuture<Boolean> storeResult;
+        boolean isAwaitingDeletions;
+        boolean areFilesDeleted;
+
+        Purge(CompletableFuture<Boolean> storeResult) {
+            this.storeResult = storeResult;
+        }
+    }
+
+    private final StorageContext context;
+    private final JobReplica job;
+    private final JobControl control;
+    private final LogTrimmer trimmer;
+
+    /** Oldest first. A purge that is forgotten starts again. */
+    private final Map<Long, Purge> purges = new LinkedHashMap<>();
+
+    public JobPurges(StorageContext context, JobReplica job, JobControl control, LogTrimmer trimmer) {
+        this.context = context;
+        this.job = job;
+        this.control = control;
+        this.trimmer = trimmer;
+    }
+
+    /** Advances a purge, and returns what it waits for, or an empty string once it is complete. */
+    public String advancePurge(PurgeRequest request) {
+        Purge purge = purges.get(request.purgeId());
+        if (purge == null) {
+            return startPurge(request);
+        } else if (!purge.storeResult.isDone()) {
+            return "a rewrite of its store, which also waits for running exports and savepoints";
+        } else if (!purge.storeResult.join()) {
+            purges.remove(request.purgeId());
+            return "the repair of a damaged shard";
+        } else if (trimmer.isPurging()) {
+            return "a flush of its log, which needs all logged output to be published or replaced";
+        } else if (!purge.isAwaitingDeletions) {
+            purge.isAwaitingDeletions = true;
+            // Deletions pass through these two loops.
+            context.runTask(
+                    context.getCopyLoop(),
+                    () -> context.runTask(context.getLogLoop(), () -> {}, () -> purge.areFilesDeleted = true));
+        }
+        return purge.areFilesDeleted ? "" : "the deletion of log files";
+    }
+
+    private String startPurge(PurgeRequest request) {
+        boolean isCurrent = control.createReport().placementVersion() > 0
+                && job.getProgress().getPublishedEpoch() >= request.checkpoint().epoch()
+                && job.getShards().stream()
+                        .filter(ShardReplica::isOwned)
+                        .allMatch(shard -> shard.state == ShardReplica.State.LIVE
+                                && !request.checkpoint().isAfter(shard.applied));
+        if (!isCurrent) {
+            return "its shards to reach checkpoint " + request.checkpoint();
+        }
+        if (purges.size() == MAX_PURGE_COUNT) {
+            purges.remove(purges.keySet().iterator().next());
+        }
+        List<Long> storeShards = Arrays.stream(request.shards())
+                .mapToObj(job::findShard)
+                .filter(Objects::nonNull)
+                .map(ShardReplica::getStoreShard)
+                .toList();
+        CompletableFuture<Boolean> storeResult = new CompletableFuture<>();
+        purges.put(request.purgeId(), new Purge(storeResult));
+        // The apply loop first finishes the deletion of shards that have moved away.
+        context.runTask(context.getApplyLoop(), () -> {
+            var unused = (request.shards().length == 0
+                            ? context.getStore().overwriteFreeSpace()
+                            : context.getStore().purgeShards(storeShards))
+                    .thenAccept(storeResult::complete);
+        });
+        if (request.shards().length > 0) {
+            trimmer.purgeFiles();
+        }
+        return "its store";
+    }
+}
