@@ -113,7 +113,7 @@ public final class RunSharing {
         });
     }
 
-    /** The epoch is far enough ahead that no replica applies it before the notice arrives. */
+    /** The epoch is about a repair delay ahead, so that no replica passes it before the notice arrives. */
     private void announceSeals(List<Long> shards, CommitRate rate) {
         Map<String, List<Long>> shardsByNode = new TreeMap<>();
         for (long shard : shards) {
@@ -123,7 +123,7 @@ public final class RunSharing {
         }
         shardsByNode.forEach((replica, nodeShards) -> {
             long[] shardIds = nodeShards.stream().mapToLong(Long::longValue).toArray();
-            SealNotice notice = new SealNotice(shardIds, rate.epoch(), rate.epoch() + 1 + rate.recentEpochCount());
+            SealNotice notice = new SealNotice(shardIds, rate.epoch(), rate.epoch() + 1 + rate.recentEpochCount() / 2);
             if (replica.equals(nodeName)) {
                 exchange.scheduleSeals(notice);
             } else {

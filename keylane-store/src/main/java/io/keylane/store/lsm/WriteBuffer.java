@@ -24,6 +24,7 @@ final class WriteBuffer {
     private final StoreLock lock;
     private final ChunkPool chunks;
     private final FlushQueue flushQueue = new FlushQueue();
+    private final WaitReserve waitReserve = new WaitReserve();
 
     /** The shards whose active memtable is not due, and those whose is, oldest first. */
     private final Set<Shard> growingShards = new LinkedHashSet<>();
@@ -108,16 +109,15 @@ final class WriteBuffer {
         }
     }
 
-    /**
-     * Leaves three sixteenths of the budget for memtables that are due or sealed, and keeps one of them for the store's
-     * own flushes. Returns whether a write fits.
-     */
+    /** Keeps a sixteenth of the budget for the store's own flushes. Returns whether a write fits. */
     private boolean makeRoom() {
         long maxBytes = getMaxBytes();
-        while (growingBytes > maxBytes / 16 * 13) {
+        long sharedBytes = maxBytes - maxBytes / 16;
+        while (growingBytes > sharedBytes - waitReserve.getBytes(maxBytes)) {
             requestSeal(growingShards.iterator().next());
         }
-        while (growingBytes + dueBytes + flushQueue.getWaitingBytes() > maxBytes / 16 * 15) {
+        while (growingBytes + dueBytes + flushQueue.getWaitingBytes() > sharedBytes) {
+            waitReserve.recordShortage();
             if (dueShards.isEmpty()) {
                 flushQueue.stopWaiting(flushQueue.listWaitingShards().get(0));
             } else {
@@ -141,7 +141,8 @@ final class WriteBuffer {
         if (memtable == null) {
             // After all shards were sealed together, their new indexes would not fit beside the unflushed memtables.
             boolean isFlushBehind = flushQueue.getMemoryBytes() > getMaxBytes() / 4;
-            memtable = new Memtable(chunks, isFlushBehind ? 0 : shard.previousEntryCount);
+            boolean isRarelySorted = shard.isRarelyRead && context.getRole(shard) == Role.CONSUMER;
+            memtable = new Memtable(chunks, isFlushBehind ? 0 : shard.previousEntryCount, !isRarelySorted);
             shard.activeMemtable = memtable;
             shard.view = shard.view.addMemtable(memtable);
             growingShards.add(shard);
@@ -208,6 +209,7 @@ final class WriteBuffer {
     }
 
     private void sealAtAgreedEpoch(Shard shard) {
+        waitReserve.recordAgreedSeal();
         if (context.getRole(shard) == Role.CONSUMER) {
             flushQueue.waitForCopy(detachMemtable(shard, List.of()));
         } else {

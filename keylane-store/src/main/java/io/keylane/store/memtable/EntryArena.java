@@ -37,6 +37,7 @@ final class EntryArena {
 
     private final ChunkPool pool;
     private final int offsetBits;
+    private final int lastPartition;
 
     /** For each partition, the address of its last entry, and then the offset at which that entry ends. */
     private final int[] tails = new int[2 * PARTITION_COUNT];
@@ -49,13 +50,14 @@ final class EntryArena {
     @SuppressWarnings("UnusedVariable")
     private int prefetchSink;
 
-    EntryArena(ChunkPool pool) {
+    EntryArena(ChunkPool pool, int partitionCount) {
         this.pool = pool;
+        lastPartition = partitionCount - 1;
         offsetBits = Integer.numberOfTrailingZeros(pool.getChunkBytes());
     }
 
-    static int getPartition(int firstKeyByte) {
-        return Math.min(firstKeyByte & 0xff, PARTITION_COUNT - 1);
+    int getPartition(int firstKeyByte) {
+        return Math.min(firstKeyByte & 0xff, lastPartition);
     }
 
     /** Copies a key and the cell that follows it in {@code source}, and returns their address. */
@@ -191,14 +193,14 @@ final class EntryArena {
     /** For the appending thread, which must consume the result. */
     long prefetchAppendPositions(int[] partitionBytes) {
         long sum = 0;
-        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-            if (partitionBytes[partition] > 0 && tails[2 * partition] != ABSENT) {
+        int byteCount = 0;
+        for (int partition = PARTITION_COUNT - 1; partition >= 0; partition--) {
+            byteCount = partitionBytes[partition] + (partition >= lastPartition ? byteCount : 0);
+            if (byteCount > 0 && tails[2 * partition] != ABSENT) {
                 byte[] chunk = getChunk(tails[2 * partition]);
                 int offset = tails[2 * partition + 1];
                 sum += Keys.prefetchRange(
-                        chunk,
-                        offset,
-                        Math.min(chunk.length, offset + partitionBytes[partition] + 2 * CACHE_LINE_BYTES));
+                        chunk, offset, Math.min(chunk.length, offset + byteCount + 2 * CACHE_LINE_BYTES));
             }
         }
         return sum;

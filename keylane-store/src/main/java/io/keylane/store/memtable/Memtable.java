@@ -25,10 +25,13 @@ public final class Memtable {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    /** The hash index is sized for {@code expectedEntryCount}, because growing makes its chains longer. */
-    public Memtable(ChunkPool pool, int expectedEntryCount) {
+    /**
+     * @param expectedEntryCount sizes the hash index, because growing makes its chains longer
+     * @param isPartitioned false makes appends cheaper, and has a scan or flush sort all keys together
+     */
+    public Memtable(ChunkPool pool, int expectedEntryCount, boolean isPartitioned) {
         this.pool = pool;
-        arena = new EntryArena(pool);
+        arena = new EntryArena(pool, isPartitioned ? EntryArena.PARTITION_COUNT : 1);
         buckets = pool.takeTable(HashIndex.planBucketCount(expectedEntryCount));
         Arrays.setAll(partitions, index -> new LazySortedIndex(arena, index));
     }
@@ -106,7 +109,7 @@ public final class Memtable {
         int lastPartition = EntryArena.PARTITION_COUNT - 1;
         if (toKey.length > 0) {
             boolean isPartitionStart = toKey.length == 1 && toKey[0] != 0;
-            lastPartition = EntryArena.getPartition(isPartitionStart ? toKey[0] - 1 : toKey[0]);
+            lastPartition = arena.getPartition(isPartitionStart ? toKey[0] - 1 : toKey[0]);
         }
         return new Cursor(fromKey, lastPartition);
     }
@@ -139,7 +142,7 @@ public final class Memtable {
 
         Cursor(byte[] fromKey, int lastPartition) {
             this.lastPartition = lastPartition;
-            partition = fromKey.length == 0 ? 0 : EntryArena.getPartition(fromKey[0]);
+            partition = fromKey.length == 0 ? 0 : arena.getPartition(fromKey[0]);
             addresses = partitions[partition].getSortedAddresses();
             nextIndex = LazySortedIndex.findFirstNotBelow(
                     addresses,

@@ -43,7 +43,8 @@ public final class ParsedSegment {
             endOffsets[count] = Entries.findEntryEnd(entries, offset);
             int keyOffset = Entries.getKeyOffset(entries, offset);
             hashes[count] = hasher.hashKey(entries, keyOffset, Entries.getKeyLength(entries, offset));
-            partitionBytes[EntryArena.getPartition(entries[keyOffset])] += endOffsets[count] - offset + Long.BYTES;
+            partitionBytes[Math.min(entries[keyOffset] & 0xff, EntryArena.PARTITION_COUNT - 1)] +=
+                    endOffsets[count] - offset + Long.BYTES;
         }
         entryCount = count;
     }

@@ -15,15 +15,23 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass(name = "isPartitioned={0}")
+@ValueSource(booleans = {false, true})
 final class MemtableTest {
     private static final long EXPIRY = 1;
 
     private final KeyHasher hasher = new KeyHasher(1);
-    private final Memtable memtable = new Memtable(new ChunkPool(1024), 0);
+    private final Memtable memtable;
     private final ParsedSegment segment = new ParsedSegment(hasher);
+
+    MemtableTest(boolean isPartitioned) {
+        memtable = new Memtable(new ChunkPool(1024), 0, isPartitioned);
+    }
 
     @Test
     void findsNewestCellsWhileHashIndexGrows() {
@@ -60,7 +68,7 @@ final class MemtableTest {
         Map<byte[], byte[]> expectedCells = new TreeMap<>(Arrays::compareUnsigned);
         for (int number = 0; number < entryCount; number++) {
             byte[] key = new byte[random.nextInt(20)];
-            for (int index = 1; index < key.length; index++) {
+            for (int index = 0; index < key.length; index++) {
                 key[index] = (byte) (37 * random.nextInt(byteValueCount));
             }
             appendEntry(key, number);
