@@ -62,5 +62,18 @@ merges run all the time. That run took 27.9 before and 23.2 after, of which comp
   slow page fault would block safepoints.
 - **Fewer copies of segments.** Copying is about a tenth of the main loop. More of it is system calls and wake-ups, which
   depend on the number of requests and ticks.
-- **One filter for all runs of a shard, and flushing or merging once for three replicas.** These are the largest remaining
-  gains, and both need new formats.
+- **One filter for all runs of a shard.** It needs a new format.
+
+## The young generation
+
+On these virtual machines, the first access to a page can cost 20 us, and G1 kept promoting into regions that it had never
+used. One cluster at 170,000 events/s, with different options on each node:
+
+| Options | Collector threads, us per event | Last 12 pauses, ms |
+|---|---|---|
+| Pause target of 30 ms alone | 1.20 | 36 to 167 |
+| Also `-Xmn512m`, tenuring threshold 1, `AlwaysPreTouch` | 0.16 | 1 to 54 |
+| Also `-Xmn256m`, tenuring threshold 1, two threads (kept, with up to four threads) | 0.18 | 10 to 51, mostly under 21 |
+
+Padding each group commit to whole blocks replaced three writes with one; it was not measured alone.
+[Copying runs](run-copies.md) describes the later work on flushes and merges.

@@ -33,6 +33,21 @@ cores) was shared with builds, and the four columns ran concurrently, so differe
 Bytes cost 0.8 to 2.5 ns each, or 0.4 to 1.3 us per event. A round trip between idle threads costs as much as 40 KB or
 more, so the number of read requests and responses per second matters more than their size.
 
+## Polling under load
+
+A worker's main loop took 2.2 us per event at 2,700 wake-ups a second, 62% of it in system calls. Under load it now sleeps
+for `node.poll-interval` between polls, so neither packets nor tasks wake it. One cluster at 170,000 events/s on 8 busy
+cores, with a different interval on each node; us per event, scaled to all nodes of the role:
+
+| Interval | 0 | 1 ms | 2 ms |
+|---|---|---|---|
+| Storage main loop (wake-ups a second) | 4.20 (851) | 4.12 (732) | 3.88 (496) |
+| Worker main loop | 2.34 (1,257) | | 2.01 (502) |
+
+I had expected over 1 us. Threads that wait for a core already batch their work, and most of the cost is per message: each
+pass starts with cold caches. I also assumed that a socket buffer holds a whole stage request. It does not, and the sleeps
+added 18 ms to each one until the loop stayed awake during a large message (commit `8eee766`).
+
 ## What did not help
 
 The guess was that large frames pay for fresh direct memory. Plain, at a higher machine load, in us per 1 MiB message:

@@ -1,0 +1,69 @@
+# Flushing and merging once for three replicas
+
+## Problem
+
+Without its readers, the storage tier took about 6.5 us per event, and the goal was 3.5. Flushes were the largest part, and
+all three replicas did the same ones. **The goal is missed**: it takes 5.1 us, of which 1.7 is the main loop, which also
+admits and answers reads.
+
+## Tuning the flush was not enough
+
+A replay of captured segments (42 bytes per entry, 256 shards, side by side on a shared host), in ns per entry:
+
+| Memtable | Apply | Flush |
+|---|---|---|
+| One arena, no index (a replica without reads) | 89 | 269 |
+| An arena per first key byte, chained index, prefetched append positions (kept) | 138 | 219 |
+
+Without the prefetch, the new apply took 208 against the old 117 in a slower period. The wrong guess was that stores to cold
+lines overlap as loads do. What remains of a flush is flat: sorting 31%, encoding 25%, probing filters for tombstones 10%,
+the kernel 11%. But its output is only 23 bytes per entry, so copying that had to be cheaper than computing it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Each replica flushes and merges; rarely read ones skip the index and defer merges | The earlier design (`74a5b55`). The second replica gets enough hedged reads to build its index anyway. |
+| **One replica flushes and merges, the others copy** | Kept (`62897f8`); `storage.copy-runs=false` is the first option without the skipped index. |
+| A third replica with only raw segments | Not built. A hedged read would parse about 10,000 entries, and hedges surge exactly when a node fails. |
+| Direct I/O for the runs of rarely read replicas | Not built. After a failure, a third of all reads would reach the device at once. |
+| Sorting segments on the worker | Not built. A memtable has about 200 segments, and merging those takes as long as the radix sort. |
+
+The headline at 300,000 events/s on an idle 32-core virtual machine, commit `62897f8`, one run each. CPU time of the three
+storage nodes in us per event:
+
+| `storage.cache` | 680 MiB | 680 MiB | 340 MiB | 340 MiB |
+|---|---|---|---|---|
+| Copies | no | yes | no | yes |
+| Flush | 2.56 | 0.83 | 2.72 | 2.01 |
+| Merge and commit | 0.25 | 0.13 | 2.91 | 1.68 |
+| Copying | | 0.52 | | 0.65 |
+| Main loop | 1.57 | 1.70 | 1.51 | 1.88 |
+| Apply | 1.05 | 0.99 | 1.04 | 1.12 |
+| Log | 0.42 | 0.40 | 0.39 | 0.42 |
+| Readers | 3.38 | 3.20 | 4.71 | 4.81 |
+| All threads | 9.86 | 8.34 | 14.49 | 13.81 |
+| p99, ms | 248 | 239 | 248 | 249 |
+
+With 680 MiB, the run ends before most shards merge. With 340 MiB, they merge all the time.
+
+## Design
+
+- **Runs are interchangeable by span.** Committed changes are the same on all replicas, so a run for the checkpoints
+  `(a, b]` can replace any runs and memtable with those two boundaries. Flushes and merges need no separate protocols.
+- **Any replica announces the epoch.** If only the producer chose, a replica with less memory could never wait for it.
+- **The consumer pulls.** The producer keeps no state, and a slow consumer costs it nothing.
+- **Every failure falls back to local work**, and the next agreed epoch aligns the boundaries again.
+- **The receiver verifies all checksums.** Otherwise one damaged disk would damage all three replicas.
+
+The price is network traffic, one hash seed for the whole cluster, and that a bug in one merge reaches all replicas.
+
+## What failed
+
+- **A fixed reserve for waiting memtables.** With 340 MiB, filters and indexes leave about 70 MB for memtables. An eighth of
+  that held less than the 0.4 s of writes between announcement and copy, so most memtables were flushed locally: the last
+  column above. The reserve now follows the shortages, and the epoch is closer.
+- **Giving up when a copy was interrupted.** A merge may consume a run between two of its pages. The consumer then flushed
+  locally, and lost the merged run too. It now asks again.
+- **Copying is not as cheap as its bytes.** I estimated 2 ns per byte, and it takes about 4 with the main loop's share. A
+  byte is copied nine times, and a fifth of the copying thread is the write to the page cache, which a flush also pays.
