@@ -34,9 +34,9 @@ final class ShardMoveTest {
         workers.get(0).acceptsPlacements = false;
         finishRepairs();
         cluster.runForMillis(5000);
-        assertThat(getMoves()).isNotEmpty().allMatch(ShardMove::isJoint);
+        assertThat(getMovesOffLostNode()).isNotEmpty().allMatch(ShardMove::isJoint);
         assertThat(cluster.getStatus().underReplicatedShardCount())
-                .isEqualTo(getMoves().size());
+                .isEqualTo(getMovesOffLostNode().size());
 
         workers.get(0).acceptsPlacements = true;
         cluster.runForMillis(2000);
@@ -73,7 +73,7 @@ final class ShardMoveTest {
         workers.get(0).acceptsPlacements = false;
         finishRepairs();
         cluster.runForMillis(2000);
-        assertThat(getMoves()).isNotEmpty().allMatch(ShardMove::isJoint);
+        assertThat(getMovesOffLostNode()).isNotEmpty().allMatch(ShardMove::isJoint);
 
         cluster.simulation.findRunningNode("storage-0").setPaused(false);
         cluster.runForMillis(2000);
@@ -145,6 +145,11 @@ final class ShardMoveTest {
 
     private List<ShardMove> getMoves() {
         return cluster.getJob().placement().moves();
+    }
+
+    /** Further moves may even out the shard counts. */
+    private List<ShardMove> getMovesOffLostNode() {
+        return getMoves().stream().filter(move -> move.fromNode() == 0).toList();
     }
 
     private void assertMovedOff(int... nodes) {

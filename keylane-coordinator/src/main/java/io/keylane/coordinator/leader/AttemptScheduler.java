@@ -73,8 +73,9 @@ final class AttemptScheduler {
         if (registrations.isEmpty()) {
             return null;
         }
+        WorkerRegistration first = registrations.get(0);
         Placement placement = storage.planFirstPlacement(
-                workers.getKeyGroupCount(registrations.get(0), null), hasGracePeriodElapsed());
+                workers.getKeyGroupCount(first, null), first.startPositions(), hasGracePeriodElapsed());
         if (placement == null) {
             return null;
         }

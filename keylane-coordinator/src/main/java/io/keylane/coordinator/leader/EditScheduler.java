@@ -155,7 +155,9 @@ final class EditScheduler {
         int keyGroupCount =
                 plan.keyGroupCount() > 0 ? plan.keyGroupCount() : context.chooseKeyGroupCount(plan.positions());
         Placement placement = storage.planFirstPlacement(
-                keyGroupCount, context.clock.hasElapsed(current.arrivalNanos, context.timeouts.startupGrace()));
+                keyGroupCount,
+                plan.positions(),
+                context.clock.hasElapsed(current.arrivalNanos, context.timeouts.startupGrace()));
         return placement == null ? null : new CreateJob(plan.instanceId(), placement);
     }
 

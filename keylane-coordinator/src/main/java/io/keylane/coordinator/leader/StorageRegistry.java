@@ -2,10 +2,12 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.planning.PlacementPlanner;
 import io.keylane.coordinator.planning.StorageNodeView;
+import io.keylane.coordinator.planning.TaskAssigner;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
@@ -96,12 +98,14 @@ final class StorageRegistry {
 
     /** Returns the placement of a new job, or null while it must wait for more nodes. */
     @Nullable
-    Placement planFirstPlacement(int keyGroupCount, boolean hasGracePeriodElapsed) {
+    Placement planFirstPlacement(int keyGroupCount, List<SourcePosition> positions, boolean hasGracePeriodElapsed) {
         List<StorageNodeView> views =
                 getViews(null).stream().filter(StorageNodeView::acceptsShards).toList();
         boolean isReady = views.size() >= Placement.REPLICA_COUNT
                 && (hasGracePeriodElapsed || views.size() >= context.settings.expectedStorageNodeCount());
-        return isReady ? PlacementPlanner.createPlacement(keyGroupCount, views) : null;
+        return isReady
+                ? PlacementPlanner.createPlacement(TaskAssigner.sortKeyGroups(keyGroupCount, positions), views)
+                : null;
     }
 
     /** Returns the nodes of {@code job}'s placement in its order, then all other nodes. */

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -41,12 +43,18 @@ public final class PlacementPlanner {
         placement.moves().forEach(move -> distribution.moveReplica(move.fromNode(), move.toNode()));
     }
 
-    /** Requires at least three nodes, all of which accept shards. */
-    public static Placement createPlacement(int shardCount, List<StorageNodeView> nodes) {
+    /**
+     * Requires at least three nodes, all of which accept shards.
+     *
+     * @param shardsInTaskOrder all shards. Neighbors get the same nodes, so that a task and a worker exchange few large
+     *     messages with few nodes, whatever the size of the cluster (journal/scale.md).
+     */
+    public static Placement createPlacement(int[] shardsInTaskOrder, List<StorageNodeView> nodes) {
+        int shardCount = shardsInTaskOrder.length;
         ReplicaDistribution distribution = new ReplicaDistribution(nodes, new int[0]);
         int[] firstReplicaCounts = new int[nodes.size()];
-        int[] replicas = new int[shardCount * Placement.REPLICA_COUNT];
-        for (int shard = 0; shard < shardCount; shard++) {
+        List<int[]> replicaSets = new ArrayList<>();
+        while (replicaSets.size() < shardCount) {
             List<Integer> shardNodes = new ArrayList<>();
             while (shardNodes.size() < Placement.REPLICA_COUNT) {
                 int node = distribution.selectNode(
@@ -60,9 +68,15 @@ public final class PlacementPlanner {
             if (firstReplicaCounts[shardNodes.get(0)]++ % 2 == 1) {
                 Collections.swap(shardNodes, 1, 2);
             }
-            for (int index = 0; index < Placement.REPLICA_COUNT; index++) {
-                replicas[shard * Placement.REPLICA_COUNT + index] = shardNodes.get(index);
-            }
+            replicaSets.add(shardNodes.stream().mapToInt(Integer::intValue).toArray());
+        }
+        replicaSets.sort(Comparator.<int[], int[]>comparing(
+                        set -> Arrays.stream(set).sorted().toArray(), Arrays::compare)
+                .thenComparingInt(set -> set[0]));
+        int[] replicas = new int[shardCount * Placement.REPLICA_COUNT];
+        for (int rank = 0; rank < shardCount; rank++) {
+            int offset = shardsInTaskOrder[rank] * Placement.REPLICA_COUNT;
+            System.arraycopy(replicaSets.get(rank), 0, replicas, offset, Placement.REPLICA_COUNT);
         }
         return new Placement(1, nodes.stream().map(StorageNodeView::endpoint).toList(), replicas, List.of());
     }
@@ -127,26 +141,30 @@ public final class PlacementPlanner {
         int[] firstReplicaCounts = new int[nodes.size()];
         IntStream.range(0, placement.getShardCount())
                 .forEach(shard -> firstReplicaCounts[replicas[shard * Placement.REPLICA_COUNT]]++);
-        for (int index = 0; index < replicas.length; index++) {
-            int firstIndex = index - index % Placement.REPLICA_COUNT;
-            int node = replicas[index];
-            int firstNode = replicas[firstIndex];
-            if (nodes.get(node).acceptsShards() && firstReplicaCounts[firstNode] - firstReplicaCounts[node] > 1) {
-                firstReplicaCounts[firstNode]--;
-                firstReplicaCounts[node]++;
-                replicas[firstIndex] = node;
-                replicas[index] = firstNode;
+        for (int shard : interleaveShards()) {
+            int firstIndex = shard * Placement.REPLICA_COUNT;
+            for (int index = firstIndex + 1; index < firstIndex + Placement.REPLICA_COUNT; index++) {
+                int node = replicas[index];
+                int firstNode = replicas[firstIndex];
+                if (nodes.get(node).acceptsShards() && firstReplicaCounts[firstNode] - firstReplicaCounts[node] > 1) {
+                    firstReplicaCounts[firstNode]--;
+                    firstReplicaCounts[node]++;
+                    replicas[firstIndex] = node;
+                    replicas[index] = firstNode;
+                }
             }
         }
     }
 
     private void replaceLostReplicas() {
-        for (int index = 0; index < replicas.length; index++) {
-            int shard = index / Placement.REPLICA_COUNT;
-            if (nodes.get(replicas[index]).needsReplacement() && !moves.containsKey(shard)) {
-                int learner = distribution.selectNode(getShardNodes(shard), replicas[index]);
-                if (learner >= 0) {
-                    addMove(new ShardMove(shard, replicas[index], learner, false));
+        for (int shard : interleaveShards()) {
+            int[] shardNodes = getShardNodes(shard);
+            for (int node : shardNodes) {
+                if (nodes.get(node).needsReplacement() && !moves.containsKey(shard)) {
+                    int learner = distribution.selectNode(shardNodes, node);
+                    if (learner >= 0) {
+                        addMove(new ShardMove(shard, node, learner, false));
+                    }
                 }
             }
         }
@@ -155,13 +173,27 @@ public final class PlacementPlanner {
     private void moveWorkingReplicas(int maxMovesPerNode) {
         int[] moveCounts = new int[nodes.size()];
         moves.values().forEach(move -> moveCounts[move.toNode()]++);
-        for (int shard = 0; shard < placement.getShardCount(); shard++) {
+        for (int shard : interleaveShards()) {
             ShardMove move = moves.containsKey(shard) ? null : findMove(shard);
             if (move != null && moveCounts[move.toNode()] < maxMovesPerNode) {
                 moveCounts[move.toNode()]++;
                 addMove(move);
             }
         }
+    }
+
+    /** Returns the shards of all replica sets in turn. In their own order, one node would give away too many. */
+    private List<Integer> interleaveShards() {
+        Map<List<Integer>, Integer> counts = new HashMap<>();
+        int[] turns = new int[placement.getShardCount()];
+        Arrays.setAll(
+                turns,
+                shard -> counts.merge(
+                        Arrays.stream(getShardNodes(shard)).sorted().boxed().toList(), 1, Integer::sum));
+        return IntStream.range(0, turns.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(shard -> turns[shard]))
+                .toList();
     }
 
     /** Returns the move from a decommissioned node, or else the improvement that relieves the fullest node; or null. */

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Assigns key groups and source partitions to tasks.
@@ -30,15 +31,21 @@ public final class TaskAssigner {
 
     /** Returns the task of each key group. Requires {@code taskCount <= keyGroupCount}. */
     static int[] assignKeyGroups(int keyGroupCount, List<SourcePosition> positions, int taskCount) {
-        int partitionCount = countFirstSourcePartitions(positions);
+        int[] keyGroups = sortKeyGroups(keyGroupCount, positions);
         int[] owners = new int[keyGroupCount];
-        long rank = 0;
-        for (int partition = 0; partition < partitionCount; partition++) {
-            for (int keyGroup = partition; keyGroup < keyGroupCount; keyGroup += partitionCount) {
-                owners[keyGroup] = (int) ((2 * rank++ + 1) * taskCount / (2L * keyGroupCount));
-            }
+        for (int rank = 0; rank < keyGroupCount; rank++) {
+            owners[keyGroups[rank]] = (int) ((2L * rank + 1) * taskCount / (2L * keyGroupCount));
         }
         return owners;
+    }
+
+    /** Returns the key groups in the order of their tasks, which is the same for every task count. */
+    public static int[] sortKeyGroups(int keyGroupCount, List<SourcePosition> positions) {
+        int partitionCount = countFirstSourcePartitions(positions);
+        return IntStream.range(0, Math.min(partitionCount, keyGroupCount))
+                .flatMap(partition -> IntStream.iterate(
+                        partition, keyGroup -> keyGroup < keyGroupCount, keyGroup -> keyGroup + partitionCount))
+                .toArray();
     }
 
     /** Requires {@code positions} to be in partition order within each source. */

@@ -50,6 +50,31 @@ final class PlacementPlannerTest {
         assertDistinctZones(Math.min(zones, Placement.REPLICA_COUNT));
     }
 
+    @ParameterizedTest
+    @CsvSource({"48,100,50", "48,500,50", "48,100,25", "6,12,6"})
+    void placesShardsOfOneWorkerOnFewNodes(int storageNodeCount, int partitionCount, int workerCount) {
+        nodeCount = storageNodeCount;
+        zoneCount = 3;
+        var positions = PlanningTest.createPositions(partitionCount);
+        placement = PlacementPlanner.createPlacement(TaskAssigner.sortKeyGroups(1500, positions), createViews(0));
+
+        int[] owners = TaskAssigner.assignKeyGroups(1500, positions, workerCount);
+        for (int worker = 0; worker < workerCount; worker++) {
+            int owner = worker;
+            int[] shards = IntStream.range(0, 1500)
+                    .filter(shard -> owners[shard] == owner)
+                    .toArray();
+            assertThat(Arrays.stream(shards)
+                            .map(shard -> placement.getReplica(shard, 0))
+                            .distinct())
+                    .hasSizeLessThanOrEqualTo(storageNodeCount / workerCount + 2);
+            assertThat(Arrays.stream(shards)
+                            .flatMap(shard -> IntStream.range(0, 3).map(index -> placement.getReplica(shard, index)))
+                            .distinct())
+                    .hasSizeLessThanOrEqualTo(6);
+        }
+    }
+
     @Test
     void movesShardsOfDecommissionedNodeWithinItsZone() {
         createPlacement(9, 3);
@@ -91,7 +116,8 @@ final class PlacementPlannerTest {
     private void createPlacement(int initialNodeCount, int zones) {
         nodeCount = initialNodeCount;
         zoneCount = zones;
-        placement = PlacementPlanner.createPlacement(SHARD_COUNT, createViews(0));
+        placement =
+                PlacementPlanner.createPlacement(IntStream.range(0, SHARD_COUNT).toArray(), createViews(0));
         assertThat(advancePlacement()).isNull();
     }
 

@@ -58,7 +58,8 @@ final class PlanningTest {
                         0,
                         Set.of()))
                 .toList();
-        Placement placement = PlacementPlanner.createPlacement(1024, nodes);
+        Placement placement =
+                PlacementPlanner.createPlacement(TaskAssigner.sortKeyGroups(1024, createPositions(8)), nodes);
         assertBalanced(Arrays.stream(placement.replicas()), nodeCount, 1);
         assertBalanced(IntStream.range(0, 1024).map(shard -> placement.getReplica(shard, 0)), nodeCount, 2);
         for (int offset = 0; offset < placement.replicas().length; offset += Placement.REPLICA_COUNT) {
