@@ -33,6 +33,8 @@ public final class Exchange {
 
     private final EventLoop loop;
     private final ExchangeSettings settings;
+    private final long earlyFlushDelayNanos;
+    private final InputWindows windows;
     private final List<ControlMessage.AssignedWorker> workers;
     private final int workerIndex;
     private final List<? extends ExchangeReceiver> localTasks;
@@ -49,6 +51,7 @@ public final class Exchange {
     private long releasedWatermark = Long.MIN_VALUE;
 
     private boolean isFlushScheduled;
+    private boolean isEarlyFlushScheduled;
     private boolean isWatermarkScheduled;
     private boolean isClosed;
 
@@ -64,6 +67,9 @@ public final class Exchange {
         this.loop = environment.getMainLoop();
         this.workers = assignment.workers();
         this.settings = baseSettings.scaleToWorkerCount(workers.size());
+        this.earlyFlushDelayNanos = baseSettings.flushDelayNanos();
+        this.windows = new InputWindows(
+                localTasks.size(), getInitialWindowBytes(), settings.windowBytes(), baseSettings.windowBytes());
         this.workerIndex = workerIndex;
         this.localTasks = localTasks;
         int taskCount =
@@ -88,18 +94,19 @@ public final class Exchange {
 
     /** Accepts the credit of a local task, as in {@link TaskListener#returnInputCredit}. */
     public void returnInputCredit(int localIndex, int senderIndex, long byteCount) {
-        if (buffers.get(senderIndex).addFinishedBytes(localIndex, byteCount)) {
+        PeerBuffer buffer = buffers.get(senderIndex);
+        windows.addFinishedBytes(localIndex, byteCount);
+        if (buffer.addFinishedBytes(localIndex, byteCount)) {
             scheduleFlush();
         }
+        updateWindow(buffer, localIndex);
+        scheduleEarlyFlush(buffer);
     }
 
     /** Accepts the window of a local task, as in {@link TaskListener#setInputWindow}. */
     public void setInputWindow(int localIndex, long byteCount) {
-        for (PeerBuffer buffer : buffers) {
-            if (buffer.setWindow(localIndex, Math.min(byteCount, settings.windowBytes()))) {
-                scheduleFlush();
-            }
-        }
+        windows.setAnnouncedBytes(localIndex, byteCount);
+        buffers.forEach(buffer -> updateWindow(buffer, localIndex));
     }
 
     /** Receives a message of this attempt. */
@@ -166,12 +173,33 @@ public final class Exchange {
         receiveAligner.addInput(senderIndex, element.epoch(), List.of(), element.watermark(), element.closesEpoch());
     }
 
+    private void updateWindow(PeerBuffer buffer, int localIndex) {
+        if (buffer.setWindow(localIndex, windows.computeWindowBytes(localIndex, buffer.getFinishedBytes(localIndex)))) {
+            scheduleFlush();
+        }
+    }
+
     private void scheduleFlush() {
         if (!isFlushScheduled) {
             isFlushScheduled = true;
             loop.schedule(settings.flushDelayNanos(), () -> {
                 isFlushScheduled = false;
                 flushBuffers(false);
+            });
+        }
+    }
+
+    /** With many workers, a busy stream such as a hot key's would otherwise move one window per two long delays. */
+    private void scheduleEarlyFlush(PeerBuffer buffer) {
+        if (!isEarlyFlushScheduled && earlyFlushDelayNanos < settings.flushDelayNanos() && buffer.isBusy()) {
+            isEarlyFlushScheduled = true;
+            loop.schedule(earlyFlushDelayNanos, () -> {
+                isEarlyFlushScheduled = false;
+                for (PeerBuffer candidate : buffers) {
+                    if (!isClosed && candidate.isBusy()) {
+                        candidate.flushElement(sendAligner.getOpenEpoch(), releasedWatermark, false);
+                    }
+                }
             });
         }
     }
@@ -191,6 +219,7 @@ public final class Exchange {
                 if (buffer.addChunk(chunk) >= settings.maxFrameBytes()) {
                     buffer.flushElement(sendAligner.getOpenEpoch(), releasedWatermark, false);
                 }
+                scheduleEarlyFlush(buffer);
             }
             credits.adjustCredits();
             scheduleFlush();

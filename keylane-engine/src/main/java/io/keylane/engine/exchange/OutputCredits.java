@@ -2,11 +2,12 @@ package io.keylane.engine.exchange;
 
 import io.keylane.engine.task.ExchangeReceiver;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
  * The sending side of flow control. It counts this worker's unfinished bytes at each task of the attempt, against the
- * window that the task has announced. Any record may go to any task, so the local tasks share the smallest free window.
+ * window that the task has announced. Any record may go to any task, so the local senders share the smallest free window.
  */
 final class OutputCredits {
     /** Credit is passed on in steps of this fraction of its budget, so less than the whole budget is ever delayed. */
@@ -20,6 +21,9 @@ final class OutputCredits {
 
     /** The credit of each local task, including the chunks that it has emitted and that have not arrived here. */
     private final long[] creditBytes;
+
+    /** The local tasks that have sent a chunk. With fewer partitions than tasks, most never do. */
+    private final BitSet senders = new BitSet();
 
     /** Each of {@code localTasks} starts with {@code maxCreditBytes}. */
     OutputCredits(
@@ -39,6 +43,7 @@ final class OutputCredits {
     }
 
     void recordSentBytes(int localIndex, int receivingTask, int byteCount) {
+        senders.set(localIndex);
         creditBytes[localIndex] -= byteCount;
         sentBytes[receivingTask] += byteCount;
     }
@@ -51,8 +56,10 @@ final class OutputCredits {
     /** Grants or withdraws credit. A window without unfinished bytes always leaves credit for one record. */
     void adjustCredits() {
         long freeBytes = computeFreeBytes();
-        long targetBytes = freeBytes < 0 ? 0 : Math.max(1, Math.min(maxCreditBytes, freeBytes / creditBytes.length));
+        int senderCount = senders.cardinality();
         for (int localIndex = 0; localIndex < creditBytes.length; localIndex++) {
+            long shareBytes = freeBytes / (senders.get(localIndex) ? senderCount : creditBytes.length);
+            long targetBytes = freeBytes < 0 ? 0 : Math.max(1, Math.min(maxCreditBytes, shareBytes));
             long changeBytes = targetBytes - creditBytes[localIndex];
             if (changeBytes > targetBytes / BATCH_DIVISOR || changeBytes < -targetBytes) {
                 creditBytes[localIndex] = targetBytes;

@@ -9,12 +9,16 @@ import java.util.function.Consumer;
 
 /** Collects the chunks and input credits for one worker, which may be the local one, into the next stream element. */
 final class PeerBuffer {
+    /** The chunk and credit bytes that are worth a message of their own. */
+    private static final long BUSY_BYTES = 32 << 10;
+
     private final Consumer<StreamElement> stream;
     private final long[] finishedBytes;
     private final long[] windowBytes;
     private long[] reportedFinishedBytes;
     private List<RecordChunk> chunks = new ArrayList<>();
     private long chunkBytes;
+    private long creditBytes;
     private long sentWatermark = Long.MIN_VALUE;
     private boolean hasUrgentCredit;
 
@@ -36,6 +40,7 @@ final class PeerBuffer {
     /** Returns whether the peer must be told soon, because a good part of a window is unreported credit. */
     boolean addFinishedBytes(int localIndex, long byteCount) {
         finishedBytes[localIndex] += byteCount;
+        creditBytes += byteCount;
         long unreportedBytes = finishedBytes[localIndex] - reportedFinishedBytes[localIndex];
         hasUrgentCredit |= unreportedBytes > windowBytes[localIndex] / OutputCredits.BATCH_DIVISOR;
         return hasUrgentCredit;
@@ -48,9 +53,17 @@ final class PeerBuffer {
         return hasUrgentCredit;
     }
 
+    long getFinishedBytes(int localIndex) {
+        return finishedBytes[localIndex];
+    }
+
+    boolean isBusy() {
+        return chunkBytes + creditBytes >= BUSY_BYTES;
+    }
+
     /** Sends an element unless it would tell the peer nothing that it needs. */
     void flushElement(long epoch, long watermark, boolean closesEpoch) {
-        if (chunks.isEmpty() && watermark == sentWatermark && !closesEpoch && !hasUrgentCredit) {
+        if (chunks.isEmpty() && watermark == sentWatermark && !closesEpoch && !hasUrgentCredit && !isBusy()) {
             return;
         }
         reportedFinishedBytes = finishedBytes.clone();
@@ -58,6 +71,7 @@ final class PeerBuffer {
                 new StreamElement(epoch, chunks, watermark, closesEpoch, reportedFinishedBytes, windowBytes.clone());
         chunks = new ArrayList<>();
         chunkBytes = 0;
+        creditBytes = 0;
         sentWatermark = watermark;
         hasUrgentCredit = false;
         stream.accept(element);

@@ -303,7 +303,10 @@ public final class Task implements TaskInput, ExchangeReceiver {
         timers.advanceCursor(timerAdmission);
         processingTimers.admitDueTimers();
         int admissionCount = inputs.admitInput(MAX_ADMISSIONS_PER_ROUND);
+        long pollStartNanos = loop.getNanos();
         admissionCount += inputs.isEmpty() ? pollSources() : 0;
+        // A barrier does not wait for the reading of sources, whose records may also finish on other tasks.
+        startNanos += loop.getNanos() - pollStartNanos;
         idlePartitions.setBackpressured(mayHaveSourceRecords && sources.getRecordCount() == oldSourceCount);
         emitOutput(false);
         executor.startReads();

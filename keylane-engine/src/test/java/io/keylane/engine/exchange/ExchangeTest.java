@@ -127,6 +127,44 @@ class ExchangeTest {
     }
 
     @Test
+    void givesTheWholeWindowToTheOnlyLocalSender() {
+        startWorkers(2, 4, 1 << 20);
+        tasks.forEach(task -> task.exchange.setInputWindow(task.localIndex, 1 << 18));
+        tasks.get(0).emitChunk(tasks.get(5), 1);
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(tasks.get(0).creditBytes).isEqualTo((1 << 18) - CHUNK_BYTES);
+        assertThat(tasks.subList(1, 4)).allMatch(task -> task.creditBytes <= 1 << 16);
+    }
+
+    @Test
+    void flushesOnlyBusyStreamsEarlyAmongManyWorkers() {
+        startWorkers(80, 1, 1 << 20, 1 << 20);
+        cluster.runFor(SETTLE_TIME);
+        for (int index = 0; index < (32 << 10) / CHUNK_BYTES; index++) {
+            tasks.get(0).emitChunk(tasks.get(1), 1);
+        }
+        tasks.get(0).emitChunk(tasks.get(2), 1);
+
+        cluster.runFor(Duration.ofMillis(20));
+
+        assertThat(tasks.get(1).unfinishedChunks).isNotEmpty();
+        assertThat(tasks.get(2).unfinishedChunks).isEmpty();
+    }
+
+    @Test
+    void keepsTheWholeWindowForTheMainSenderAmongManyWorkers() {
+        InputWindows windows = new InputWindows(1, 10, 100, 1000);
+        windows.setAnnouncedBytes(0, 5000);
+        windows.addFinishedBytes(0, 80);
+
+        assertThat(windows.computeWindowBytes(0, 41)).isEqualTo(1000);
+        assertThat(windows.computeWindowBytes(0, 40)).isEqualTo(100);
+        windows.setAnnouncedBytes(0, 50);
+        assertThat(windows.computeWindowBytes(0, 41)).isEqualTo(50);
+    }
+
+    @Test
     void resumesAfterPartitionWithBoundedRetransmissions() {
         startWorkers(2, 1, 1 << 20);
         cluster.getNetwork().isolateNode("worker-1");
@@ -159,10 +197,14 @@ class ExchangeTest {
     }
 
     private void startWorkers(int workerCount, int tasksPerWorker, long budgetBytes) {
+        startWorkers(workerCount, tasksPerWorker, budgetBytes, 4096);
+    }
+
+    private void startWorkers(int workerCount, int tasksPerWorker, long budgetBytes, int maxFrameBytes) {
         ExchangeSettings defaults = ExchangeSettings.DEFAULT;
         var settings = new ExchangeSettings(
                 budgetBytes,
-                4096,
+                maxFrameBytes,
                 defaults.flushDelayNanos(),
                 defaults.watermarkIntervalNanos(),
                 defaults.retransmitTimeoutNanos(),
