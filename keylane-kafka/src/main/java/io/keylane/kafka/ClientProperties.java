@@ -22,6 +22,8 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
     private static final Map<String, String> COMMON_DEFAULTS = Map.of(
             "receive.buffer.bytes", "-1",
             "send.buffer.bytes", "-1",
+            // With 10 s, one unreachable bootstrap server would use up the timeout of a whole request.
+            "socket.connection.setup.timeout.ms", "1000",
             "enable.metrics.push", "false");
 
     /** The broker answers a fetch when it has 1 MiB or after 20 ms, so the cost per fetch is paid 50 times per second. */
