@@ -6,6 +6,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -48,6 +49,9 @@ public final class BrokerCommand implements Callable<Integer> {
     @Nullable
     String rack;
 
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a broker property.")
+    Map<String, String> overrides = new HashMap<>();
+
     @Override
     public Integer call() throws Exception {
         Path logDirectory = dataDirectory.toAbsolutePath().resolve("log");
@@ -59,6 +63,7 @@ public final class BrokerCommand implements Callable<Integer> {
             cluster.configureMember(properties, advertisedAddress, host, rack);
             clusterId = cluster.computeClusterId();
         }
+        properties.putAll(overrides);
         if (!Files.exists(logDirectory.resolve("meta.properties"))) {
             formatStorage(properties, clusterId);
         } else if (brokerAddresses.isEmpty()) {

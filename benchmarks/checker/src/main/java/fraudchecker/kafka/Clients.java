@@ -10,6 +10,10 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Creates Kafka clients. Every consumer is read_committed. */
 public final class Clients {
+    /** Makes a client leave an unreachable broker of a replicated cluster within seconds. */
+    public static final Map<String, Object> FAST_FAILOVER =
+            Map.of("request.timeout.ms", 4000, "socket.connection.setup.timeout.ms", 1000);
+
     private Clients() {}
 
     public static Admin createAdmin(Topics topics) {
@@ -17,6 +21,10 @@ public final class Clients {
     }
 
     public static KafkaConsumer<byte[], byte[]> createConsumer(Topics topics) {
+        return createConsumer(topics, Map.of());
+    }
+
+    public static KafkaConsumer<byte[], byte[]> createConsumer(Topics topics, Map<String, Object> overrides) {
         Map<String, Object> config = createCommonConfig(topics);
         config.put("isolation.level", "read_committed");
         config.put("enable.auto.commit", false);
@@ -26,6 +34,7 @@ public final class Clients {
         config.put("max.poll.records", 5000);
         config.put("max.partition.fetch.bytes", 4 << 20);
         config.put("fetch.max.wait.ms", 100);
+        config.putAll(overrides);
         return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 

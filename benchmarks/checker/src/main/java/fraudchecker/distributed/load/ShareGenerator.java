@@ -2,12 +2,14 @@ package fraudchecker.distributed.load;
 
 import fraudchecker.distributed.log.Share;
 import fraudchecker.distributed.log.Stage;
+import fraudchecker.kafka.Clients;
 import fraudchecker.kafka.Topics;
 import fraudchecker.produce.InputWriter;
 import fraudchecker.produce.PhaseProducer;
 import fraudchecker.util.Utf8;
 import fraudchecker.workload.EventGenerator;
 import fraudchecker.workload.Workload;
+import java.util.HashMap;
 import java.util.Map;
 
 /** Sends the events of one share of the input partitions, on the schedule that all shares have in common. */
@@ -21,8 +23,9 @@ public record ShareGenerator(Topics topics, Workload workload, Share share, int 
         EventGenerator generator = new EventGenerator(workload);
         long recordCount = 0;
         long maxLagMicros = 0;
-        try (InputWriter writer =
-                new InputWriter(topics, Map.of("linger.ms", lingerMs, "delivery.timeout.ms", 600_000))) {
+        Map<String, Object> config = new HashMap<>(Clients.FAST_FAILOVER);
+        config.putAll(Map.of("linger.ms", lingerMs, "delivery.timeout.ms", 600_000, "max.block.ms", 600_000));
+        try (InputWriter writer = new InputWriter(topics, config)) {
             // Triggers JIT compilation, which would otherwise delay the first scheduled events.
             for (long index = stage.startIndex();
                     index < Math.min(stage.endIndex(), stage.startIndex() + WARM_UP_EVENT_COUNT);

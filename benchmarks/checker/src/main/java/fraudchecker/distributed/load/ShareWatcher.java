@@ -55,7 +55,7 @@ public record ShareWatcher(Topics topics, Workload workload, Share share, double
                     .forEach(partition ->
                             partitions.add(new TopicPartition(topics.prefix() + topic.getLabel(), partition)));
         }
-        try (var consumer = Clients.createConsumer(topics)) {
+        try (var consumer = Clients.createConsumer(topics, Clients.FAST_FAILOVER)) {
             consumer.assign(partitions);
             partitions.forEach(partition -> consumer.seek(partition, 0));
             while (!isFinished.getAsBoolean()) {
