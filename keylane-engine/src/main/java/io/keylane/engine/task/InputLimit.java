@@ -39,6 +39,10 @@ final class InputLimit {
 
     /** Records a round that took {@code durationNanos} and finished {@code count} records and timers. */
     void recordRound(long durationNanos, long count) {
+        // Otherwise a task without keys would reach the lowest limit, and its window would throttle all senders.
+        if (count == 0) {
+            return;
+        }
         busyNanos += durationNanos;
         finishedCount += count;
         if (busyNanos / AVERAGED_DRAIN_TIMES > drainTimeNanos) {

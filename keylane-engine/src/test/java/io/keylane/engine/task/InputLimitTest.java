@@ -7,6 +7,7 @@ import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
+import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -127,6 +128,16 @@ class InputLimitTest {
 
         runRounds(limit, nowNanos, 10);
         assertThat(limit.getRecordCount()).as("70 ms at 1 ms per record").isBetween(68L, 72L);
+    }
+
+    @Test
+    void doesNotThrottleSendersWhileNoRecordFinishes() {
+        InputLimit limit = new InputLimit(TaskScenario.DEFAULT_LIMITS, 0);
+
+        runRounds(limit, 0, 0);
+
+        assertThat(limit.getRecordCount())
+                .isEqualTo(TaskScenario.DEFAULT_LIMITS.pendingRecordBytes() / KeyedExecutor.INVOCATION_OVERHEAD_BYTES);
     }
 
     private static long runRounds(InputLimit limit, long startNanos, int recordsPerRound) {
