@@ -67,6 +67,31 @@ final class ReadTest {
     }
 
     @Test
+    void refusesShardThatAnsweredAtSameFloorBeforeItsDeletion() {
+        job.runEpochs(10);
+        String key = job.copyEntries(0).firstKey();
+        assertThat(probe.readKey("c", job.state.completed, 0, key).status()).isEqualTo(Status.OK);
+
+        job.state.placement = StorageCluster.createPlacement(2, 4, List.of(0, 1, 3), List.of());
+        cluster.nodes.get("c").handleMessage("coordinator", new PlacementUpdate(1, job.state.placement));
+        cluster.runFor(50);
+        assertThat(probe.readKey("c", job.state.completed, 0, key).status()).isEqualTo(Status.UNAVAILABLE);
+    }
+
+    @Test
+    void refusesHigherFloorBetweenAnswersAtLowerFloor() {
+        job.runEpochs(3);
+        CheckpointId applied = job.state.completed;
+        cluster.runFor(200);
+        cluster.simulation.getNetwork().partition(List.of("c"), List.of("a", "b"));
+        CheckpointId missing = new CheckpointId(applied.attempt(), applied.epoch() + 1);
+        for (int round = 0; round < 2; round++) {
+            assertThat(probe.readKey("c", applied, 0, "key-0").status()).isEqualTo(Status.OK);
+            assertThat(probe.readKey("c", missing, 0, "key-0").status()).isEqualTo(Status.UNAVAILABLE);
+        }
+    }
+
+    @Test
     void keepsJobsApart() {
         ModelJob otherJob = new ModelJob(cluster, 2, 3);
         for (int index = 0; index < 5; index++) {
