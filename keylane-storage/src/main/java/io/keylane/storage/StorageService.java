@@ -80,6 +80,7 @@ final class StorageService {
             jobs.remove(deletion.jobId());
             deletedJobs.put(deletion.jobId(), job);
             job.control.deleteJob();
+            sharing.ifPresent(runs -> runs.deleteJob(deletion.jobId()));
         } else if (message instanceof PurgeRequest request && jobs.containsKey(request.jobId())) {
             context.sendMessage(
                     senderName,

@@ -57,6 +57,13 @@ public final class RunSharing {
         });
     }
 
+    public void deleteJob(int jobId) {
+        context.runTask(loop, () -> replicasByShard.keySet().stream()
+                .filter(shard -> ShardReplica.getJobId(shard) == jobId)
+                .toList()
+                .forEach(shard -> assignRole(shard, List.of())));
+    }
+
     private static List<String> listReplicas(Placement placement, int shard) {
         return IntStream.range(0, Placement.REPLICA_COUNT)
                 .mapToObj(index -> placement

@@ -48,6 +48,8 @@ final class Purger {
                     flusher.accept(shard.isDeleted ? List.of() : List.of(shard));
                 }
                 compactor.mergeAllRuns(shard, merger);
+                // A copy that began before the merge has extents with erased entries.
+                lock.waitUntil(() -> shard.openCopyCount == 0);
             }
             waitUntilObsoleteRunsAreFree();
             return shards.stream().allMatch(shard -> shard.corruption == null);

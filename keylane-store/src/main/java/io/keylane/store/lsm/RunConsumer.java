@@ -147,13 +147,13 @@ final class RunConsumer {
                 .forEach(transfer.copy()::addPart);
         if (transfer.copy().isComplete()) {
             Run run = transfer.copy().finishRun();
-            transfers.remove(transfer);
             run.setEndCheckpoint(transfer.span().end());
             context.runs().registerRun(run);
             copiedBytes.increment((double) run.getStatistics().dataBytes());
             if (!installRun(transfer.shard(), transfer.span(), run)) {
                 context.runs().releaseRuns(List.of(run));
             }
+            removeTransfer(transfer);
         }
     }
 
@@ -171,8 +171,26 @@ final class RunConsumer {
                 context.budget().getMaxNewFilterBytes(),
                 buffer);
         Transfer transfer = new Transfer(shard, new RunSpan(page.start(), page.end()), page.runId(), copy);
+        try (var unused = context.lock().acquire()) {
+            // After a purge, an older run may hold erased entries, so none of it must reach the disk.
+            if (!hasBoundaries(shard, transfer.span())) {
+                return null;
+            }
+            shard.openCopyCount++;
+        }
         transfers.add(transfer);
         return transfer;
+    }
+
+    private void removeTransfer(Transfer transfer) {
+        transfers.remove(transfer);
+        try (var unused = context.lock().acquire()) {
+            transfer.shard().openCopyCount--;
+        }
+    }
+
+    private boolean hasBoundaries(Shard shard, RunSpan span) {
+        return listBoundaries(shard, shard.view.runs().length).containsAll(List.of(span.start(), span.end()));
     }
 
     /** Returns false if the shard no longer has both ends of {@code span} among its idle runs and waiting memtable. */
@@ -183,7 +201,7 @@ final class RunConsumer {
             Run[] runs = shard.view.runs();
             List<Run> replacedRuns = span.selectRuns(runs);
             if (shard.isDeleted
-                    || !listBoundaries(shard, runs.length).containsAll(List.of(span.start(), span.end()))
+                    || !hasBoundaries(shard, span)
                     || replacedRuns.stream().anyMatch(shard.compactingRuns::contains)
                     || (replacedRuns.isEmpty() && runs.length >= CompactionPolicy.MAX_RUN_COUNT)) {
                 return false;
@@ -211,8 +229,8 @@ final class RunConsumer {
     }
 
     private void abortTransfer(Transfer transfer) {
-        transfers.remove(transfer);
         transfer.copy().abortRun();
+        removeTransfer(transfer);
     }
 
     private void stopWaiting(long shardId, boolean includesMerge) {

@@ -40,6 +40,9 @@ final class Shard {
     /** The entry count of the last sealed memtable, as a forecast for the next. */
     int previousEntryCount;
 
+    /** The copies of other replicas' runs that are being written. */
+    int openCopyCount;
+
     /** The inputs of running compactions. */
     final Set<Run> compactingRuns = new HashSet<>();
 

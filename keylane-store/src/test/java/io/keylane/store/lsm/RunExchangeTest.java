@@ -17,6 +17,7 @@ import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StoreFixtures.Segment;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,8 +116,9 @@ class RunExchangeTest {
         assertConsumerFlushesItself();
     }
 
-    @Test
-    void dropsCopyOfMemtableThatSnapshotHasFlushed() {
+    @ParameterizedTest(name = "isPurged={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsLaterDeletionWhenCopyArrivesAfterLocalFlush(boolean isPurged) {
         applyAndSeal(100);
         waitUntil(() -> producer.getMeter("memtable.bytes") == 0);
         RunRequest request = consumer.createRequest();
@@ -129,7 +131,23 @@ class RunExchangeTest {
         try (ShardSnapshot snapshot = consumer.store().openSnapshot(0)) {
             assertThat(scanSnapshot(snapshot)).hasSize(99);
         }
+        if (isPurged) {
+            assertThat(consumer.store().purgeShards(List.of(0L)).join()).isTrue();
+        }
         consumer.acceptPages(request, pages);
         assertThat(scanShard(consumer.store(), 0)).hasSize(99);
+        assertThat(consumer.getMeter("copied.bytes") == 0).isEqualTo(isPurged);
+    }
+
+    @Test
+    void endsPurgeOnlyAfterCopyInProgress() {
+        applyAndSeal(100);
+        waitUntil(() -> producer.getMeter("memtable.bytes") == 0);
+        consumer.fetchRuns(producer, 1);
+        CompletableFuture<Boolean> purge = consumer.store().purgeShards(List.of(0L));
+        waitUntil(() -> consumer.getMeter("compacted.bytes") > 0 && consumer.getMeter("runs") == 1);
+        assertThat(purge).isNotDone();
+        waitUntil(() -> consumer.fetchRuns(producer, 1));
+        assertThat(purge.join()).isTrue();
     }
 }
