@@ -54,7 +54,7 @@ public final class StorageRole implements NodeRole {
     public static final Setting<Long> REPAIR_RATE = new Setting<>(
             "storage.repair-rate",
             "128MiB",
-            "Snapshot bytes per second that this node copies from peers while checkpoints complete.",
+            "Snapshot bytes per second that this node copies while checkpoints complete, and that moves take from one peer.",
             SettingParsers.createByteSizeParser("1MiB", "64GiB"));
 
     public static final Setting<Boolean> COPY_RUNS = new Setting<>(

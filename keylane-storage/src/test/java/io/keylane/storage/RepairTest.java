@@ -2,12 +2,15 @@ package io.keylane.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.Placement;
 import io.keylane.protocol.Placement.ShardMove;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.RepairMessage;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -212,6 +215,33 @@ final class RepairTest {
         cluster.disks.get("c").getStore().setFailing(false);
         job.runEpochs(5);
         StorageCluster.REPLICAS.forEach(job::verifyNode);
+    }
+
+    @Test
+    void sharesRepairRateAmongLearnersOfOnePeer() {
+        StorageSettings.Repair repair = StorageCluster.SMALL_SETTINGS.repair();
+        startJob(
+                StorageCluster.SMALL_SETTINGS.withRepair(new StorageSettings.Repair(
+                        repair.delayNanos(), repair.lagNanos(), repair.timeoutNanos(), repair.pageBytes(), 500)),
+                SHARD_COUNT);
+        job.runEpochs(100);
+        List<NodeEndpoint> nodes = new ArrayList<>(job.state.placement.nodes());
+        List<ShardMove> moves = new ArrayList<>();
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            // Half of the shards move to d, and each other one to a node of its own.
+            nodes.add(new NodeEndpoint("absent-" + shard, "absent", 1));
+            moves.add(new ShardMove(shard, 2, shard % 2 == 0 ? 3 : nodes.size() - 1, false));
+        }
+        job.state.placement = new Placement(2, nodes, job.state.placement.replicas(), moves);
+        job.receivers = StorageCluster.NODES;
+
+        int epochCount = 0;
+        for (; epochCount < 2000 && cluster.getCount("d", "imported.shards") < SHARD_COUNT / 2; epochCount++) {
+            job.runEpochs(1);
+        }
+
+        // The only learner would need 73 epochs.
+        assertThat(epochCount).isBetween(180, 260);
     }
 
     @Test

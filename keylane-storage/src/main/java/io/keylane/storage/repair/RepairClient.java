@@ -254,7 +254,9 @@ public final class RepairClient {
                 .sum();
         context.getMetrics().repairedBytes.increment((double) byteCount);
         if (!control.isStalled()) {
-            throttle.recordBytes(byteCount, context.getNanos());
+            // The peer's learners share the rate, or their copies together would starve its live traffic.
+            throttle.recordBytes(
+                    byteCount * control.countLearners(transfer.route().peer()), context.getNanos());
         }
         // The peer opens a snapshot for each requested shard, so ask for about as many as fit in a response.
         int answeredCount = response.pages().size() + response.refusedShards().length;

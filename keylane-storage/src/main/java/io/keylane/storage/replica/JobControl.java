@@ -9,7 +9,12 @@ import io.keylane.storage.runtime.StorageContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Follows the coordinator's placements and directives for one job, and reports. Thread ownership: the main loop. */
@@ -19,6 +24,7 @@ public final class JobControl {
     private final StorageContext context;
     private final JobReplica job;
     private final ArrayDeque<CommitSample> commitSamples = new ArrayDeque<>();
+    private Map<String, Integer> learnerCountsBySource = Map.of();
     private boolean hasPlacement;
     private boolean hasDirective;
 
@@ -52,6 +58,7 @@ public final class JobControl {
             return false;
         }
         hasPlacement = true;
+        learnerCountsBySource = countLearnersBySource(placement);
         job.raisePlacementVersion(placement.version());
         job.logState();
         placement.nodes().forEach(context.getEnvironment().getTransport()::registerEndpoint);
@@ -130,6 +137,26 @@ public final class JobControl {
     public boolean isStalled() {
         return findCommitOlderThan(context.getSettings().repair().lagNanos())
                 .equals(job.getProgress().getHighestCommit());
+    }
+
+    /** Returns the number of nodes that may copy moving shards from {@code peer}; at least 1. */
+    public int countLearners(String peer) {
+        return learnerCountsBySource.getOrDefault(peer, 1);
+    }
+
+    private static Map<String, Integer> countLearnersBySource(Placement placement) {
+        Map<String, Set<Integer>> learners = new HashMap<>();
+        for (ShardMove move : placement.moves()) {
+            for (int index = 0; index < Placement.REPLICA_COUNT; index++) {
+                String source = placement
+                        .nodes()
+                        .get(placement.getReplica(move.shard(), index))
+                        .name();
+                learners.computeIfAbsent(source, name -> new HashSet<>()).add(move.toNode());
+            }
+        }
+        return learners.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue()
+                .size()));
     }
 
     /** Without a placement, the report has version 0, so that the leader sends the current one. */
