@@ -116,6 +116,21 @@ final class LogRecoveryTest {
         return (int) endOffsets.stream().filter(end -> end <= offset).count();
     }
 
+    @Test
+    void recoversGroupsThatArePaddedToWholeBlocks(@TempDir Path directory) throws IOException {
+        LogRecord record = new LogRecord.JobState(1, 2, new JobProgress(List.of(), 3));
+        try (FileDisk disk = new FileDisk(directory)) {
+            LogWriter writer = new LogWriter(new StorageContext(
+                    new SimulatedCluster(1).startNode("a"), StorageSettings.DEFAULT, metrics, disk, failure -> {}));
+            LogWriter.PendingRecord pending =
+                    new LogWriter.PendingRecord(new LogEntry(1, FILE_NAME, record), record, 0);
+            writer.writeRecords(List.of(pending, pending));
+            writer.writeRecords(List.of(pending));
+            assertThat(disk.getFileSize(FILE_NAME)).isEqualTo(2L * disk.getBlockBytes());
+            assertThat(recoverRecords(disk, new byte[0])).containsExactly(record, record, record);
+        }
+    }
+
     private List<LogRecord> recoverRecords(Disk disk, byte[] bytes) throws IOException {
         disk.appendBytes(FILE_NAME, bytes, bytes.length);
         StorageContext context = new StorageContext(
