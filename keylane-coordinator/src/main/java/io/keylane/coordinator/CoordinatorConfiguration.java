@@ -36,7 +36,7 @@ public final class CoordinatorConfiguration {
     public static final Setting<Integer> EXPECTED_WORKERS = new Setting<>(
             "cluster.expected-workers",
             "1",
-            "A job without running workers waits up to 10 s for this many.",
+            "A job without running workers waits for this many, until none has arrived for 10 s, and at most 60 s.",
             SettingParsers.createIntParser(1, 10_000));
     public static final Setting<Integer> EXPECTED_STORAGE_NODES = new Setting<>(
             "cluster.expected-storage-nodes",

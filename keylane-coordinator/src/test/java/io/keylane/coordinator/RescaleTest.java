@@ -114,6 +114,18 @@ final class RescaleTest {
     }
 
     @Test
+    void extendsWaitForExpectedWorkersWithEachArrival() {
+        ScriptedCluster.WORKER_NAMES.forEach(cluster::crashNode);
+        cluster.runForMillis(1000);
+        cluster.startWorker("worker-2");
+        cluster.runForMillis(8000);
+        cluster.startWorker("worker-2");
+        cluster.runForMillis(8000);
+        assertThat(getAttempt()).isEqualTo(1);
+        cluster.runUntil(() -> getAttempt() == 2, 2500);
+    }
+
+    @Test
     void joinsColdWorkerToIdleJobWithoutWarmUp() {
         ScriptedWorker joining = cluster.startWorker("worker-2");
         joining.phase = WorkerPhase.COLD;

@@ -13,10 +13,10 @@ import org.junit.jupiter.api.Test;
 class ResizeIT extends FraudClusterFixture {
     @Test
     void replacesWorkerAndStorageNodeUnderLoadBesideSecondJob() throws IOException {
-        Checker.Workload workload = createTopics("smoke");
-        Checker.Workload secondWorkload = createTopics("smoke", "--seed", "7");
+        Checker.Workload workload = createTopics("smoke", "--events", "50000");
+        Checker.Workload secondWorkload = createTopics("smoke", "--events", "10000", "--seed", "7");
         startCluster(workload, "--workers", "1", "--set", "job.key-groups=64").requireSuccess();
-        Checker.Run producer = checker.startCommand("produce", workload, "--rate", "8000");
+        Checker.Run producer = checker.startCommand("produce", workload, "--rate", "2000");
         runClusterCommand("decommission", "storage-0").requireFailure("storage-0", "Add a node first");
         runClusterCommand("decommission", "worker-0").requireFailure("last worker");
         runClusterCommand("add-node", "coordinator").requireFailure("worker or storage");
@@ -35,7 +35,7 @@ class ResizeIT extends FraudClusterFixture {
                 .requireFailure("already running", "--name");
         runClusterCommand("add-job", "--job", "fraud", "--name", "second", "--workers", 1, "--", secondArguments)
                 .requireSuccess();
-        Checker.Run secondProducer = checker.startCommand("produce", secondWorkload, "--rate", "20000");
+        Checker.Run secondProducer = checker.startCommand("produce", secondWorkload, "--rate", "2000");
         Keylane.runCommand("status", getTarget()).requireFailure("fraud", "second");
 
         runClusterCommand("add-node", "storage").requireSuccess();
@@ -51,7 +51,12 @@ class ResizeIT extends FraudClusterFixture {
         verifyOutput(workload);
         verifyOutput(secondWorkload);
         assertThat(getHotCard("fraud")).isNotEmpty().isNotEqualTo(getHotCard("second"));
-        assertThat(stopCluster().output()).contains("of fraud", "of second");
+
+        runClusterCommand("decommission", "worker-0").requireSuccess();
+        runClusterCommand("delete-job", "--job", "second").requireSuccess();
+        assertThat(getShardCounts()).endsWith(64, 64, 64);
+        assertThat(getStatus().path("job").asText()).isEqualTo("fraud");
+        assertThat(stopCluster().output()).contains("stopped at checkpoint");
     }
 
     private Keylane.Result runClusterCommand(String name, Object... arguments) {

@@ -62,6 +62,7 @@ final class HostedJob {
 
     /** All that a deleted job still does. */
     void closeExpiredSnapshots() {
+        reads.endReaders();
         snapshotServer.closeExpiredSessions();
     }
 

@@ -31,6 +31,8 @@ import org.slf4j.LoggerFactory;
 final class AttemptScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(AttemptScheduler.class);
 
+    /** A job without running workers waits for the expected ones for at most this many grace periods. */
+    private static final int MAX_GRACE_FACTOR = 6;
     /** An attempt that has run for this many maximum back-offs resets the back-off. */
     private static final int BACKOFF_RESET_FACTOR = 3;
 
@@ -207,7 +209,11 @@ final class AttemptScheduler {
             // When the leader was cut off from all workers, they return one by one and the attempt can continue.
             return context.clock.hasElapsed(lastEmptyNanos, context.timeouts.disconnect());
         }
-        return admitted.size() >= context.settings.expectedWorkerCount() || hasGracePeriodElapsed();
+        // Many workers take longer to start than one grace period, so each arrival extends it.
+        Duration grace = context.timeouts.startupGrace();
+        return admitted.size() >= context.settings.expectedWorkerCount()
+                || admitted.stream().allMatch(session -> context.clock.hasElapsed(session.arrivalNanos, grace))
+                || context.clock.hasElapsed(lastEmptyNanos, grace.multipliedBy(MAX_GRACE_FACTOR));
     }
 
     private boolean hasGracePeriodElapsed() {

@@ -40,7 +40,7 @@ public final class Worker implements MessageHandler {
     private final WorkerContext context;
     private final EventLoop loop;
     private final Transport transport;
-    private final List<NodeEndpoint> coordinators;
+    private final CoordinatorLink link;
     private final Consumer<String> onRefusal;
     private final Membership membership;
     private final ArrayDeque<ExchangeMessage> earlyFrames = new ArrayDeque<>();
@@ -56,9 +56,6 @@ public final class Worker implements MessageHandler {
     private int lastAssignedAttempt;
     private int highestKnownAttempt;
     private int closingTaskCount;
-    private ControlMessage.@Nullable WorkerDirective newestDirective;
-    private @Nullable String leaderName;
-    private boolean isReportScheduled;
     private boolean isClosed;
 
     /** {@code onRefusal} receives the reason if the coordinators refuse the worker, which has then closed itself. */
@@ -76,7 +73,7 @@ public final class Worker implements MessageHandler {
                 environment, job, job.graphs().get(0).getDestination(), taskLoops, settings, registry);
         this.loop = environment.getMainLoop();
         this.transport = environment.getTransport();
-        this.coordinators = List.copyOf(coordinators);
+        this.link = new CoordinatorLink(environment, coordinators, this::createReport);
         this.onRefusal = onRefusal;
         this.membership = new Membership(loop, settings.membership());
         registration = new ControlMessage.WorkerRegistration(
@@ -100,16 +97,17 @@ public final class Worker implements MessageHandler {
 
     /** Becomes the transport's handler and starts to register. */
     public void start() {
-        coordinators.forEach(transport::registerEndpoint);
+        link.start();
         transport.setHandler(this);
-        sendHeartbeat();
-        sendLoadReport();
-        sendStatistics(new StatisticsSampler(context));
+        link.repeatAction(context.settings().reportIntervalNanos(), this::sendHeartbeat);
+        link.repeatAction(context.settings().membership().loadReportIntervalNanos(), this::sendLoadReport);
+        StatisticsSampler sampler = new StatisticsSampler(context);
+        link.repeatAction(StatisticsSampler.INTERVAL_NANOS, () -> sendStatistics(sampler));
     }
 
     /** Returns whether the leading coordinator has admitted this worker, and it is not leaving. */
     public boolean isReady() {
-        return leaderName != null && !isClosed && getPhase() != ControlMessage.WorkerPhase.LEAVING;
+        return link.hasLeader() && !isClosed && getPhase() != ControlMessage.WorkerPhase.LEAVING;
     }
 
     /**
@@ -118,10 +116,10 @@ public final class Worker implements MessageHandler {
      */
     public CompletableFuture<Void> leaveJob() {
         CompletableFuture<Void> departure = membership.beginLeaving();
-        if (attempt == null || leaderName == null) {
+        if (attempt == null || !link.hasLeader()) {
             membership.finishLeaving();
         }
-        scheduleReport();
+        link.scheduleReport();
         return departure;
     }
 
@@ -133,6 +131,7 @@ public final class Worker implements MessageHandler {
     public void close() {
         if (!isClosed) {
             isClosed = true;
+            link.close();
             endAttempt();
             context.taskLoops().forEach(EventLoop::shutDown);
             if (discoveryLoop != null) {
@@ -174,8 +173,7 @@ public final class Worker implements MessageHandler {
 
     @Override
     public void handleDisconnect(String nodeName) {
-        if (nodeName.equals(leaderName)) {
-            leaderName = null;
+        if (link.handleDisconnect(nodeName)) {
             // The whole cluster may be shutting down.
             membership.finishLeaving();
         } else if (attempt != null) {
@@ -194,22 +192,12 @@ public final class Worker implements MessageHandler {
     }
 
     private void handleDirective(String senderName, ControlMessage.WorkerDirective directive) {
-        ControlMessage.WorkerDirective newest = newestDirective;
-        if (newest == null
-                || directive.term() > newest.term()
-                || (directive.term() == newest.term() && directive.sequenceNumber() >= newest.sequenceNumber())) {
-            newest = directive;
-            newestDirective = directive;
-            if (!senderName.equals(leaderName)) {
-                leaderName = senderName;
-                scheduleReport();
-            }
-        }
+        ControlMessage.WorkerDirective newest = link.recordDirective(senderName, directive);
         if (directive.attempt() > highestKnownAttempt) {
             highestKnownAttempt = directive.attempt();
             earlyFrames.removeIf(frame -> frame.sender().attempt() < highestKnownAttempt);
             endAttempt();
-            scheduleReport();
+            link.scheduleReport();
         } else if (attempt != null && directive.attempt() == lastAssignedAttempt) {
             attempt.applyDirective(directive, newest.isStopping());
         }
@@ -231,7 +219,7 @@ public final class Worker implements MessageHandler {
         List<ExchangeMessage> frames = List.copyOf(earlyFrames);
         earlyFrames.clear();
         frames.forEach(this::handleExchangeMessage);
-        scheduleReport();
+        link.scheduleReport();
     }
 
     private int findWorkerIndex(ControlMessage.Assignment assignment) {
@@ -251,10 +239,11 @@ public final class Worker implements MessageHandler {
                 assignment.attempt(),
                 assignment.parent(),
                 assignment.workers().get(workerIndex).tasks());
-        Attempt newAttempt = new Attempt(context, assignment, workerIndex, this::scheduleReport);
+        Attempt newAttempt = new Attempt(context, assignment, workerIndex, link::scheduleReport);
         attempt = newAttempt;
         membership.markWarm();
         newAttempt.start();
+        ControlMessage.WorkerDirective newestDirective = link.findNewestDirective();
         if (newestDirective != null && newestDirective.attempt() == assignment.attempt()) {
             newAttempt.applyDirective(newestDirective, newestDirective.isStopping());
         }
@@ -277,7 +266,7 @@ public final class Worker implements MessageHandler {
             warmUp = new WarmUp(context, assignment, () -> {
                 membership.markWarm();
                 endAttempt();
-                scheduleReport();
+                link.scheduleReport();
             });
             warmUp.start();
         }
@@ -305,76 +294,38 @@ public final class Worker implements MessageHandler {
     }
 
     private void sendHeartbeat() {
-        if (isClosed) {
-            return;
-        }
         List<SourcePosition> extendedPositions = discovery == null ? null : discovery.getExtendedPositions();
         if (extendedPositions != null) {
             registration = registration.withStartPositions(extendedPositions);
         }
-        if (newestDirective == null || extendedPositions != null) {
-            sendToAllCoordinators(registration);
+        if (link.findNewestDirective() == null || extendedPositions != null) {
+            link.sendToAll(registration);
         }
-        sendToAllCoordinators(createReport());
+        link.sendToAll(createReport());
         unpublishedBytesGauge.set(attempt == null ? 0 : attempt.getUnpublishedBytes());
         backpressureGauge.set(attempt != null && attempt.isBackpressured() ? 1 : 0);
-        loop.schedule(context.settings().reportIntervalNanos(), this::sendHeartbeat);
     }
 
     private void sendLoadReport() {
-        if (isClosed) {
-            return;
-        }
-        if (attempt != null && leaderName != null) {
+        if (attempt != null) {
             long[] busyNanos = context.taskLoops().stream()
                     .mapToLong(TimedLoop::getBusyNanos)
                     .toArray();
-            transport.sendMessage(
-                    leaderName,
-                    new ControlMessage.LoadReport(
-                            registration.jobName(),
-                            registration.incarnation(),
-                            lastAssignedAttempt,
-                            loop.getNanos(),
-                            busyNanos,
-                            attempt.getRecordCounts()));
+            link.sendToLeader(new ControlMessage.LoadReport(
+                    registration.jobName(),
+                    registration.incarnation(),
+                    lastAssignedAttempt,
+                    loop.getNanos(),
+                    busyNanos,
+                    attempt.getRecordCounts()));
         }
-        loop.schedule(context.settings().membership().loadReportIntervalNanos(), this::sendLoadReport);
     }
 
     private void sendStatistics(StatisticsSampler sampler) {
-        if (isClosed) {
-            return;
-        }
         Message statistics = sampler.takeSample(attempt == null ? List.of() : attempt.getKeyReports());
-        if (attempt != null && leaderName != null) {
-            transport.sendMessage(leaderName, statistics);
+        if (attempt != null) {
+            link.sendToLeader(statistics);
         }
-        loop.schedule(StatisticsSampler.INTERVAL_NANOS, () -> sendStatistics(sampler));
-    }
-
-    /** Sends one report for all changes in the actions that are already queued on the loop. */
-    private void scheduleReport() {
-        if (!isReportScheduled) {
-            isReportScheduled = true;
-            loop.execute(this::sendChangedReport);
-        }
-    }
-
-    private void sendChangedReport() {
-        isReportScheduled = false;
-        if (isClosed) {
-            return;
-        }
-        if (leaderName == null) {
-            sendToAllCoordinators(createReport());
-        } else {
-            transport.sendMessage(leaderName, createReport());
-        }
-    }
-
-    private void sendToAllCoordinators(Message message) {
-        coordinators.forEach(coordinator -> transport.sendMessage(coordinator.name(), message));
     }
 
     private ControlMessage.WorkerReport createReport() {

@@ -42,6 +42,11 @@ public final class ReadService {
         this.readers = new ReaderPool(context, responder, this::sendFinishedResults);
     }
 
+    /** Frees the threads and buffers of a job that gets no more requests. */
+    public void endReaders() {
+        readers.endReaders();
+    }
+
     public void handleRead(String senderName, ShardAvailability shards, ReadRequest request) {
         shards.getJob().learnCommit(request.floor());
         Recipient recipient = new Recipient(senderName, request.client());

@@ -66,6 +66,12 @@ final class ReaderPool {
         queuedTasks.add(task);
     }
 
+    /** Ends the readers' threads. A later task starts new ones. */
+    void endReaders() {
+        readers.forEach(reader -> context.endLoop(reader.loop));
+        readers.clear();
+    }
+
     boolean hasOpenTasks() {
         return openTaskCount > 0;
     }

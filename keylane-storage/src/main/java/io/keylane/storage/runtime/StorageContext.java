@@ -105,6 +105,14 @@ public final class StorageContext {
         return loop;
     }
 
+    /** Ends a loop from {@link #createLoop} after its current tasks. It must get no further one. */
+    public void endLoop(EventLoop loop) {
+        runTask(loop, () -> {}, () -> {
+            loops.remove(loop);
+            loop.shutDown();
+        });
+    }
+
     public long getNanos() {
         return environment.getMainLoop().getNanos();
     }
