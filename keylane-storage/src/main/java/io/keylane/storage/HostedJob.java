@@ -61,7 +61,7 @@ final class HostedJob {
     }
 
     /** All that a deleted job still does. */
-    void closeExpiredSnapshots() {
+    void releaseResources() {
         reads.endReaders();
         snapshotServer.closeExpiredSessions();
     }

@@ -146,7 +146,7 @@ final class StorageService {
 
     private void runMaintenance() {
         jobs.values().forEach(HostedJob::runMaintenance);
-        deletedJobs.values().forEach(HostedJob::closeExpiredSnapshots);
+        deletedJobs.values().forEach(HostedJob::releaseResources);
         sharing.ifPresent(runs -> runs.runMaintenance(
                 jobs.values().stream().map(job -> job.control.getCommitRate()).toList()));
         context.getMetrics()
