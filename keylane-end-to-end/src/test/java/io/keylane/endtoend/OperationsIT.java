@@ -27,6 +27,11 @@ class OperationsIT extends FraudClusterFixture {
         int attempt = getStatus().path("attempt").asInt();
         Keylane.runCommand("savepoint", "create", getTarget(), running).requireSuccess();
         assertThat(getStatus().path("attempt").asInt()).isEqualTo(attempt);
+        long savedCount = Keylane.getCommittedCount(getTarget());
+        Keylane.waitUntil("the job is past the savepoint", () -> Keylane.getCommittedCount(getTarget()) > savedCount);
+        Keylane.runCommand("savepoint", "restore", getTarget(), "--replace", running)
+                .requireFailure("up to offset=", "--repeat-output");
+        assertThat(getStatus().path("attempt").asInt()).isEqualTo(attempt);
         List<Long> pids = listPids();
         Keylane.runCommand("cluster", "upgrade", getTarget(), "--", checker.getJobArguments(workload))
                 .requireSuccess();

@@ -103,9 +103,9 @@ final class ClusterStartCommand implements Runnable {
         JobGraph graph = Jobs.buildGraph(spec.jobName(), spec.jobArguments(), spec.jobClassPath());
         cluster.createMaintenance().startWithState(spec, () -> {
             String name = cluster.getJobName(cluster.findWorker(null));
-            var loads = new StateLoads(cluster.createClient(name), name, graph, false);
+            var loads = new StateLoads(cluster.createClient(name), name, graph, false, repeatsOutput);
             if (restored != null) {
-                loads.restoreSavepoint(restored, repeatsOutput);
+                loads.restoreSavepoint(restored);
             } else {
                 loads.importFiles(importPaths);
             }

@@ -51,8 +51,8 @@ public final class SavepointCommand {
             @Parameters(paramLabel = "SAVEPOINT") Path directory)
             throws IOException {
         JobGraph graph = target.loadJob(classPath.classPaths);
-        target.runOperation(client -> new StateLoads(client, target.getJobName(), graph, replacesJob)
-                .restoreSavepoint(directory, repeatsOutput));
+        target.runOperation(client -> new StateLoads(client, target.getJobName(), graph, replacesJob, repeatsOutput)
+                .restoreSavepoint(directory));
     }
 
     private static void printSavepoint(String action, SavepointManifest manifest) {

@@ -45,12 +45,14 @@ public final class StateCommand {
             @Mixin ClusterTarget target,
             @Mixin ClassPathOption classPath,
             @Option(names = "--replace", description = StateLoads.REPLACE_DESCRIPTION) boolean replacesJob,
+            @Option(names = "--repeat-output", description = StateLoads.REPEAT_OUTPUT_DESCRIPTION)
+                    boolean repeatsOutput,
             @Parameters(paramLabel = "PATH", arity = "1..*", description = "Files, or directories of files.")
                     List<Path> paths)
             throws IOException {
         JobGraph graph = target.loadJob(classPath.classPaths);
-        target.runOperation(
-                client -> new StateLoads(client, target.getJobName(), graph, replacesJob).importFiles(paths));
+        target.runOperation(client ->
+                new StateLoads(client, target.getJobName(), graph, replacesJob, repeatsOutput).importFiles(paths));
     }
 
     @Command(name = "discard-import", description = "Deletes what an unfinished import or restore has loaded.")

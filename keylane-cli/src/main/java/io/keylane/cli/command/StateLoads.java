@@ -3,6 +3,7 @@ package io.keylane.cli.command;
 import io.keylane.api.JobGraph;
 import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.transfer.ExportFiles;
+import io.keylane.cli.transfer.OutputGuard;
 import io.keylane.cli.transfer.SavepointManifest;
 import io.keylane.cli.transfer.SavepointRestorer;
 import io.keylane.cli.transfer.StateImporter;
@@ -12,20 +13,21 @@ import java.time.Instant;
 import java.util.List;
 
 /** The two ways to load a job's state, for their own commands and for {@code cluster start}. */
-record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean replacesJob) {
+record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean replacesJob, boolean repeatsOutput) {
     static final String REPLACE_DESCRIPTION = "Discards the state of an existing job, once the new state is complete.";
     static final String REPEAT_OUTPUT_DESCRIPTION =
-            "Accepts that results which were published after the savepoint appear again.";
+            "Accepts that the results of input after the new state's offsets are published again.";
 
     void importFiles(List<Path> paths) throws IOException {
         try (var source = new ExportFiles(paths, graph)) {
-            new StateImporter(client, jobName, graph, source, replacesJob, StateImporter.OutputGuard.NONE)
-                    .importState();
+            OutputGuard guard =
+                    repeatsOutput ? OutputGuard.NONE : OutputGuard.forbidRewind(client, graph, source.getPositions());
+            new StateImporter(client, jobName, graph, source, replacesJob, guard).importState();
             System.out.printf("Imported %s into job %s.%n", source.describeCounts(), jobName);
         }
     }
 
-    void restoreSavepoint(Path directory, boolean repeatsOutput) throws IOException {
+    void restoreSavepoint(Path directory) throws IOException {
         SavepointManifest manifest =
                 SavepointRestorer.restoreSavepoint(client, jobName, graph, directory, replacesJob, repeatsOutput);
         System.out.printf(

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,10 @@ public final class JsonLine {
 
     <T> T readValue(Field field, ValueJson<T> json) {
         int index = useField(field);
+        Class<T> valueClass = json.getSerializer().getValueClass();
+        if (valueClass != null && valueClass.isInstance(scalars[index])) {
+            return Objects.requireNonNull(valueClass.cast(scalars[index]));
+        }
         return json.parseValue(field.jsonName, bytes, starts[index], ends[index] - starts[index]);
     }
 

@@ -2,11 +2,7 @@ package io.keylane.cli.transfer;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
-import io.keylane.api.connector.Destination;
-import io.keylane.api.graph.Operation;
 import io.keylane.cli.admin.ClusterClient;
-import io.keylane.cli.transfer.StateImporter.OutputGuard;
-import io.keylane.engine.edit.OutputSuccession;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.StateSchema;
 import java.io.IOException;
@@ -36,31 +32,11 @@ public final class SavepointRestorer {
                 throw new StartupException("The savepoint is of job='%s', and job='%s' has none of its operators"
                         .formatted(manifest.job(), jobName));
             }
-            OutputGuard guard = repeatsOutput ? OutputGuard.NONE : createGuard(graph, manifest);
+            OutputGuard guard = repeatsOutput ? OutputGuard.NONE : OutputGuard.continueOutput(client, graph, manifest);
             new StateImporter(client, jobName, graph, source, replacesJob, guard).importState();
             return manifest;
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
         }
-    }
-
-    private static OutputGuard createGuard(JobGraph graph, SavepointManifest manifest) {
-        Destination destination = graph.getDestination();
-        if (destination == null) {
-            return OutputGuard.NONE;
-        }
-        for (Operation.Write<?> write : graph.getOperations(Operation.Write.class)) {
-            write.sink().open();
-        }
-        var succession = new OutputSuccession(
-                destination, manifest.jobInstanceId(), manifest.checkpoint(), manifest.streamCount());
-        return (instanceId, isFinal) -> {
-            String conflict = succession.findRepeatedOutput(instanceId, isFinal);
-            if (conflict != null) {
-                throw new StartupException(
-                        conflict
-                                + ", so the restored job would publish those results again. Pass --repeat-output to accept that");
-            }
-        };
     }
 }

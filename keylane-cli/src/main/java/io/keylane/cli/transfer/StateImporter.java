@@ -32,14 +32,6 @@ public final class StateImporter {
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
-    /** Decides whether the imported job may publish to the job's destination. */
-    public interface OutputGuard {
-        OutputGuard NONE = (instanceId, isFinal) -> {};
-
-        /** Is called before the load, and with {@code isFinal} directly before the imported job can start. */
-        void checkOutput(String instanceId, boolean isFinal);
-    }
-
     private final ClusterClient client;
     private final String jobName;
     private final ImportSource source;
@@ -73,7 +65,7 @@ public final class StateImporter {
         } catch (IOException | RuntimeException exception) {
             if (hasCommitted) {
                 System.err.println(
-                        "The import is unfinished, and no job has changed. Repeat the command to continue it,"
+                        "The import is unfinished, and no job's state has changed. Repeat the command to continue it,"
                                 + " or discard it with \"keylane state discard-import\".");
             } else if (hasStarted && !(exception instanceof ClusterUnavailableException)) {
                 client.discardImport();

@@ -45,6 +45,9 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
                         return conflict;
                     }
                     usedWriters.add(writers.get(streamIndex));
+                    if (streamIndex == writers.size() - 1) {
+                        writers.add(destination.openStream(predecessorId, writers.size()));
+                    }
                 }
             }
             if (retiresPredecessor) {

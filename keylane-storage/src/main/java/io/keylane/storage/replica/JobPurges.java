@@ -49,7 +49,7 @@ public final class JobPurges {
             purges.remove(request.purgeId());
             return "the repair of a damaged shard";
         } else if (trimmer.isPurging()) {
-            return "a flush of its log, which needs all logged output to be published or replaced";
+            return "the trimming of its log";
         } else if (!purge.isAwaitingDeletions) {
             purge.isAwaitingDeletions = true;
             // Deletions pass through these two loops.

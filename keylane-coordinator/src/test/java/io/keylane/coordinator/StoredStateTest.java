@@ -1,0 +1,114 @@
+package io.keylane.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.message.EditMessage.EditRequest;
+import io.keylane.protocol.message.EditMessage.ImportPlan;
+import io.keylane.protocol.runtime.Transport;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the leader does with the stored state of a job that completes no checkpoints. */
+final class StoredStateTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(2, 3);
+    private final List<ScriptedWorker> workers = cluster.startWorkers();
+
+    @BeforeEach
+    void startJob() {
+        cluster.runUntilState(JobState.RUNNING, 1);
+        cluster.runForMillis(1000);
+    }
+
+    private PinnedCheckpoint pinCheckpoint() {
+        CompletableFuture<PinnedCheckpoint> pin = cluster.getLeader().pinCheckpoint(null);
+        cluster.runUntil(pin::isDone, 2000);
+        return pin.join();
+    }
+
+    @Test
+    void sharesLastCheckpointOfFailedJobUntilEachClientReleasesIt() {
+        workers.get(0).failure = new Failure(true, "The input is gone", "", -1, -1);
+        cluster.runUntilState(JobState.FAILED, 1);
+        CheckpointId last = cluster.getJob().getCompleted();
+        assertThat(List.of(pinCheckpoint().checkpoint(), pinCheckpoint().checkpoint()))
+                .containsOnly(last);
+
+        cluster.getLeader().releasePin(null, last);
+        cluster.runForMillis(1000);
+        cluster.getLeader().renewPin(null, last);
+        assertThat(cluster.storageNodes.get(0).directives.get(1).pins()).containsExactly(last);
+
+        cluster.getLeader().releasePin(null, last);
+        cluster.runUntil(() -> cluster.getJob().pins().isEmpty(), 1000);
+    }
+
+    @Test
+    void forgetsVersionThatCompletedNoCheckpoint() {
+        for (ScriptedWorker worker : cluster.startWorkers()) {
+            worker.schemas = List.of(ScriptedWorker.createSchema("added", "long"));
+            worker.isAcknowledging = false;
+        }
+        cluster.runUntilState(JobState.STARTING, 2);
+        assertThat(pinCheckpoint().catalog().schemas())
+                .extracting(StateSchema::state)
+                .containsExactly("count");
+
+        cluster.startWorkers()
+                .forEach(worker -> worker.schemas = List.of(ScriptedWorker.createSchema("added", "string")));
+        cluster.runUntilState(JobState.RUNNING, 3);
+    }
+
+    @Test
+    void deletesOnlyJobWithoutWorkersAndReusesNeitherItsIdNorItsAttempts() {
+        assertThatThrownBy(() -> cluster.getLeader().deleteJob("job", false)).hasMessageContaining("worker-0");
+        ScriptedCluster.WORKER_NAMES.forEach(cluster::crashNode);
+        cluster.runForMillis(2000);
+
+        CompletableFuture<Boolean> deletion = cluster.getLeader().deleteJob("job", false);
+        cluster.runUntil(deletion::isDone, 1000);
+        assertThat(deletion.join()).isTrue();
+        assertThat(cluster.getJob()).isNull();
+
+        ScriptedWorker successor = cluster.startWorkers().get(0);
+        cluster.runUntilState(JobState.RUNNING, 2);
+        assertThat(successor.assignment.jobId()).isEqualTo(2);
+        assertThat(successor.assignment.parent()).isEqualTo(CheckpointId.INITIAL);
+    }
+
+    @Test
+    void startsNoJobOnEmptyStateWhileItsImportIsUnfinished() {
+        Transport tool = cluster.simulation.startNode("tool").getTransport();
+        tool.setHandler((senderName, message) -> {});
+        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, false);
+        tool.sendMessage(cluster.log.getLeaderName(), new EditRequest("imported", 1, plan, 0, 0, null, null));
+        cluster.runForMillis(100);
+        ScriptedWorker worker = cluster.startWorker("worker-2");
+        worker.jobName = "imported";
+
+        cluster.runForMillis(30_000);
+        assertThat(worker.assignment).isNull();
+        assertThat(cluster.getLeader().getStatus("imported").diagnosis()).contains("discard-import");
+
+        assertThat(cluster.getLeader().deleteJob("imported", true)).isNotCompletedExceptionally();
+        cluster.runUntil(() -> worker.assignment != null, 30_000);
+    }
+
+    @Test
+    void diagnosesOutputThatStaysUnpublished() {
+        assertThat(cluster.getStatus().diagnosis()).startsWith("Healthy");
+        workers.get(1).isPublishing = false;
+        cluster.runForMillis(5000);
+        assertThat(cluster.getStatus().diagnosis()).contains("has not accepted their output");
+        workers.get(1).isPublishing = true;
+        cluster.runUntil(() -> cluster.getStatus().diagnosis().startsWith("Healthy"), 1000);
+    }
+}

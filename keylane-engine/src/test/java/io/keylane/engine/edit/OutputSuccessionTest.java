@@ -1,0 +1,54 @@
+package io.keylane.engine.edit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.engine.output.FakeDestination;
+import io.keylane.engine.output.StreamProgress;
+import io.keylane.protocol.CheckpointId;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OutputSuccessionTest {
+    private static final String SUCCESSOR_ID = new UUID(0, 1).toString();
+    private static final String OTHER_SUCCESSOR_ID = new UUID(0, 2).toString();
+
+    private final FakeDestination destination = new FakeDestination();
+    private final OutputSuccession succession =
+            new OutputSuccession(destination, "original", new CheckpointId(3, 40), 2);
+
+    private void publishProgress(int streamIndex, StreamProgress progress) {
+        destination.openStream("original", streamIndex).publishRecords(consumer -> {}, progress.encodeProgress());
+    }
+
+    private StreamProgress readProgress(int streamIndex) {
+        return StreamProgress.decodeProgress(
+                destination.openStream("original", streamIndex).readProgress());
+    }
+
+    @Test
+    void letsOnlyOneRestoreContinueOutputThatEndsAtSavepoint() {
+        publishProgress(0, new StreamProgress(3, 41, 0));
+        publishProgress(1, new StreamProgress(3, 17, 0));
+
+        assertThat(succession.findRepeatedOutput(OTHER_SUCCESSOR_ID, false)).isNull();
+        assertThat(succession.findRepeatedOutput(SUCCESSOR_ID, true)).isNull();
+
+        assertThat(readProgress(1).attempt()).isEqualTo(Integer.MAX_VALUE);
+        assertThat(succession.findRepeatedOutput(SUCCESSOR_ID, true)).isNull();
+        assertThat(succession.findRepeatedOutput(OTHER_SUCCESSOR_ID, true)).startsWith("Another restore");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void findsOneLaterRecordInAnyStreamAndThenRetiresNone(int lastStreamIndex) {
+        IntStream.range(0, lastStreamIndex)
+                .forEach(streamIndex -> publishProgress(streamIndex, new StreamProgress(3, 41, 0)));
+        publishProgress(lastStreamIndex, new StreamProgress(4, 41, 1));
+
+        assertThat(succession.findRepeatedOutput(SUCCESSOR_ID, true)).contains("epoch=41", "3-40");
+        assertThat(readProgress(0)).isEqualTo(new StreamProgress(3, 41, 0));
+    }
+}
