@@ -10,7 +10,9 @@ import java.util.HexFormat;
 
 /** The keys and values of the fraud job's states. A value is a function of its size and one number. */
 final class FraudEntries {
-    static final int SHARD_COUNT = 1024;
+    /** Fewer shards give each the memory and the run sizes that it has in a larger store. */
+    static final int SHARD_COUNT = Integer.getInteger("keylane.benchmark.shards", 1024);
+
     static final int PROFILE_BYTES = 44;
     static final int TRANSACTION_BYTES = 10;
     static final int SEEN_CARD_BYTES = 8;

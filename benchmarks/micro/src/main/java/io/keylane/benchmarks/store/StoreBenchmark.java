@@ -227,16 +227,24 @@ public final class StoreBenchmark implements Callable<Integer> {
         EntryCursor entry = new EntryCursor();
         for (long shard : store.listShards()) {
             long watermark = store.getPosition(shard).watermark();
-            page.truncate(0);
-            store.scanEntries(
-                    shard, new ScanRange(new byte[0], new byte[0], Integer.MAX_VALUE, Integer.MAX_VALUE), page);
-            for (ByteReader reader = new ByteReader(page.getArray(), 0, page.getSize());
-                    reader.getRemainingBytes() > 0; ) {
-                int start = reader.getPosition();
-                entry.readEntry(reader);
-                if (entry.isLive(watermark)) {
-                    liveBytes += reader.getPosition() - start;
-                    entryCount++;
+            byte[] fromKey = new byte[0];
+            for (boolean isLast = false; !isLast; ) {
+                page.truncate(0);
+                isLast =
+                        store.scanEntries(shard, new ScanRange(fromKey, new byte[0], Integer.MAX_VALUE, 1 << 20), page);
+                for (ByteReader reader = new ByteReader(page.getArray(), 0, page.getSize());
+                        reader.getRemainingBytes() > 0; ) {
+                    int start = reader.getPosition();
+                    entry.readEntry(reader);
+                    if (entry.isLive(watermark)) {
+                        liveBytes += reader.getPosition() - start;
+                        entryCount++;
+                    }
+                }
+                if (!isLast) {
+                    // The last key followed by a zero byte is the lowest key above it.
+                    fromKey = new byte[entry.getKeyLength() + 1];
+                    System.arraycopy(page.getArray(), entry.getKeyOffset(), fromKey, 0, entry.getKeyLength());
                 }
             }
         }
