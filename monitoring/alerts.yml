@@ -57,6 +57,14 @@ groups:
         annotations:
           summary: "Checkpoints of {{ $labels.job_name }} take over 1 s"
           runbook: docs/runbook.md#the-job-is-slow
+      - alert: KeylaneSourceLag
+        expr: keylane_task_source_lag > 100000
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Task {{ $labels.task }} on {{ $labels.instance }} is far behind its input"
+          runbook: docs/runbook.md#the-job-is-slow
       - alert: KeylaneSlowKey
         expr: keylane_job_slow_keys > 0
         for: 5m

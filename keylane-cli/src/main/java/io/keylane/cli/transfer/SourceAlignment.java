@@ -1,8 +1,5 @@
 package io.keylane.cli.transfer;
 
-import io.keylane.api.JobGraph;
-import io.keylane.api.connector.ConnectorException;
-import io.keylane.engine.worker.PartitionDiscovery;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.SourcePosition;
 import java.util.LinkedHashMap;
@@ -20,23 +17,29 @@ final class SourceAlignment {
      * partition or source that they lack is newer than the state. Otherwise it was forgotten, and reading it from its
      * start would apply records twice.
      */
-    static List<SourcePosition> alignPositions(List<SourcePosition> imported, JobGraph graph) {
+    static List<SourcePosition> alignPositions(List<SourcePosition> imported, List<SourcePosition> discovered) {
         Map<String, SourcePosition> found = new LinkedHashMap<>();
-        try {
-            PartitionDiscovery.discoverPartitions(graph)
-                    .forEach(position -> found.put(describePartition(position), position));
-        } catch (ConnectorException exception) {
-            throw new StartupException(String.valueOf(exception.getMessage()), exception);
-        }
+        discovered.forEach(position -> found.put(describePartition(position), position));
         boolean isFromCheckpoint = !imported.isEmpty()
                 && imported.stream().noneMatch(position -> position.identity().isEmpty());
         Set<String> sources =
                 found.values().stream().map(SourcePosition::source).collect(Collectors.toSet());
+        Set<String> importedNames =
+                imported.stream().map(SourceAlignment::describePartition).collect(Collectors.toSet());
+        Set<String> unclaimedIdentities = found.values().stream()
+                .filter(position -> !importedNames.contains(describePartition(position)))
+                .map(SourcePosition::identity)
+                .collect(Collectors.toSet());
         Map<String, SourcePosition> aligned = new LinkedHashMap<>();
         for (SourcePosition position : imported) {
             String name = describePartition(position);
             SourcePosition current = found.get(name);
-            if (current == null && (!isFromCheckpoint || sources.contains(position.source()))) {
+            // A checkpoint keeps the offsets of removed sources. One whose input another source reads was renamed
+            // instead.
+            boolean isRemovedSource = isFromCheckpoint
+                    && !sources.contains(position.source())
+                    && !unclaimedIdentities.contains(position.identity());
+            if (current == null && !isRemovedSource) {
                 throw new StartupException(
                         "The state has an offset for %s, which the job's input lacks; its sources are %s"
                                 .formatted(name, sources));

@@ -1,6 +1,7 @@
 package io.keylane.cli.transfer;
 
 import io.keylane.api.JobGraph;
+import io.keylane.api.connector.ConnectorException;
 import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.admin.ClusterUnavailableException;
 import io.keylane.cli.process.ProgressReporter;
@@ -8,6 +9,7 @@ import io.keylane.coordinator.admin.JobState;
 import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.edit.EditException;
 import io.keylane.engine.edit.StateEditor;
+import io.keylane.engine.worker.PartitionDiscovery;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;
@@ -52,7 +54,12 @@ public final class StateImporter {
         this.client = client;
         this.jobName = jobName;
         this.source = source;
-        this.positions = SourceAlignment.alignPositions(source.getPositions(), graph);
+        try {
+            this.positions =
+                    SourceAlignment.alignPositions(source.getPositions(), PartitionDiscovery.discoverPartitions(graph));
+        } catch (ConnectorException exception) {
+            throw new StartupException(String.valueOf(exception.getMessage()), exception);
+        }
         this.replacesJob = replacesJob;
         this.guard = guard;
     }

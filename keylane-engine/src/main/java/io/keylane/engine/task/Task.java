@@ -415,6 +415,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
 
     private void registerMeters() {
         meters.addCounter("keylane.task.source.records", sources::getRecordCount);
+        meters.addGauge("keylane.task.source.lag", sources::computeLag);
         meters.addCounter("keylane.task.keyed.records", executor::getFinishedRecordCount);
         meters.addCounter("keylane.task.timers.fired", executor::getFiredTimerCount);
         meters.addCounter("keylane.task.remote.writes", epochs::getStagedEntryCount);
