@@ -29,6 +29,15 @@ Two workers joined two others at 80,000 events/s (load average 37 and 59):
 | 0 | 1,280 ms | 1,154 ms |
 | 5 s | 810 ms | 496 ms |
 
+A second pair, at 60,000 events/s on 8 cores that nothing else used (7d80790):
+
+| `worker.warm-up` | Between those checkpoints | Longest gap in an output partition | Worst p99 of one second |
+|---|---|---|---|
+| 0 | 945 ms | 1,479 ms | 2,146 ms; 3 s above 1 s |
+| 5 s | 769 ms | 1,002 ms | 1,122 ms; 1 s above 1 s |
+
+A worker that left with SIGTERM in these four runs cost 322 to 764 ms between checkpoints.
+
 A read's floor tells a storage node that a checkpoint is committed. A warm-up must therefore replace the floors of its
 private checkpoints. With that replacement removed, the random simulation reports a violation of P2.
 

@@ -16,6 +16,20 @@ replicas. The old planner cancelled each move whose source was available.
   avoids it.
 - **A working replica stays while its learner lags.** The joint quorum can be met by the two other replicas alone.
 
+## Measured
+
+One run at 7d80790: 30,000 events/s, 1.5 million cards, about 500 MB per node, 16 shared cores at load average 44.
+
+| Step | Shards moved | Duration | p99 per second |
+|---|---|---|---|
+| Before | | | 219 to 415 ms |
+| A fourth node is added | 768 | 30 s, with its start | 181 to 446 ms |
+| The first node is decommissioned | 768 | 11 s | 179 to 217 ms |
+
+Another node was then killed, so that many quorums depended on copied replicas. `checker run --sample 0.05` passed, the attempt
+stayed 1, and the longest gap in a partition was 335 ms. With shards this small, the three placement versions per batch of 32
+probably set the pace: the copy rate was 9 MiB/s of the permitted 128.
+
 ## A wrong guess
 
 Reads go to a shard's first replica, and a learner takes the index of the replica that it replaces. Choosing sources by
