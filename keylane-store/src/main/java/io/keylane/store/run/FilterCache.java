@@ -51,7 +51,8 @@ public final class FilterCache {
     /** A later round loads the rest, with newer statistics. */
     private static final long MAX_ROUND_READ_BYTES = 256 << 20;
 
-    private record Load(Run run, Section section, int wordCount, int rank) {}
+    private static final int MAX_ROUND_LOAD_COUNT = 16 << 10;
+    private static final int LOAD_BATCH_SIZE = 128;
 
     private final long maxBytes;
     private final long maxIdleBytes;
@@ -118,27 +119,28 @@ public final class FilterCache {
      * @param onChange receives the runs whose filters have shrunk, and later those whose filters have been loaded
      */
     public void balanceFilters(BooleanSupplier isCancelled, Consumer<Set<Run>> onChange) {
-        List<Load> loads = new ArrayList<>();
+        List<FilterLoad> loads = new ArrayList<>();
         onChange.accept(shrinkFilters(loads));
-        loads.sort(Comparator.comparingInt(Load::rank).reversed());
+        loads.sort(Comparator.comparingInt(FilterLoad::rank).reversed());
         long readBytes = 0;
-        for (Load load : loads) {
-            if (isCancelled.getAsBoolean() || readBytes >= MAX_ROUND_READ_BYTES) {
-                requestPlan();
-                break;
-            }
-            readBytes += load.section.layout.getDiskBytes();
-            try {
-                installFilter(load, BloomFilter.foldFilter(load.section.readFilter(load.run.file), load.wordCount));
-            } catch (StoreException e) {
-                handleUnreadableFilter(load, e);
-            }
+        int end = 0;
+        for (; end < Math.min(loads.size(), MAX_ROUND_LOAD_COUNT) && readBytes < MAX_ROUND_READ_BYTES; end++) {
+            readBytes += loads.get(end).section().layout.getDiskBytes();
         }
-        onChange.accept(loads.stream().map(Load::run).collect(Collectors.toSet()));
+        if (end < loads.size()) {
+            requestPlan();
+        }
+        for (int start = 0; start < end && !isCancelled.getAsBoolean(); start += LOAD_BATCH_SIZE) {
+            FilterLoad.executeLoads(
+                    loads.subList(start, Math.min(end, start + LOAD_BATCH_SIZE)),
+                    this::installFilter,
+                    this::handleUnreadableFilter);
+        }
+        onChange.accept(loads.subList(0, end).stream().map(FilterLoad::run).collect(Collectors.toSet()));
     }
 
     /** Shrinks the filters above their planned level and returns their runs. Lists those below it in {@code loads}. */
-    private synchronized Set<Run> shrinkFilters(List<Load> loads) {
+    private synchronized Set<Run> shrinkFilters(List<FilterLoad> loads) {
         Set<Run> shrunkRuns = new HashSet<>();
         if (residentBytes.get() == completeBytes && completeBytes <= maxIdleBytes) {
             return shrunkRuns;
@@ -198,7 +200,7 @@ public final class FilterCache {
     }
 
     /** Returns whether the filter has shrunk. */
-    private boolean moveToLevel(Run run, Section section, int level, List<Load> loads) {
+    private boolean moveToLevel(Run run, Section section, int level, List<FilterLoad> loads) {
         int wordCount = getLevelBytes(section, level) / Long.BYTES;
         if (wordCount < section.getResidentWordCount()) {
             replaceFilter(
@@ -207,7 +209,7 @@ public final class FilterCache {
             return true;
         }
         if (wordCount > section.getResidentWordCount() && !section.isFilterUnreadable) {
-            loads.add(new Load(run, section, wordCount, getRank(section, 0)));
+            loads.add(new FilterLoad(run, section, wordCount, getRank(section, 0)));
         }
         return false;
     }
@@ -238,17 +240,17 @@ public final class FilterCache {
         isFilterMissing = true;
     }
 
-    private synchronized void installFilter(Load load, long[] filter) {
-        if (runs.contains(load.run)) {
-            replaceFilter(load.section, filter);
+    private synchronized void installFilter(FilterLoad load, long[] filter) {
+        if (runs.contains(load.run())) {
+            replaceFilter(load.section(), filter);
         }
     }
 
     /** The section works without its filter. If the run was freed during the load, its extent may have been reused. */
-    private synchronized void handleUnreadableFilter(Load load, StoreException cause) {
-        if (runs.contains(load.run)) {
-            LOG.warn("Cannot load a filter of run={}", load.run.getReference(), cause);
-            load.section.isFilterUnreadable = true;
+    private synchronized void handleUnreadableFilter(FilterLoad load, StoreException cause) {
+        if (runs.contains(load.run())) {
+            LOG.warn("Cannot load a filter of run={}", load.run().getReference(), cause);
+            load.section().isFilterUnreadable = true;
         }
     }
 }

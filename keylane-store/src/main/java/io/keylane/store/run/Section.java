@@ -3,7 +3,6 @@ package io.keylane.store.run;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.disk.Checksums;
-import io.keylane.store.disk.DataFile;
 
 /**
  * Consecutive keys of a run that share a filter. They have one key class, which is their first byte. States differ in
@@ -47,8 +46,8 @@ final class Section {
     }
 
     final Layout layout;
-    private final long filterAddress;
-    private final int salt;
+    final long filterAddress;
+    final int salt;
 
     /** Balancing visits every section, and these copies save it two cache misses for each. */
     final int wholeWordCount;
@@ -92,10 +91,5 @@ final class Section {
 
     int getResidentWordCount() {
         return residentWordCount;
-    }
-
-    long[] readFilter(DataFile file) {
-        return BloomFilter.readFilter(
-                file.readVerifiedBytes(filterAddress, layout.getDiskBytes(), salt), 0, layout.wordCount());
     }
 }

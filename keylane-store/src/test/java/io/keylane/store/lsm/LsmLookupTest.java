@@ -147,6 +147,25 @@ class LsmLookupTest {
     }
 
     @Test
+    void loadsOtherFiltersOfBatchWithDamagedOne() {
+        SimulatedStoreDisk disk = new SimulatedStoreDisk();
+        openStore(disk, 64 << 20);
+        List<String> keys = createKeys("\1", 10_000);
+        IntStream.range(0, 3).forEach(shard -> writeRun(shard, 1, keys));
+        double filterBytes = meters.get("keylane.store.filter.bytes").gauge().value();
+        store.close();
+        // The file ends with the filter of the last shard, and less than a page of padding.
+        disk.flipBit(disk.getDataBytes() - 5000, 0);
+        openStore(disk, 64 << 20);
+
+        waitUntil(() -> meters.get("keylane.store.filter.bytes").gauge().value() == filterBytes / 3 * 2);
+        List<String> absentKeys = keys.stream().map(key -> key + "-").toList();
+        assertThat(countDiskReads(0, absentKeys)).isLessThan(200);
+        assertThat(countDiskReads(2, absentKeys)).isGreaterThanOrEqualTo(keys.size());
+        assertThat(readValues(2, keys, Integer.MAX_VALUE)).containsOnly("v");
+    }
+
+    @Test
     void movesFilterMemoryToShardAndStateWhoseAbsentKeysAreRead() {
         // The budget for filters has 3 bits per key, which would give a false positive rate above 25%.
         openStore(new SimulatedStoreDisk(), 256 << 10);
