@@ -7,6 +7,22 @@ another 1.3 us for them. The goal was 3 us in all. A read that reached the devic
 
 The profile of the readers: positional reads 44%, index searches 12%, filters 11%, memtables 14%.
 
+## Result
+
+On an idle machine at 300,000 events/s, the readers take 2.9 to 3.0 us per event. **The goal is missed**: the reads' share of
+the main loop, about 40% of its 1.5 us, brings the total to about 3.5.
+
+`StoreBenchmark` with the old and the new store side by side on a busy machine, in us:
+
+| Memory | Hit, old | Hit, new | Miss, old | Miss, new |
+|---|---|---|---|---|
+| All data in the page cache | 3.3 | 1.5 | 0.52 | 0.62 |
+| `storage.cache` at 2% of the data, 48 shards, memory cgroup | 70 | 12 | 45 | 3.9 |
+
+A cached miss did not get cheaper there. The benchmark flushes each shard every few seconds, so its filters are interleaved
+for less of the time than on a node; that explanation was not verified. With 9% of memory on an idle machine, a hit took
+6.0 us for 0.92 device reads, against a goal of 5.
+
 ## Limits of the machine
 
 A C program read random ranges of a 2 GiB file on ext4. CPU time is that of the process, in us per read, one run each, on
@@ -50,7 +66,8 @@ On an idle machine at 300,000 events/s (commit ce971c7), with one node of each k
 | 2 ms | 3.26, 2.91 | 2.74 | 1.50 to 1.61 |
 | 4 ms | 2.98, 2.92 | 2.64 | 1.29 to 1.34 |
 
-The first figure of each pair is the first node's, which gets most hedged reads.
+The first figure of each pair is the first node's, which gets most hedged reads. The longer tick gave 50,700 against 44,200 events
+per CPU-second when it ran second, and 48,300 against 51,700 when it ran first: a machine's first run is slower. It stays at 2 ms.
 
 **Copying in Java** saves 6 to 10%, because a pass of independent loads overlaps the page table walks. It was removed. A
 page that is evicted after its check would fault inside compiled code, where it blocks every safepoint, and a device error
@@ -89,6 +106,10 @@ Each run now keeps a filter of one key in 64 for this estimate.
   78 MB and writes stalled for under 0.5 s.
 - **A page cache check stays true for 2 s.** With 100 MB of page cache, page faults on evicted tables were 15% of the reads'
   CPU time. With checks every 250 ms they were 3%. Checks at that rate cost too much while the data fits: every 2 s already took 5%.
+- **New runs lack filters because too little memory is reserved for them.** Halving their filters and sizing the reserve by
+  their rate left a miss at 0.83 reads, against 0.86, with 2% of memory. It was not kept.
+- **Filters can be loaded one by one.** After a cold start with 11 GB and 12,000 runs per node, an event took 8 device reads
+  for 40 s. Loads are now batched, and a round ends after 16,384 of them so that it soon follows demand. That was not timed.
 
 ## Not built
 

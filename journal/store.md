@@ -30,7 +30,7 @@ segment. `multiGet`, large sorted batches and file ingestion were not measured. 
   drops its runs.
 - **One data file with extents.** A file per run would need thousands of files and syncs. A file per flush could be
   deleted only when its last shard has been compacted. The price: only the file's end can shrink.
-- **Positional reads.** A read from the page cache costs about 1.8 us in the kernel, a third of a hit. A mapping would
+- **Positional reads** (since replaced, see `storage-reads.md`). A read from the page cache costs about 1.8 us in the kernel, a third of a hit. A mapping would
   save most of that while the data fits in memory. But Java 17 has no `madvise`, so faults would read around, and a
   fault on a slow disk blocks safepoints for the whole node.
 - **Filters are sized, not paged.** Reading a filter page costs as much as reading the block. With 2% of memory, a hit
