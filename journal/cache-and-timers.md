@@ -32,3 +32,13 @@ those, but needs a cursor per key group after rescaling.
 
 Known limit: an advance cannot be undone, so a timer that keeps setting its successor below the watermark runs the
 whole chain in one epoch.
+
+## Chains of timers
+
+A timer that is set below the cursor runs in the current epoch. After a watermark jump of a day, 500 keys with a timer
+each second would have produced 43 million callbacks before the next checkpoint. The quota did not help, because the cursor
+had already passed all loaded timers.
+
+Holding the cursor until each timer has finished would cost a round trip per distinct time. A fixed lead of 1 s would
+need a week to cross a year behind a busy key. So the lead over the oldest unfinished work doubles while a step sets
+few due timers, and halves otherwise. The counts per watermark that this needs also give the watermark latency metric.

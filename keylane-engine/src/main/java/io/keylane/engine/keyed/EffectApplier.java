@@ -17,7 +17,7 @@ import io.keylane.protocol.format.StorageKeys;
 final class EffectApplier {
     /** Queues a timer that an invocation set at or below the cursor. */
     interface DueTimerQueue {
-        void enqueueTimer(KeyQueue queue, byte[] timerKey, StorageKeys.DecodedKey decoded, Epoch epoch, long watermark);
+        void enqueueTimer(Invocation cause, byte[] timerKey, Epoch epoch, long watermark);
     }
 
     private final StateCache cache;
@@ -29,6 +29,7 @@ final class EffectApplier {
     private long finishedRecordCount;
     private long firedTimerCount;
     private long timersSetByRecords;
+    private long dueTimersSet;
 
     EffectApplier(StateCache cache, CollectionCache collections, TimerService timers, DueTimerQueue dueTimers) {
         this.cache = cache;
@@ -70,6 +71,11 @@ final class EffectApplier {
         return firedTimerCount;
     }
 
+    /** Returns the number of timers that other timers have set below the cursor. */
+    long getDueTimersSet() {
+        return dueTimersSet;
+    }
+
     long getTimersSetByRecords() {
         return timersSetByRecords;
     }
@@ -89,8 +95,8 @@ final class EffectApplier {
             dueTimer.isCancelled = !isSet;
         } else if (isSet) {
             Epoch epoch = isLate ? cause.epoch : cause.epoch.findFiringEpoch(timerKey);
-            dueTimers.enqueueTimer(
-                    queue, timerKey, StorageKeys.decodeKey(timerKey), epoch, isLate ? cause.watermark : timeMillis - 1);
+            dueTimersSet += cause.timerKey == null ? 0 : 1;
+            dueTimers.enqueueTimer(cause, timerKey, epoch, isLate ? cause.watermark : timeMillis - 1);
         }
     }
 }

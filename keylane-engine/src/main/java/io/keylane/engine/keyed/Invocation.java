@@ -4,6 +4,7 @@ import io.keylane.api.function.Callback;
 import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.epoch.Epoch;
+import io.keylane.engine.keyed.WatermarkEpochs.WatermarkEpoch;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.Objects;
@@ -57,7 +58,7 @@ public final class Invocation {
 
     /** Set with {@code queue}. */
     @Nullable
-    QueuedWork queuedWork;
+    WatermarkEpoch watermarkEpoch;
 
     @Nullable
     Callback<Object> callback;
@@ -137,6 +138,11 @@ public final class Invocation {
     /** Returns whether the latest callback read by key. Running ahead cannot shorten any other wait. */
     boolean hasRecentRead() {
         return lastRead != null && lastRead.isRecent();
+    }
+
+    void joinWatermarkEpoch(WatermarkEpoch joinedEpoch) {
+        watermarkEpoch = joinedEpoch;
+        joinedEpoch.unfinishedCount++;
     }
 
     /** Returns whether {@code dueTimerKey} precedes this record in the order of its key. */

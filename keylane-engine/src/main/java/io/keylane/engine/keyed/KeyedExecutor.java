@@ -62,6 +62,7 @@ public final class KeyedExecutor {
     private final EffectApplier effects;
     private final Map<Integer, KeyedOperator> operatorsById = new HashMap<>();
     private final Set<Integer> foreignOperatorIds = new HashSet<>();
+    private final WatermarkEpochs watermarkEpochs = new WatermarkEpochs();
     private final ArrayDeque<KeyQueue> readyQueues = new ArrayDeque<>();
     private final List<Invocation> readyBatch = new ArrayList<>();
 
@@ -69,7 +70,6 @@ public final class KeyedExecutor {
     private final List<Invocation> admittedTimers = new ArrayList<>();
 
     private Map<OperatorKey, KeyQueue> queues = new HashMap<>();
-    private QueuedWork queuedWork = new QueuedWork();
 
     private List<Invocation> heldRecords = new ArrayList<>();
     private WriteSet spareWriteSet = new WriteSet();
@@ -95,12 +95,7 @@ public final class KeyedExecutor {
         loader = new StateLoader(cache, client, this::handleReadsComplete, listener::handleProgress);
         runner = new FunctionRunner(loader, services, outboxTarget);
         runAhead = new RunAhead(loader, runner);
-        effects = new EffectApplier(
-                cache,
-                services.collections,
-                timers,
-                (queue, timerKey, decoded, epoch, watermark) ->
-                        awaitTimerReads(enqueueTimer(queue, timerKey, decoded, epoch, watermark)));
+        effects = new EffectApplier(cache, services.collections, timers, this::enqueueDueTimer);
     }
 
     public void addOperator(KeyedOperator operator) {
@@ -178,7 +173,10 @@ public final class KeyedExecutor {
             queue = new KeyQueue(key);
             registerQueue(queue);
         }
-        admittedTimers.add(enqueueTimer(queue, timerKey, decoded, epoch, decoded.timeMillis() - 1));
+        long watermark = decoded.timeMillis() - 1;
+        Invocation timer = enqueueTimer(queue, timerKey, decoded, epoch, watermark);
+        timer.joinWatermarkEpoch(watermarkEpochs.getEpoch(watermark));
+        admittedTimers.add(timer);
         return true;
     }
 
@@ -203,11 +201,9 @@ public final class KeyedExecutor {
         return pendingCount;
     }
 
-    /** Returns the invocations that have been queued since the last call. */
-    public QueuedWork takeQueuedWork() {
-        QueuedWork work = queuedWork;
-        queuedWork = new QueuedWork();
-        return work;
+    /** Returns the lowest watermark at which unfinished work was queued, or {@link Long#MAX_VALUE}. */
+    public long findOldestWatermark() {
+        return watermarkEpochs.findOldestWatermark();
     }
 
     /** Returns whether every submitted record has finished or waits for a barrier. */
@@ -243,6 +239,10 @@ public final class KeyedExecutor {
         return effects.getFiredTimerCount();
     }
 
+    public long getDueTimersSet() {
+        return effects.getDueTimersSet();
+    }
+
     public long getTimersSetByRecords() {
         return effects.getTimersSetByRecords();
     }
@@ -265,11 +265,6 @@ public final class KeyedExecutor {
         return queueCount;
     }
 
-    private void countQueuedWork(Invocation invocation) {
-        invocation.queuedWork = queuedWork;
-        queuedWork.unfinishedCount++;
-    }
-
     private void registerQueue(KeyQueue queue) {
         queue.isRegistered = true;
         queues.put(queue.key, queue);
@@ -290,7 +285,7 @@ public final class KeyedExecutor {
             queue = new KeyQueue(record.key);
         }
         monitor.countRecord(record.key);
-        countQueuedWork(record);
+        record.joinWatermarkEpoch(watermarkEpochs.getEpoch(cursor.watermark()));
         record.queue = queue;
         queue.addRecord(record);
         if (queue.isRegistered) {
@@ -318,6 +313,13 @@ public final class KeyedExecutor {
         submitRecord(timer);
     }
 
+    private void enqueueDueTimer(Invocation cause, byte[] timerKey, Epoch epoch, long watermark) {
+        Invocation timer = enqueueTimer(
+                Objects.requireNonNull(cause.queue), timerKey, StorageKeys.decodeKey(timerKey), epoch, watermark);
+        timer.joinWatermarkEpoch(Objects.requireNonNull(cause.watermarkEpoch));
+        awaitTimerReads(timer);
+    }
+
     private Invocation enqueueTimer(
             KeyQueue queue, byte[] timerKey, StorageKeys.DecodedKey decoded, Epoch epoch, long watermark) {
         Timer input = new Timer(decoded.timeMillis(), new String(decoded.suffix(), StandardCharsets.UTF_8));
@@ -326,7 +328,7 @@ public final class KeyedExecutor {
         timer.watermark = watermark;
         timer.queue = queue;
         startInvocation(timer, queue.key.operator.operation.keySerializer().fromBytes(decoded.key()));
-        countQueuedWork(timer);
+
         queue.addTimer(timerKey, timer);
         return timer;
     }
@@ -403,7 +405,7 @@ public final class KeyedExecutor {
         loader.releaseReads(invocation);
         queue.releaseKey();
         invocation.epoch.finishPendingWork();
-        Objects.requireNonNull(invocation.queuedWork).unfinishedCount--;
+        Objects.requireNonNull(invocation.watermarkEpoch).unfinishedCount--;
         pendingCount--;
         blockedCount -= invocation.isBlocked ? 1 : 0;
         pendingInputBytes -= invocation.byteCount;

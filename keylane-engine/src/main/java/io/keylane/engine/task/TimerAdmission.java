@@ -10,6 +10,9 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
     private final int maxPerEpoch;
     private final int maxPerRound;
     private final BooleanSupplier hasBudget;
+    private final CursorLead lead;
+    private long dueCountAtEpochStart;
+    private boolean wasHeldInEpoch;
     private long epochCount;
     private long setCountAtEpochStart;
     private int roundCount;
@@ -21,15 +24,22 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
         this.maxPerEpoch = maxPerEpoch;
         this.maxPerRound = maxPerRound;
         this.hasBudget = hasBudget;
+        lead = new CursorLead(executor, maxPerEpoch);
     }
 
     void beginRound() {
+        lead.adaptLead();
         roundCount = 0;
         hasRefusedTimer = false;
     }
 
     void beginEpoch() {
+        if (!wasHeldInEpoch) {
+            lead.shrinkLead();
+        }
+        wasHeldInEpoch = false;
         epochCount = 0;
+        dueCountAtEpochStart = executor.getDueTimersSet();
         setCountAtEpochStart = executor.getTimersSetByRecords();
     }
 
@@ -47,9 +57,22 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
     }
 
     @Override
+    public long getHorizonMillis() {
+        return lead.getHorizonMillis();
+    }
+
+    @Override
+    public void handleHorizon() {
+        lead.recordHold();
+        wasHeldInEpoch = true;
+        hasRefusedTimer = true;
+    }
+
+    @Override
     public boolean canAcceptTimer() {
+        long firedCount = epochCount + executor.getDueTimersSet() - dueCountAtEpochStart;
         long quota = maxPerEpoch + executor.getTimersSetByRecords() - setCountAtEpochStart;
-        boolean canAccept = (epochCount < quota || !hasQuota) && roundCount < maxPerRound && hasBudget.getAsBoolean();
+        boolean canAccept = (firedCount < quota || !hasQuota) && roundCount < maxPerRound && hasBudget.getAsBoolean();
         hasRefusedTimer |= !canAccept;
         return canAccept;
     }

@@ -1,7 +1,6 @@
 package io.keylane.engine.task;
 
 import io.keylane.engine.keyed.KeyedExecutor;
-import io.keylane.engine.keyed.QueuedWork;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 
@@ -16,13 +15,9 @@ final class WatermarkLatency {
 
     private record Arrival(long watermark, long startNanos) {}
 
-    /** A watermark that the cursor has passed, and the work that was queued since the one before it. */
-    private record Passage(long startNanos, QueuedWork work) {}
-
     private final KeyedExecutor executor;
     private final LongConsumer recorder;
     private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
-    private final ArrayDeque<Passage> passages = new ArrayDeque<>();
 
     /** {@code recorder} receives nanoseconds. */
     WatermarkLatency(KeyedExecutor executor, LongConsumer recorder) {
@@ -32,17 +27,15 @@ final class WatermarkLatency {
 
     /** Must be called at the watermark's position in the input, with the time of its arrival. */
     void addWatermark(long watermark, long startNanos) {
-        if (arrivals.size() + passages.size() < MAX_WAITING_COUNT) {
+        if (arrivals.size() < MAX_WAITING_COUNT) {
             arrivals.addLast(new Arrival(watermark, startNanos));
         }
     }
 
     void recordProgress(long effectiveWatermark, long nowNanos) {
-        while (!arrivals.isEmpty() && arrivals.getFirst().watermark() <= effectiveWatermark) {
-            passages.addLast(new Passage(arrivals.removeFirst().startNanos(), executor.takeQueuedWork()));
-        }
-        while (!passages.isEmpty() && passages.getFirst().work().isFinished()) {
-            recorder.accept(nowNanos - passages.removeFirst().startNanos());
+        long passedWatermark = Math.min(effectiveWatermark, executor.findOldestWatermark());
+        while (!arrivals.isEmpty() && arrivals.getFirst().watermark() <= passedWatermark) {
+            recorder.accept(nowNanos - arrivals.removeFirst().startNanos());
         }
     }
 }

@@ -33,6 +33,12 @@ public final class TimerService {
 
     /** Receives the timers that the cursor passes, in order. */
     public interface DueTimerHandler {
+        /** Returns the latest time that the cursor may pass. Accepting a timer never lowers it below that timer's time. */
+        long getHorizonMillis();
+
+        /** Is told that the cursor has stopped at the horizon. */
+        void handleHorizon();
+
         boolean canAcceptTimer();
 
         void acceptTimer(int shard, byte[] timerKey);
@@ -125,8 +131,8 @@ public final class TimerService {
 
     /** Moves the cursor toward the input watermark, as far as timers are loaded and {@code handler} accepts them. */
     public void advanceCursor(DueTimerHandler handler) {
-        byte[] bound = targetBound;
-        while (Arrays.compareUnsigned(shardsByHead.first().head, targetBound) < 0) {
+        byte[] bound = findBound(handler);
+        while (Arrays.compareUnsigned(shardsByHead.first().head, bound) < 0) {
             ShardTimers timers = shardsByHead.first();
             byte[] head = timers.head;
             long oldByteCount = timers.getByteCount();
@@ -136,11 +142,24 @@ public final class TimerService {
                 timers.removeFirstTimer();
                 updateShard(timers, oldByteCount);
                 handler.acceptTimer(timers.shard, head);
+                bound = findBound(handler);
             } else {
-                bound = head;
-                break;
+                raiseCursor(head);
+                return;
             }
         }
+        raiseCursor(bound);
+        if (cursor.watermark() < inputWatermark) {
+            handler.handleHorizon();
+        }
+    }
+
+    private byte[] findBound(DueTimerHandler handler) {
+        long horizonMillis = handler.getHorizonMillis();
+        return horizonMillis >= inputWatermark ? targetBound : StorageKeys.getTimerUpperBound(horizonMillis);
+    }
+
+    private void raiseCursor(byte[] bound) {
         if (Arrays.compareUnsigned(bound, cursor.bound()) > 0) {
             cursor = TimerCursor.createAt(bound);
         }

@@ -127,6 +127,35 @@ class TaskTimerTest {
     }
 
     @Test
+    void spreadsChainOfPeriodicTimersOverCheckpoints() {
+        int timerCount = 100_000;
+        LambdaFunction<String> function = new LambdaFunction<>(
+                List.of(),
+                (event, reader) -> context -> {
+                    if (event.text().equals("start")) {
+                        context.setTimer(1000);
+                    }
+                },
+                (timer, reader) -> context -> {
+                    context.emit(Long.toString(timer.timeMillis()));
+                    context.setTimer(timer.timeMillis() + 1000);
+                });
+        TaskScenario scenario = new TaskScenario(function);
+        scenario.sendEvent("periodic", 0, "start");
+        scenario.commitInput();
+
+        scenario.sendEvent("clock", timerCount * 1000L + 1, "advance");
+        scenario.runUntil(() -> !scenario.outputs.isEmpty());
+        assertThat(scenario.outputs).hasSizeLessThan(timerCount / 5);
+        scenario.commitInput();
+
+        assertThat(scenario.outputs)
+                .isEqualTo(IntStream.rangeClosed(1, timerCount)
+                        .mapToObj(second -> Long.toString(second * 1000L))
+                        .toList());
+    }
+
+    @Test
     void advancesWatermarkOverRecordsThatTouchNoStateEmitNothingOrAreFiltered() {
         LambdaFunction<String> function = new LambdaFunction<>(List.of(), (event, reader) -> context -> {
             if (event.text().equals("set")) {

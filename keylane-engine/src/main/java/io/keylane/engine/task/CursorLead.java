@@ -1,0 +1,62 @@
+package io.keylane.engine.task;
+
+import io.keylane.engine.keyed.KeyedExecutor;
+
+/**
+ * Limits how far the timer cursor may lead unfinished work. A timer that is set below the cursor runs in the current
+ * epoch, whatever the quota. After a jump of the watermark, a timer that keeps setting its successor would otherwise run
+ * its whole chain before the next checkpoint.
+ *
+ * <p>The lead doubles while few such timers appear, so a jump costs a logarithmic number of round trips.
+ */
+final class CursorLead {
+    private static final long MIN_LEAD_MILLIS = 1000;
+    private static final long NOT_HELD = Long.MIN_VALUE;
+
+    private final KeyedExecutor executor;
+    private final int maxDueTimersPerStep;
+    private long leadMillis = MIN_LEAD_MILLIS;
+
+    /** The horizon that ended the current step. The next step begins once all work below it has finished. */
+    private long heldMillis = NOT_HELD;
+
+    private long dueTimerCountAtStepStart;
+
+    CursorLead(KeyedExecutor executor, int maxDueTimersPerStep) {
+        this.executor = executor;
+        this.maxDueTimersPerStep = maxDueTimersPerStep;
+    }
+
+    /** Returns the latest time that the cursor may pass. Work from before the first watermark has no time to lead. */
+    long getHorizonMillis() {
+        long oldestMillis = executor.findOldestWatermark();
+        return oldestMillis == Long.MIN_VALUE || oldestMillis > Long.MAX_VALUE - leadMillis
+                ? Long.MAX_VALUE
+                : oldestMillis + leadMillis;
+    }
+
+    /** Records that the cursor has stopped at the horizon. */
+    void recordHold() {
+        if (heldMillis == NOT_HELD) {
+            heldMillis = getHorizonMillis();
+        }
+    }
+
+    void adaptLead() {
+        if (heldMillis != NOT_HELD && executor.findOldestWatermark() >= heldMillis) {
+            boolean hasLongChains = executor.getDueTimersSet() - dueTimerCountAtStepStart > maxDueTimersPerStep;
+            startStep(hasLongChains ? leadMillis / 2 : Math.min(leadMillis, Long.MAX_VALUE / 2) * 2);
+        }
+    }
+
+    /** Must be called once per epoch in which the cursor was not held. */
+    void shrinkLead() {
+        startStep(leadMillis / 2);
+    }
+
+    private void startStep(long newLeadMillis) {
+        leadMillis = Math.max(MIN_LEAD_MILLIS, newLeadMillis);
+        heldMillis = NOT_HELD;
+        dueTimerCountAtStepStart = executor.getDueTimersSet();
+    }
+}
