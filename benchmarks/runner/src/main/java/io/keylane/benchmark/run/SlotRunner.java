@@ -17,6 +17,7 @@ import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -90,12 +91,10 @@ public final class SlotRunner {
     private RunResult measureAndVerify(RunPlan plan, ProcessGroup processes, Map<Metric, Double> figures)
             throws Exception {
         CheckerCommands checker = new CheckerCommands(tools.getChecker(), processes, slot, plan.load());
-        Deployment deployment = new Deployment(
-                processes,
-                slot.systemCores(),
-                getSystemDirectory(),
-                slot.basePort(),
-                plan.load().getJobArguments(checker.getBootstrapServers()));
+        List<String> jobArguments = new ArrayList<>(plan.load().getJobArguments(checker.getBootstrapServers()));
+        jobArguments.addAll(plan.benchmarkCase().getJobArguments());
+        Deployment deployment =
+                new Deployment(processes, slot.systemCores(), getSystemDirectory(), slot.basePort(), jobArguments);
         Case benchmarkCase = plan.benchmarkCase();
         WatchReport watch;
         if (benchmarkCase.getEngine() == Case.Engine.KEYLANE) {

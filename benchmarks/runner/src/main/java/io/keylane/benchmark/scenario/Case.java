@@ -29,6 +29,7 @@ public final class Case {
     private final String name;
     private final Map<String, Object> workloadOverrides = new TreeMap<>();
     private final List<String> systemArguments = new ArrayList<>();
+    private final List<String> jobArguments = new ArrayList<>();
     private Engine engine = Engine.KEYLANE;
     private String jobName = "fraud";
     private String workloadName = "standard";
@@ -91,6 +92,11 @@ public final class Case {
         return this;
     }
 
+    Case addJobArguments(String... arguments) {
+        jobArguments.addAll(List.of(arguments));
+        return this;
+    }
+
     Case measureTimers() {
         measuresTimers = true;
         return this;
@@ -129,6 +135,10 @@ public final class Case {
 
     public List<String> getSystemArguments() {
         return List.copyOf(systemArguments);
+    }
+
+    public List<String> getJobArguments() {
+        return List.copyOf(jobArguments);
     }
 
     /** Returns 0 if storage memory is not limited. */

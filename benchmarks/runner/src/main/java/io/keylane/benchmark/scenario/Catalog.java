@@ -61,7 +61,9 @@ public final class Catalog {
                 .setRate(100_000)
                 .setSeconds(60)
                 .measureTimers()
-                .addArguments("--set", "checkpoint.interval=25ms")
+                .addArguments("--set", "checkpoint.interval=20ms", "--set", "worker.timers-per-epoch=600")
+                .addArguments("--set", "node.poll-interval=0ms", "--set", "worker.batch-delay=2ms")
+                .addJobArguments("--kafka-property", "fetch.max.wait.ms=5")
                 .setTarget("p99 <= 100 ms, p99.9 <= 250 ms, timers <= 1 s");
         for (long thousands : List.of(400L, 500L, 600L, 800L)) {
             addCase("peak/" + thousands + "k")

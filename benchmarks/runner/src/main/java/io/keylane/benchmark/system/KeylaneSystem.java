@@ -33,6 +33,8 @@ public final class KeylaneSystem implements MeasuredSystem {
     /** The JVM of a storage node does not work in less. */
     private static final long MIN_STORAGE_NODE_MEBIBYTES = 512;
 
+    private static final long NON_HEAP_MEBIBYTES = 300;
+
     private final Path distribution;
     private final String jobName;
     private final KeylaneOptions options;
@@ -87,11 +89,12 @@ public final class KeylaneSystem implements MeasuredSystem {
         MemoryCgroup cgroup = options.createCgroup(deployment.basePort(), limitBytes);
         deployment.processes().addCleanup(cgroup::deleteGroup);
 
+        long heapMebibytes = Math.min(nodeMebibytes * 3 / 4, nodeMebibytes - NON_HEAP_MEBIBYTES);
         List<String> sizedArguments = new ArrayList<>(arguments);
         sizedArguments.addAll(List.of(
-                "--set=storage.cache=%dMiB".formatted(nodeMebibytes * 9 / 20),
-                "--storage-jvm-option=-Xms%dm".formatted(nodeMebibytes * 3 / 4),
-                "--storage-jvm-option=-Xmx%dm".formatted(nodeMebibytes * 3 / 4),
+                "--set=storage.cache=%dMiB".formatted(heapMebibytes * 3 / 5),
+                "--storage-jvm-option=-Xms%dm".formatted(heapMebibytes),
+                "--storage-jvm-option=-Xmx%dm".formatted(heapMebibytes),
                 "--storage-jvm-option=-Xmn%dm".formatted(Math.min(256, nodeMebibytes / 8))));
         ChildProcess start = launchCluster(sizedArguments);
         // The manifest names a pid as soon as the process exists, before its JVM has touched much memory.
