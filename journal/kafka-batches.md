@@ -33,7 +33,9 @@ The publisher's [rules](output-publisher.md) are unchanged. They need these prop
 | A repeated or late commit takes effect once, or not at all. | The coordinator's rule, as before. | `commitsOnceWhenResponseIsLost`, `ignoresCommitThatArrivesAfterTakeover` |
 
 Which errors are repeated, how aborted batches are dropped and when sequence numbers restart was read from
-`TransactionManager`, `Sender`, `FetchCollector` and `CompletedFetch` of 4.4.0. One difference: `UNKNOWN_PRODUCER_ID` fails the writer here, which
+`TransactionManager`, `Sender`, `FetchCollector` and `CompletedFetch` of 4.4.0. A run of 33,500 transactions, which exhausts the producer epoch,
+delivered each record once and in order, and `keylane chaos` found no violation in 9 broker restarts, 7 kills and 9 pauses.
+One difference: `UNKNOWN_PRODUCER_ID` fails the writer here, which
 costs a takeover.
 
 ## What the source gained besides
@@ -54,3 +56,15 @@ costs a takeover.
 | Fetcher threads | 1.31 | 0.71 |
 | Publisher and producer threads | 1.39 | 0.53 |
 | Whole workers | 20.0 | 18.3 |
+
+The task threads took over the decoding, which was 2.5% of their samples.
+
+What remained in the fetchers was a fixed cost of about 400 us per request, in code that runs too rarely to stay in any
+cache. So a worker's tasks now share one fetcher, which makes a quarter of the requests with four tasks. That change was
+not measured alone.
+
+A first version requested metadata before each retry. With 100 workers and 1,500 partitions on one starved broker, publishers
+stayed in `CONCURRENT_TRANSACTIONS` for two minutes, possibly for that reason. Only errors that metadata can explain request it now.
+
+Not changed: LZ4 on the outbox (2.5% of the task thread), and the storage client (about 8%, over a third of it in the
+transport's `sendMessage`). Its copies of segments were 1.6%.
