@@ -79,5 +79,11 @@ A worker with 10 tasks had 29 threads and 20 MB of live heap. The status of 20 w
 - **Output stopped** once input arrived: the one broker, which got almost no CPU, answered `CONCURRENT_TRANSACTIONS` for
   120 s. So that run verified no output. The second run did.
 
+A repeat with 100 workers after these changes (7d80790, `checkpoint.interval=1s`, 3,000 events/s, load average 195) completed
+11 of 11 checkpoints in 10 s, with a median of 360 ms. The leader used 142 ms of CPU per checkpoint, and received 1,317 and
+sent 1,024 control messages, mostly heartbeats and their answers. The
+checker did not finish within the run's limit of 5 minutes, so no run has verified the output of 1,000 tasks. The workers
+still used 0.1 cores each, so the barriers were not their main cost; what is has not been profiled.
+
 In the second run, going from 250 to 500 tasks left 1.7 s between checkpoints, and a worker that was paused without
 warning 3.3 s (3.0 s in the output). Half of that is `coordinator.failure-timeout`, which was lowered from 2.5 s to 1.5 s.
