@@ -36,6 +36,8 @@ public final class EmbeddedCluster {
             "storage.log-flush-size", "256MiB",
             "storage.log-retention-size", "64MiB",
             "coordinator.failure-timeout", "10s",
+            // A file is one long backlog, so throughput counts for more than the duration of a checkpoint.
+            "worker.max-drain-time", "1s",
             "worker.warm-up", "0s");
 
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);

@@ -127,8 +127,9 @@ final class RunMonitor {
             String location = failure.offset() < 0
                     ? "a timer"
                     : "partition=%d, offset=%d".formatted(failure.partition(), failure.offset());
-            throw createError(
-                    "The job failed in '%s' at %s: %s".formatted(failure.operator(), location, failure.message()));
+            throw new StartupException(
+                    "The job failed in '%s' at %s: %s%nThe stack trace is in %s. The same command resumes the job, also with corrected code."
+                            .formatted(failure.operator(), location, failure.message(), logFile));
         } else if (isNewFailure) {
             System.out.println("Restarting from the last checkpoint: " + failure.message());
         }

@@ -173,11 +173,15 @@ final class ChainedTask implements TaskInput {
         }
     }
 
-    /** Whatever a stage has drained is sent, so only the sources can wait for credit. They get the lowest. */
+    /**
+     * Whatever a stage has drained is sent, so only the sources can wait for credit. They get that of the first exchange,
+     * unless a later one is exhausted. The credit of a later exchange says nothing about their own number of bytes.
+     */
     private void updateSourceCredit() {
         long lowestBytes = Arrays.stream(creditBytes).min().orElseThrow();
-        stages.get(0).grantOutputCredit(lowestBytes - sourceCreditBytes);
-        sourceCreditBytes = lowestBytes;
+        long newCreditBytes = lowestBytes > 0 ? creditBytes[0] : lowestBytes;
+        stages.get(0).grantOutputCredit(newCreditBytes - sourceCreditBytes);
+        sourceCreditBytes = newCreditBytes;
     }
 
     private final class Receiver implements ExchangeReceiver {
