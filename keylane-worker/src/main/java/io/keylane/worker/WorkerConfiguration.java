@@ -68,7 +68,7 @@ public final class WorkerConfiguration {
     public static final Setting<Integer> TIMERS_PER_EPOCH = new Setting<>(
             "worker.timers-per-epoch",
             Integer.toString(DEFAULT_LIMITS.timersPerEpoch()),
-            "The timers that become due in one task and epoch, beyond the number that the epoch sets.",
+            "The timers that become due in one task and epoch, beyond the number that the epoch sets. It is 16 times as many while the sources have a backlog.",
             SettingParsers.createIntParser(1, Integer.MAX_VALUE));
     public static final Setting<Integer> MAX_READS_IN_FLIGHT = new Setting<>(
             "worker.max-reads-in-flight",

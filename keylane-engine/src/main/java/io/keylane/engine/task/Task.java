@@ -34,6 +34,10 @@ import org.slf4j.LoggerFactory;
 public final class Task implements TaskInput, ExchangeReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(Task.class);
     private static final int MAX_ADMISSIONS_PER_ROUND = 1024;
+
+    /** Due timers come first, and can take all of the input limit that a round has freed. */
+    private static final int MAX_TIMERS_PER_ROUND = 4096;
+
     private static final int MAX_RECORDS_PER_POLL = 128;
     private static final int MAX_RELEASES_PER_ROUND = 2048;
 
@@ -152,8 +156,8 @@ public final class Task implements TaskInput, ExchangeReceiver {
                 client);
         router = new RecordRouter(taskIndex, owners, executor, window, stage != null);
         inputs = new ExchangeInput(epochs, executor, router, window, limits.pendingRecordBytes());
-        timerAdmission = new TimerAdmission(
-                executor, limits.timersPerEpoch(), MAX_ADMISSIONS_PER_ROUND, budgets::canAdmitNewWork);
+        timerAdmission =
+                new TimerAdmission(executor, limits.timersPerEpoch(), MAX_TIMERS_PER_ROUND, budgets::canAdmitNewWork);
         processingTimers =
                 new ProcessingTimers(loop, shards, services, timers, executor, timerAdmission, this::scheduleRound);
         idlePartitions = new IdlePartitions(loop);
@@ -367,6 +371,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
     private void applyBarrier(long epoch) {
         epochs.closeEpoch(epoch);
         timerAdmission.beginEpoch();
+        timerAdmission.observeSources(sources.computeLag(), sources.getRecordCount());
         executor.releaseHeldRecords();
     }
 

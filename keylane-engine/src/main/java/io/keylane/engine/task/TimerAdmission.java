@@ -6,6 +6,11 @@ import java.util.function.BooleanSupplier;
 
 /** Limits the timers that become due. Timers that records set raise the quota, so that firing keeps pace. */
 final class TimerAdmission implements TimerService.DueTimerHandler {
+    /** Sources that are this many epochs behind have no latency that the quota could protect. */
+    private static final int BACKLOG_EPOCH_COUNT = 10;
+
+    private static final int BACKLOG_QUOTA_FACTOR = 16;
+
     private final KeyedExecutor executor;
     private final int maxPerEpoch;
     private final int maxPerRound;
@@ -18,6 +23,8 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
     private int roundCount;
     private boolean hasRefusedTimer;
     private boolean hasQuota = true;
+    private boolean hasBacklog;
+    private long sourceCountAtEpochStart;
 
     TimerAdmission(KeyedExecutor executor, int maxPerEpoch, int maxPerRound, BooleanSupplier hasBudget) {
         this.executor = executor;
@@ -41,6 +48,12 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
         epochCount = 0;
         dueCountAtEpochStart = executor.getDueTimersSet();
         setCountAtEpochStart = executor.getTimersSetByRecords();
+    }
+
+    /** Must be called once per epoch, with the sources' unread records and the total that they have read. */
+    void observeSources(long lag, long sourceRecordCount) {
+        hasBacklog = lag / BACKLOG_EPOCH_COUNT > Math.max(maxPerEpoch, sourceRecordCount - sourceCountAtEpochStart);
+        sourceCountAtEpochStart = sourceRecordCount;
     }
 
     /** The quota keeps timers from delaying the output of records. After the end of the input, only the budgets apply. */
@@ -71,7 +84,8 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
     @Override
     public boolean canAcceptTimer() {
         long firedCount = epochCount + executor.getDueTimersSet() - dueCountAtEpochStart;
-        long quota = maxPerEpoch + executor.getTimersSetByRecords() - setCountAtEpochStart;
+        long baseQuota = hasBacklog ? (long) BACKLOG_QUOTA_FACTOR * maxPerEpoch : maxPerEpoch;
+        long quota = baseQuota + executor.getTimersSetByRecords() - setCountAtEpochStart;
         boolean canAccept = (firedCount < quota || !hasQuota) && roundCount < maxPerRound && hasBudget.getAsBoolean();
         hasRefusedTimer |= !canAccept;
         return canAccept;
