@@ -3,8 +3,8 @@
 ## Problem
 
 Without its readers, the storage tier took about 6.5 us per event, and the goal was 3.5. Flushes were the largest part, and
-all three replicas did the same ones. **The goal is missed**: it takes 5.1 us, of which 1.7 is the main loop, which also
-admits and answers reads.
+all three replicas did the same ones. **The goal is missed**: it takes 5.1 to 5.5 us, and 7.1 with continuous
+merges. Of that, 1.7 to 1.9 is the main loop, which also admits and answers reads.
 
 ## Tuning the flush was not enough
 
@@ -45,7 +45,23 @@ storage nodes in us per event:
 | All threads | 9.86 | 8.34 | 14.49 | 13.81 |
 | p99, ms | 248 | 239 | 248 | 249 |
 
-With 680 MiB, the run ends before most shards merge. With 340 MiB, they merge all the time.
+With 680 MiB, the run ends before most shards merge. With 340 MiB, they merge all the time. The same after the reserve
+was fixed (see below), at commit `3bfe5ca`:
+
+| `storage.cache` | 680 MiB | 340 MiB | 340 MiB |
+|---|---|---|---|
+| Copies | yes | no | yes |
+| Flush | 0.82 | 2.98 | 0.95 |
+| Merge and commit | 0.36 | 3.05 | 1.04 |
+| Copying | 0.59 | | 0.99 |
+| Main loop | 1.69 | 1.52 | 1.87 |
+| Apply | 0.94 | 1.15 | 0.94 |
+| Readers | 3.29 | 4.92 | 4.04 |
+| All threads | 8.83 | 15.13 | 11.18 |
+| Events per CPU-second of the whole system | 49,400 | 36,500 | 44,400 |
+| p99, ms | 229 | 243 | 233 |
+
+That commit also has consumers append to one partition instead of six. Its gain was not measured alone, and is at most 0.2 us.
 
 ## Design
 
@@ -62,8 +78,15 @@ The price is network traffic, one hash seed for the whole cluster, and that a bu
 
 - **A fixed reserve for waiting memtables.** With 340 MiB, filters and indexes leave about 70 MB for memtables. An eighth of
   that held less than the 0.4 s of writes between announcement and copy, so most memtables were flushed locally: the last
-  column above. The reserve now follows the shortages, and the epoch is closer.
+  column of the first such table. The reserve now follows the shortages, and the epoch is closer.
 - **Giving up when a copy was interrupted.** A merge may consume a run between two of its pages. The consumer then flushed
   locally, and lost the merged run too. It now asks again.
 - **Copying is not as cheap as its bytes.** I estimated 2 ns per byte, and it takes about 4 with the main loop's share. A
   byte is copied nine times, and a fifth of the copying thread is the write to the page cache, which a flush also pays.
+
+## Remaining headroom
+
+- Apply costs about 90 ns per entry on each replica, mostly cache misses. Consumers need their index only for hedged reads.
+- A segment has a fixed cost of roughly 2 us in the apply thread. With 25 ms checkpoints at 100,000 events/s, apply took 3.3 us per
+  event on a busy host.
+- Merges were not tuned; they are only done less often.
