@@ -1,5 +1,12 @@
 package io.keylane.api;
 
+import io.keylane.api.function.AsyncCall;
+import java.util.concurrent.CompletableFuture;
+import io.keylane.api.state.ListState;
+import io.keylane.api.state.PageRequest;
+import io.keylane.api.serialization.Serializer;
+import io.keylane.api.window.Windows;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -87,6 +94,35 @@ class JobGraphTest {
     }
 
     @Test
+void refusesInvalidWindowsCallsAndPages() {
+assertThatThrownBy(() -> Windows.createTumbling(Duration.ofNanos(10))).hasMessageContaining("size=0 ms");
+assertThatThrownBy(() -> Windows.createSliding(Duration.ofDays(1), Duration.ofMillis(1))).hasMessageContaining("at most 10000 times slide=1 ms");
+assertThatThrownBy(() -> Windows.createSessions(Duration.ZERO)).hasMessageContaining("gap=0 ms");
+assertThatThrownBy(() -> keyByValue(input).window(Windows.createSessions(Duration.ofSeconds(1)), String::length).withAllowedLateness(Duration.ofMillis(-1))).hasMessageContaining("lateness");
+assertThatThrownBy(() -> new AsyncCall<String, String>("model", CompletableFuture::completedFuture, Duration.ofSeconds(1), 0)).hasMessageContaining("maxConcurrency=0 of call 'model'");
+assertThatThrownBy(() -> new PageRequest<>(ListState.declare("list", Serializers.LONG), new byte[0], 0)).hasMessageContaining("maxElementCount=0");
+}
+
+@Test
+void refusesConnectedStreamsWithDifferentKeyFormats() {
+record First(long id) {}
+record Second(String id) {}
+@SuppressWarnings("unchecked") // Only an unchecked cast can give both streams one key type.
+Serializer<First> other = (Serializer<First>) (Serializer<?>) Serializers.forRecord(Second.class);
+
+assertThatThrownBy(() -> input.keyBy(text -> new First(1), Serializers.forRecord(First.class), Serializers.STRING).connect(input.keyBy(text -> new First(1), other, Serializers.STRING))).hasMessageContaining("one key format");
+}
+
+@Test
+void derivesEventTimeOfEachSourceOfUnionOnce() {
+DataStream<String> other = graph.readFrom("other", new UnopenedSource());
+input.union(other).withEventTime(String::length, Duration.ZERO);
+
+assertThat(graph.findEventTime(0)).isNotNull().isSameAs(graph.findEventTime(1));
+assertThatThrownBy(() -> other.withEventTime(String::length, Duration.ZERO)).hasMessageContaining("once per source");
+}
+
+@Test
     void saturatesExpiry() {
         ValueState<Long> state = TIME.withTtl(Duration.ofMillis(10), time -> time);
         assertThat(state.computeExpiry(5L)).isEqualTo(14);

@@ -1,5 +1,7 @@
 package io.keylane.api.window;
 
+import io.keylane.api.serialization.Serializers;
+
 import io.keylane.api.DataStream;
 import io.keylane.api.KeyedStream;
 import io.keylane.api.function.Output;
@@ -58,7 +60,10 @@ public final class WindowedStream<K, T> {
                 WindowedStream::emitResult);
     }
 
-    /** Stores one accumulator per window. */
+    /** Stores the number of records per window. */
+public DataStream<WindowResult<K, Long>> countRecords(String name) { return aggregate(name, new RecordCounter<>(), Serializers.LONG); }
+
+/** Stores one accumulator per window. */
     public <A, R> DataStream<WindowResult<K, R>> aggregate(
             String name, AggregateFunction<T, A, R> function, Serializer<A> accumulatorSerializer) {
         return aggregate(name, function, accumulatorSerializer, WindowedStream::emitResult);
@@ -94,4 +99,19 @@ public final class WindowedStream<K, T> {
     private static <K, R> void emitResult(K key, Window window, R value, Output<WindowResult<K, R>> output) {
         output.emit(new WindowResult<>(key, window, value));
     }
+
+
+private static final class RecordCounter<T> implements AggregateFunction<T, Long, Long> {
+@Override
+public Long createAccumulator() { return 0L; }
+
+@Override
+public Long add(T record, Long count) { return count + 1; }
+
+@Override
+public Long getResult(Long count) { return count; }
+
+@Override
+public Long merge(Long first, Long second) { return first + second; }
+}
 }

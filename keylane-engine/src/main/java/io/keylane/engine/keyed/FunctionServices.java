@@ -18,7 +18,7 @@ public final class FunctionServices {
     final CallScheduler calls;
     private final LongSupplier wallClockMillis;
     private long processingTimeMillis = Long.MIN_VALUE;
-    private boolean isInputEnded;
+    private boolean isInputEnded; private long otherTimerCount;
 
     public FunctionServices(CollectionCache collections, CallScheduler calls, LongSupplier wallClockMillis) {
         this.collections = collections;
@@ -47,4 +47,10 @@ public final class FunctionServices {
     public boolean isInputEnded() {
         return isInputEnded;
     }
+
+
+/** Returns how often a processing-time timer was set, or a timer has set an event-time timer. */
+public long getOtherTimerCount() { return otherTimerCount; }
+
+void countOtherTimer() { otherTimerCount++; }
 }

@@ -1,0 +1,56 @@
+# Lists, pages and aggregates
+
+## Problem
+
+The write-back cache is a hash table, and storage shows only committed state. An ordered read must merge a scan with the
+task's uncommitted writes and the record's own, and give the same page whatever the storage timing. The fraud job uses
+maps by key only, and must not pay for an ordered index.
+
+## List addressing
+
+| Option | Verdict |
+|---|---|
+| A header entry with the first and next index | Rejected. Reads would be cached point reads, but each append must read the header. |
+| A position from the epoch and a counter of the task | Chosen. A key's epochs never decrease, and committed entries are below the next attempt's first epoch, so the append is blind. The price: a restore that restarts the epochs must renumber the positions. |
+
+## Ordered view of uncommitted writes
+
+| Option | Verdict |
+|---|---|
+| Index all map writes | Rejected: a tree insertion for each write of a job that never iterates. |
+| `withIteration()` on the declaration | Rejected: a switch that users must learn from an error. |
+| Start to index a state at its first ordered read, from the cache's uncommitted entries | Chosen. Other states cost one array lookup per write. |
+
+A first sketch let a page be short when earlier records had deleted what was prefetched. That makes results depend on
+timing, so a page now has exactly the requested size, and the owner of the key scans again if it must. Scans use the
+checkpoint before the last as their floor, so that they never wait for a replica to apply one.
+
+Each scanned range stays cached and receives later writes, so a busy key scans once. The reader takes its entries when a
+page arrives, before any eviction; pinning instead would not make progress with a one-byte budget.
+
+## One hook for all waits
+
+Pages, `clear`, `add` and external calls all need "do this when the record owns its key, then continue". They share one
+callback, `DeferredWork`, that takes the position of the function's next callback. The executor did not change, and a
+record without such a request allocates nothing for it.
+
+`add` was first sketched as a handle that the body opens. Two handles of one state in a record would lose an update, so
+the engine instead reuses the record's earlier read, or makes one.
+
+`clear` writes one delete per entry. A range delete would be constant, but every store path (memtable, runs, merges,
+repair) would have to know it.
+
+## Measurements
+
+`benchmarks/state-types` on 16 cores that other work shared, so only large differences count. Worker CPU per record:
+
+| Change | `map-page`, 1,000 keys | `map-page`, 10 million keys |
+|---|---|---|
+| First version | 5.8 us | 13.6 us |
+| Murmur instead of `ByteBuffer.hashCode`, and a second-chance queue instead of an access-ordered map | 2.6 us | 7.7 us |
+
+The profile showed 7% in `equals` of the views' keys: the polynomial hash maps eight-byte numbers to few values. The two
+changes were not timed apart.
+
+A cold page still costs several times a cold value. A scan is one message each way, has no filter, and makes the memtable
+sort its additions (66% of the Java samples of a storage node). Batching scans like reads is the next step.
