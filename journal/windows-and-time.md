@@ -8,7 +8,7 @@ Windows use only the public keyed API.
 |---|---|
 | Sliding windows: an accumulator per window, or per slide and a merge when firing | Per window. It needs no `merge` and keeps the order of records, but costs size / slide writes per record. |
 | Full contents: a list per window, or counted map entries | Counted entries. The records are then read by key, mostly from the cache, and removed without a scan. |
-| Sessions: one value with all sessions of a key, or a map by start | The map. While the watermark trails, as it does for a file, a key can have thousands of open sessions, and one value would be quadratic. A cold key costs a scan. |
+| Sessions: one value with all sessions of a key, or a map by start | Both: the latest session in a value, the others in a map. While the watermark trails, as it does for a file, a key can have thousands of open sessions, and one value would be quadratic. With the map alone (commit f1ad5a0), each cold record and timer was a scan: 22 us of worker CPU and 23 us of storage CPU per record on 10 million keys, the worst of all operations. SESSIONFIG |
 | Moving a session's timer with each record | No. The old timer fires, finds the session longer, and sets the new one. |
 
 The first design had a fault. All tumbling windows end at the same millisecond t, so their timers spread over several

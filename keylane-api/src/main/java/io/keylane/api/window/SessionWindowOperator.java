@@ -1,20 +1,8 @@
 package io.keylane.api.window;
 
-import io.keylane.api.function.Callback;
-import io.keylane.api.function.KeyContext;
-import io.keylane.api.function.StateReader;
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.api.serialization.ByteWriter;
-import io.keylane.api.serialization.Serializer;
-import io.keylane.api.state.CollectionFuture;
-import io.keylane.api.state.MapState;
-import io.keylane.api.state.StateFuture;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-
 /**
- * Merges each record with the sessions that it touches.
+ * Merges each record with the sessions that it touches. A key's latest session is a value, so most records and timers
+ * need no scan. Its earlier ones are in a map.
  *
  * <p>Invariants:
  *
@@ -28,119 +16,141 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
     private static final int MAX_TOUCHED_COUNT = 2;
 
     private final long gapMillis;
-    private final MapState<Long, Session<S>> sessions;
+    private final ValueState<Session<S>> latestSession;
+    private final MapState<Long, Session<S>> earlierSessions;
 
     SessionWindowOperator(
-            Windows.Sessions windows,
-            WindowOptions<T> options,
-            WindowContents<T, S, C> contents,
-            WindowFunction<K, C, O> function) {
+            Windows.Sessions windows, WindowOptions<T> options, WindowContents<T, S, C> contents, WindowFunction<K, C, O> function) {
         super(options, contents, function);
         gapMillis = windows.gapMillis();
-        sessions = MapState.declare(
-                "sessions",
-                new WindowStartSerializer("gap=" + gapMillis),
-                new SessionSerializer<>(contents.getSummarySerializer()));
+        Serializer<Session<S>> serializer = new Session.SessionSerializer<>(contents.getSummarySerializer());
+        latestSession = ValueState.declare("latest-session", serializer);
+        earlierSessions = MapState.declare("earlier-sessions", new WindowStartSerializer("gap=" + gapMillis), serializer);
     }
 
     @Override
     public Callback<O> processRecord(K key, T record, StateReader reader) {
         long timeMillis = options.eventTimeMillis().applyAsLong(record);
         Window own = new Window(timeMillis, Math.addExact(timeMillis, gapMillis));
-        CollectionFuture<List<OpenWindow<S>>> stored = readSessions(own.endMillis(), MAX_TOUCHED_COUNT, reader);
+        StateFuture<Session<S>> stored = reader.read(latestSession);
         return context -> {
-            List<OpenWindow<S>> touched = stored.get();
-            touched.removeIf(session -> session.window().endMillis() < timeMillis);
+            Session<S> latest = stored.get();
+            if (latest == null || timeMillis > latest.earlierEndMillis()) {
+                new Addition(key, record, own, latest, List.of()).run(context);
+            } else {
+                CollectionFuture<List<Session<S>>> earlier = readEarlierSessions(own.endMillis(), MAX_TOUCHED_COUNT, context);
+                context.continueWith(next -> new Addition(key, record, own, latest, earlier.get()).run(next));
+            }
+        };
+    }
+
+    @Override
+    List<State<?>> getWindowStates() {
+        return List.of(latestSession, earlierSessions);
+    }
+
+    @Override
+    Callback<O> findWindow(long maxTimeMillis, StateReader reader, TimerCallback<S, O> callback) {
+        StateFuture<Session<S>> stored = reader.read(latestSession);
+        return context -> {
+            Session<S> latest = stored.get();
+            if (latest != null && latest.window().startMillis() <= maxTimeMillis) {
+                callback.run(context, new OpenWindow<>(latest.window(), latest.summary()), () -> context.remove(latestSession));
+                return;
+            }
+            CollectionFuture<List<Session<S>>> earlier = readEarlierSessions(maxTimeMillis, 1, context);
+            context.continueWith(next -> {
+                for (Session<S> session : earlier.get()) {
+                    callback.run(
+                            next,
+                            new OpenWindow<>(session.window(), session.summary()),
+                            () -> next.remove(earlierSessions, session.window().startMillis()));
+                }
+            });
+        };
+    }
+
+    /** Requests the last sessions that start at or before {@code maxStartMillis}, the latest first. */
+    private CollectionFuture<List<Session<S>>> readEarlierSessions(long maxStartMillis, int maxCount, StateReader reader) {
+        return reader.readPageFrom(earlierSessions, maxStartMillis, maxCount)
+                .map(page -> page.elements().stream().map(Map.Entry::getValue).toList());
+    }
+
+    /** Adds one record, once the sessions that it may touch are known. */
+    private final class Addition implements Callback<O> {
+        private final K key;
+        private final T record;
+        private final Window own;
+        private final @Nullable Session<S> latest;
+
+        /** The latest first. */
+        private final List<Session<S>> touched = new ArrayList<>(MAX_TOUCHED_COUNT);
+
+        Addition(K key, T record, Window own, @Nullable Session<S> latest, List<Session<S>> earlier) {
+            this.key = key;
+            this.record = record;
+            this.own = own;
+            this.latest = latest;
+            if (latest != null) {
+                touched.add(latest);
+            }
+            touched.addAll(earlier);
+            touched.removeIf(session -> !session.touchesWindow(own));
+        }
+
+        @Override
+        public void run(KeyContext<O> context) {
             List<Window> windows = new ArrayList<>(List.of(own));
             touched.forEach(session -> windows.add(session.window()));
-            runWithKeyWatermark(
-                    windows, context, (next, watermark) -> addRecord(key, record, own, touched, watermark, next));
-        };
-    }
-
-    @Override
-    MapState<Long, ?> getWindowState() {
-        return sessions;
-    }
-
-    @Override
-    StateFuture<OpenWindow<S>> readWindow(long maxTimeMillis, StateReader reader) {
-        CollectionFuture<List<OpenWindow<S>>> stored = readSessions(maxTimeMillis, 1, reader);
-        return () -> {
-            List<OpenWindow<S>> found = stored.get();
-            return found.isEmpty() || found.get(0).window().getMaxTimeMillis() < maxTimeMillis ? null : found.get(0);
-        };
-    }
-
-    private void addRecord(
-            K key, T record, Window own, List<OpenWindow<S>> touched, long watermark, KeyContext<O> context) {
-        if (touched.isEmpty() && options.isClosed(own, watermark)) {
-            options.emitLateRecord(record, context);
-            return;
+            runWithKeyWatermark(windows, context, this::addRecord);
         }
-        OpenWindow<S> merged = mergeSessions(own, touched, record, context);
-        long maxTimeMillis = merged.window().getMaxTimeMillis();
-        if (maxTimeMillis <= watermark) {
-            setCleanupTimer(merged.window(), context);
-            fireWindows(key, List.of(merged), context);
-        } else if (touched.isEmpty() || touched.get(0).window().getMaxTimeMillis() <= watermark) {
-            context.setTimer(maxTimeMillis);
-        }
-    }
 
-    /** Requests the latest sessions that start at or before {@code maxStartMillis}, the latest first. */
-    private CollectionFuture<List<OpenWindow<S>>> readSessions(long maxStartMillis, int maxCount, StateReader reader) {
-        return reader.readPageFrom(sessions, maxStartMillis, maxCount).map(page -> {
-            List<OpenWindow<S>> found = new ArrayList<>(maxCount);
-            for (Map.Entry<Long, Session<S>> entry : page.elements()) {
-                Session<S> session = entry.getValue();
-                found.add(new OpenWindow<>(new Window(entry.getKey(), session.endMillis()), session.summary()));
+        private void addRecord(KeyContext<O> context, long watermark) {
+            if (touched.isEmpty() && options.isClosed(own, watermark)) {
+                options.emitLateRecord(record, context);
+                return;
             }
-            return found;
-        });
-    }
-
-    /** Replaces {@code touched}, which has the latest session first, by one session that includes {@code record}. */
-    private OpenWindow<S> mergeSessions(Window own, List<OpenWindow<S>> touched, T record, KeyContext<O> context) {
-        long startMillis = own.startMillis();
-        long endMillis = own.endMillis();
-        S summary = null;
-        for (OpenWindow<S> session : touched) {
-            startMillis = Math.min(startMillis, session.window().startMillis());
-            endMillis = Math.max(endMillis, session.window().endMillis());
-            summary = summary == null ? session.summary() : contents.mergeSummaries(session.summary(), summary);
-            if (session.window().startMillis() > own.startMillis()) {
-                context.remove(sessions, session.window().startMillis());
+            OpenWindow<S> merged = mergeSessions(context);
+            storeSession(merged, context);
+            long maxTimeMillis = merged.window().getMaxTimeMillis();
+            if (maxTimeMillis <= watermark) {
+                setCleanupTimer(merged.window(), context);
+                fireWindows(key, List.of(merged), context);
+            } else if (touched.isEmpty() || touched.get(0).window().getMaxTimeMillis() <= watermark) {
+                context.setTimer(maxTimeMillis);
             }
         }
-        summary = contents.addRecord(summary, startMillis, record, context);
-        context.put(sessions, startMillis, new Session<>(endMillis, summary));
-        return new OpenWindow<>(new Window(startMillis, endMillis), summary);
-    }
 
-    record Session<S>(long endMillis, S summary) {}
-
-    private record SessionSerializer<S>(Serializer<S> summarySerializer) implements Serializer<Session<S>> {
-        @Override
-        public void write(Session<S> session, ByteWriter writer) {
-            writer.writeSignedVarLong(session.endMillis());
-            summarySerializer.write(session.summary(), writer);
+        /** Combines the record with the touched sessions, and removes those from the map. */
+        private OpenWindow<S> mergeSessions(KeyContext<O> context) {
+            long startMillis = own.startMillis();
+            long endMillis = own.endMillis();
+            S summary = null;
+            for (Session<S> session : touched) {
+                startMillis = Math.min(startMillis, session.window().startMillis());
+                endMillis = Math.max(endMillis, session.window().endMillis());
+                summary = summary == null ? session.summary() : contents.mergeSummaries(session.summary(), summary);
+                if (latest != null && session.window().startMillis() < latest.window().startMillis()) {
+                    context.remove(earlierSessions, session.window().startMillis());
+                }
+            }
+            return new OpenWindow<>(new Window(startMillis, endMillis), contents.addRecord(summary, startMillis, record, context));
         }
 
-        @Override
-        public Session<S> read(ByteReader reader) {
-            return new Session<>(reader.readSignedVarLong(), summarySerializer.read(reader));
-        }
-
-        /** The state's name and key format identify the session's own fields, so the summary can evolve. */
-        @Override
-        public String getFormat() {
-            return summarySerializer.getFormat();
-        }
-
-        @Override
-        public Serializer<Session<S>> withFormatHistory(List<String> formats) {
-            return new SessionSerializer<>(summarySerializer.withFormatHistory(formats));
+        private void storeSession(OpenWindow<S> merged, KeyContext<O> context) {
+            Window window = merged.window();
+            if (latest == null || latest.touchesWindow(own)) {
+                long earlierEndMillis = latest == null ? Long.MIN_VALUE : latest.earlierEndMillis();
+                context.put(latestSession, new Session<>(window, merged.summary(), earlierEndMillis));
+            } else if (window.startMillis() > latest.window().endMillis()) {
+                context.put(earlierSessions, latest.window().startMillis(), latest);
+                context.put(latestSession, new Session<>(window, merged.summary(), latest.window().endMillis()));
+            } else {
+                context.put(earlierSessions, window.startMillis(), new Session<>(window, merged.summary(), 0));
+                if (window.endMillis() > latest.earlierEndMillis()) {
+                    context.put(latestSession, new Session<>(latest.window(), latest.summary(), window.endMillis()));
+                }
+            }
         }
     }
 }

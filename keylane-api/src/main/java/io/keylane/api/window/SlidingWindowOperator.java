@@ -56,17 +56,14 @@ final class SlidingWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
     }
 
     @Override
-    MapState<Long, ?> getWindowState() {
-        return summaries;
+    List<State<?>> getWindowStates() { return List.of(summaries);
     }
 
     @Override
-    StateFuture<OpenWindow<S>> readWindow(long maxTimeMillis, StateReader reader) {
+    Callback<O> findWindow(long maxTimeMillis, StateReader reader, TimerCallback<S, O> callback) {
         Window window = windows.createWindow(maxTimeMillis + 1 - windows.sizeMillis());
         StateFuture<S> stored = reader.read(summaries, window.startMillis());
-        return () -> {
-            S summary = stored.get();
-            return summary == null ? null : new OpenWindow<>(window, summary);
+        return context -> { S summary = stored.get(); if (summary != null) { callback.run(context, new OpenWindow<>(window, summary), () -> context.remove(summaries, window.startMillis())); }
         };
     }
 

@@ -32,7 +32,10 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
         void run(KeyContext<O> context, long watermark);
     }
 
-    /** The time of the key's last timer, until the watermark reaches it. */
+    /** Handles a timer, given its window. */
+interface TimerCallback<S, O> { void run(KeyContext<O> context, OpenWindow<S> open, Runnable removeSummary); }
+
+/** The time of the key's last timer, until the watermark reaches it. */
     private static final ValueState<Long> TIMER_TIME =
             ValueState.declare("timer-time", Serializers.LONG).withTtl(Duration.ofMillis(1), time -> time);
 
@@ -46,16 +49,19 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
         this.function = function;
     }
 
-    /** Returns the state that maps the start of each window to its summary. */
-    abstract MapState<Long, ?> getWindowState();
+/** Returns the states that hold the summaries. */
+abstract List<State<?>> getWindowStates();
 
-    /** Requests the window that a timer for {@code maxTimeMillis} belongs to. A session may have grown since. */
-    abstract StateFuture<OpenWindow<S>> readWindow(long maxTimeMillis, StateReader reader);
+/**
+ * Runs {@code callback} with the last window that starts at or before {@code maxTimeMillis}, if there is one. A session may
+ * have grown or ended since its timer was set.
+ */
+abstract Callback<O> findWindow(long maxTimeMillis, StateReader reader, TimerCallback<S, O> callback);
 
     @Override
     public final List<State<?>> getStates() {
         List<State<?>> states = new ArrayList<>(contents.getStates());
-        states.add(getWindowState());
+        states.addAll(getWindowStates());
         states.add(TIMER_TIME);
         return states;
     }
@@ -64,10 +70,7 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
     public final Callback<O> processTimer(K key, Timer timer, StateReader reader) {
         boolean isFiring = timer.tag().isEmpty();
         long maxTimeMillis = isFiring ? timer.timeMillis() : Long.parseLong(timer.tag());
-        StateFuture<OpenWindow<S>> stored = readWindow(maxTimeMillis, reader);
-        return context -> {
-            OpenWindow<S> open = stored.get();
-            if (open == null) {
+        return findWindow(maxTimeMillis, reader, (context, open, removeSummary) -> { if (open.window().getMaxTimeMillis() < maxTimeMillis) {
                 return;
             }
             if (open.window().getMaxTimeMillis() > maxTimeMillis) {
@@ -82,11 +85,7 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
             }
             if (options.getCleanupTime(maxTimeMillis) <= timer.timeMillis()) {
                 contents.removeRecords(open.summary(), context);
-                context.remove(getWindowState(), open.window().startMillis());
-            } else {
-                setCleanupTimer(open.window(), context);
-            }
-        };
+                removeSummary.run(); } else { setCleanupTimer(open.window(), context); } });
     }
 
     /** Runs {@code callback} with a watermark that includes the timers that have fired for {@code windows}. */

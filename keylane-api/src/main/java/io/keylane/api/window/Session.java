@@ -1,0 +1,43 @@
+package io.keylane.api.window;
+
+/**
+ * A stored session.
+ *
+ * @param earlierEndMillis in a key's latest session: at least the end of each of its other sessions
+ */
+record Session<S>(Window window, S summary, long earlierEndMillis) {
+    /** Returns whether the session overlaps {@code other}, or is adjacent to it. */
+    boolean touchesWindow(Window other) {
+        return window.startMillis() <= other.endMillis() && other.startMillis() <= window.endMillis();
+    }
+
+    record SessionSerializer<S>(Serializer<S> summarySerializer) implements Serializer<Session<S>> {
+        @Override
+        public void write(Session<S> session, ByteWriter writer) {
+            long startMillis = session.window().startMillis();
+            writer.writeSignedVarLong(startMillis);
+            writer.writeSignedVarLong(session.window().endMillis() - startMillis);
+            writer.writeSignedVarLong(session.earlierEndMillis());
+            summarySerializer.write(session.summary(), writer);
+        }
+
+        @Override
+        public Session<S> read(ByteReader reader) {
+            long startMillis = reader.readSignedVarLong();
+            Window window = new Window(startMillis, startMillis + reader.readSignedVarLong());
+            long earlierEndMillis = reader.readSignedVarLong();
+            return new Session<>(window, summarySerializer.read(reader), earlierEndMillis);
+        }
+
+        /** The state's name identifies the session's own fields, so the summary can evolve. */
+        @Override
+        public String getFormat() {
+            return summarySerializer.getFormat();
+        }
+
+        @Override
+        public Serializer<Session<S>> withFormatHistory(List<String> formats) {
+            return new SessionSerializer<>(summarySerializer.withFormatHistory(formats));
+        }
+    }
+}
