@@ -1,28 +1,27 @@
 package io.keylane.api;
 
-import io.keylane.api.function.AsyncCall;
-import java.util.concurrent.CompletableFuture;
-import io.keylane.api.state.ListState;
-import io.keylane.api.state.PageRequest;
-import io.keylane.api.serialization.Serializer;
-import io.keylane.api.window.Windows;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.AsyncCall;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.graph.GraphNode;
+import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.ListState;
+import io.keylane.api.state.PageRequest;
 import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
+import io.keylane.api.window.Windows;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class JobGraphTest {
@@ -94,35 +93,46 @@ class JobGraphTest {
     }
 
     @Test
-void refusesInvalidWindowsCallsAndPages() {
-assertThatThrownBy(() -> Windows.createTumbling(Duration.ofNanos(10))).hasMessageContaining("size=0 ms");
-assertThatThrownBy(() -> Windows.createSliding(Duration.ofDays(1), Duration.ofMillis(1))).hasMessageContaining("at most 10000 times slide=1 ms");
-assertThatThrownBy(() -> Windows.createSessions(Duration.ZERO)).hasMessageContaining("gap=0 ms");
-assertThatThrownBy(() -> keyByValue(input).window(Windows.createSessions(Duration.ofSeconds(1)), String::length).withAllowedLateness(Duration.ofMillis(-1))).hasMessageContaining("lateness");
-assertThatThrownBy(() -> new AsyncCall<String, String>("model", CompletableFuture::completedFuture, Duration.ofSeconds(1), 0)).hasMessageContaining("maxConcurrency=0 of call 'model'");
-assertThatThrownBy(() -> new PageRequest<>(ListState.declare("list", Serializers.LONG), new byte[0], 0)).hasMessageContaining("maxElementCount=0");
-}
+    void refusesInvalidWindowsCallsAndPages() {
+        assertThatThrownBy(() -> Windows.createTumbling(Duration.ofNanos(10))).hasMessageContaining("size=0 ms");
+        assertThatThrownBy(() -> Windows.createSliding(Duration.ofDays(1), Duration.ofMillis(1)))
+                .hasMessageContaining("at most 10000 times slide=1 ms");
+        assertThatThrownBy(() -> Windows.createSessions(Duration.ZERO)).hasMessageContaining("gap=0 ms");
+        assertThatThrownBy(() -> keyByValue(input)
+                        .window(Windows.createSessions(Duration.ofSeconds(1)), String::length)
+                        .withAllowedLateness(Duration.ofMillis(-1)))
+                .hasMessageContaining("lateness");
+        assertThatThrownBy(() -> new AsyncCall<String, String>(
+                        "model", CompletableFuture::completedFuture, Duration.ofSeconds(1), 0))
+                .hasMessageContaining("maxConcurrency=0 of call 'model'");
+        assertThatThrownBy(() -> new PageRequest<>(ListState.declare("list", Serializers.LONG), new byte[0], 0))
+                .hasMessageContaining("maxElementCount=0");
+    }
 
-@Test
-void refusesConnectedStreamsWithDifferentKeyFormats() {
-record First(long id) {}
-record Second(String id) {}
-@SuppressWarnings("unchecked") // Only an unchecked cast can give both streams one key type.
-Serializer<First> other = (Serializer<First>) (Serializer<?>) Serializers.forRecord(Second.class);
+    @Test
+    void refusesConnectedStreamsWithDifferentKeyFormats() {
+        record First(long id) {}
+        record Second(String id) {}
+        @SuppressWarnings("unchecked") // Only an unchecked cast can give both streams one key type.
+        Serializer<First> other = (Serializer<First>) (Serializer<?>) Serializers.forRecord(Second.class);
 
-assertThatThrownBy(() -> input.keyBy(text -> new First(1), Serializers.forRecord(First.class), Serializers.STRING).connect(input.keyBy(text -> new First(1), other, Serializers.STRING))).hasMessageContaining("one key format");
-}
+        assertThatThrownBy(
+                        () -> input.keyBy(text -> new First(1), Serializers.forRecord(First.class), Serializers.STRING)
+                                .connect(input.keyBy(text -> new First(1), other, Serializers.STRING)))
+                .hasMessageContaining("one key format");
+    }
 
-@Test
-void derivesEventTimeOfEachSourceOfUnionOnce() {
-DataStream<String> other = graph.readFrom("other", new UnopenedSource());
-input.union(other).withEventTime(String::length, Duration.ZERO);
+    @Test
+    void derivesEventTimeOfEachSourceOfUnionOnce() {
+        DataStream<String> other = graph.readFrom("other", new UnopenedSource());
+        input.union(other).withEventTime(String::length, Duration.ZERO);
 
-assertThat(graph.findEventTime(0)).isNotNull().isSameAs(graph.findEventTime(1));
-assertThatThrownBy(() -> other.withEventTime(String::length, Duration.ZERO)).hasMessageContaining("once per source");
-}
+        assertThat(graph.findEventTime(0)).isNotNull().isSameAs(graph.findEventTime(1));
+        assertThatThrownBy(() -> other.withEventTime(String::length, Duration.ZERO))
+                .hasMessageContaining("once per source");
+    }
 
-@Test
+    @Test
     void saturatesExpiry() {
         ValueState<Long> state = TIME.withTtl(Duration.ofMillis(10), time -> time);
         assertThat(state.computeExpiry(5L)).isEqualTo(14);

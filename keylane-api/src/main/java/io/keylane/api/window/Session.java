@@ -1,5 +1,10 @@
 package io.keylane.api.window;
 
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Serializer;
+import java.util.List;
+
 /**
  * A stored session.
  *

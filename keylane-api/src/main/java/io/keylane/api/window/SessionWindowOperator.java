@@ -1,5 +1,19 @@
 package io.keylane.api.window;
 
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyContext;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.serialization.Serializer;
+import io.keylane.api.state.CollectionFuture;
+import io.keylane.api.state.MapState;
+import io.keylane.api.state.State;
+import io.keylane.api.state.StateFuture;
+import io.keylane.api.state.ValueState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Merges each record with the sessions that it touches. A key's latest session is a value, so most records and timers
  * need no scan. Its earlier ones are in a map.
@@ -20,12 +34,16 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
     private final MapState<Long, Session<S>> earlierSessions;
 
     SessionWindowOperator(
-            Windows.Sessions windows, WindowOptions<T> options, WindowContents<T, S, C> contents, WindowFunction<K, C, O> function) {
+            Windows.Sessions windows,
+            WindowOptions<T> options,
+            WindowContents<T, S, C> contents,
+            WindowFunction<K, C, O> function) {
         super(options, contents, function);
         gapMillis = windows.gapMillis();
         Serializer<Session<S>> serializer = new Session.SessionSerializer<>(contents.getSummarySerializer());
         latestSession = ValueState.declare("latest-session", serializer);
-        earlierSessions = MapState.declare("earlier-sessions", new WindowStartSerializer("gap=" + gapMillis), serializer);
+        earlierSessions =
+                MapState.declare("earlier-sessions", new WindowStartSerializer("gap=" + gapMillis), serializer);
     }
 
     @Override
@@ -38,7 +56,8 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
             if (latest == null || timeMillis > latest.earlierEndMillis()) {
                 new Addition(key, record, own, latest, List.of()).run(context);
             } else {
-                CollectionFuture<List<Session<S>>> earlier = readEarlierSessions(own.endMillis(), MAX_TOUCHED_COUNT, context);
+                CollectionFuture<List<Session<S>>> earlier =
+                        readEarlierSessions(own.endMillis(), MAX_TOUCHED_COUNT, context);
                 context.continueWith(next -> new Addition(key, record, own, latest, earlier.get()).run(next));
             }
         };
@@ -55,7 +74,10 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
         return context -> {
             Session<S> latest = stored.get();
             if (latest != null && latest.window().startMillis() <= maxTimeMillis) {
-                callback.run(context, new OpenWindow<>(latest.window(), latest.summary()), () -> context.remove(latestSession));
+                callback.run(
+                        context,
+                        new OpenWindow<>(latest.window(), latest.summary()),
+                        () -> context.remove(latestSession));
                 return;
             }
             CollectionFuture<List<Session<S>>> earlier = readEarlierSessions(maxTimeMillis, 1, context);
@@ -71,7 +93,8 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
     }
 
     /** Requests the last sessions that start at or before {@code maxStartMillis}, the latest first. */
-    private CollectionFuture<List<Session<S>>> readEarlierSessions(long maxStartMillis, int maxCount, StateReader reader) {
+    private CollectionFuture<List<Session<S>>> readEarlierSessions(
+            long maxStartMillis, int maxCount, StateReader reader) {
         return reader.readPageFrom(earlierSessions, maxStartMillis, maxCount)
                 .map(page -> page.elements().stream().map(Map.Entry::getValue).toList());
     }
@@ -130,11 +153,13 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
                 startMillis = Math.min(startMillis, session.window().startMillis());
                 endMillis = Math.max(endMillis, session.window().endMillis());
                 summary = summary == null ? session.summary() : contents.mergeSummaries(session.summary(), summary);
-                if (latest != null && session.window().startMillis() < latest.window().startMillis()) {
+                if (latest != null
+                        && session.window().startMillis() < latest.window().startMillis()) {
                     context.remove(earlierSessions, session.window().startMillis());
                 }
             }
-            return new OpenWindow<>(new Window(startMillis, endMillis), contents.addRecord(summary, startMillis, record, context));
+            return new OpenWindow<>(
+                    new Window(startMillis, endMillis), contents.addRecord(summary, startMillis, record, context));
         }
 
         private void storeSession(OpenWindow<S> merged, KeyContext<O> context) {
@@ -144,7 +169,9 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
                 context.put(latestSession, new Session<>(window, merged.summary(), earlierEndMillis));
             } else if (window.startMillis() > latest.window().endMillis()) {
                 context.put(earlierSessions, latest.window().startMillis(), latest);
-                context.put(latestSession, new Session<>(window, merged.summary(), latest.window().endMillis()));
+                context.put(
+                        latestSession,
+                        new Session<>(window, merged.summary(), latest.window().endMillis()));
             } else {
                 context.put(earlierSessions, window.startMillis(), new Session<>(window, merged.summary(), 0));
                 if (window.endMillis() > latest.earlierEndMillis()) {

@@ -4,6 +4,7 @@ import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.state.MapState;
+import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,14 +57,22 @@ final class SlidingWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
     }
 
     @Override
-    List<State<?>> getWindowStates() { return List.of(summaries);
+    List<State<?>> getWindowStates() {
+        return List.of(summaries);
     }
 
     @Override
     Callback<O> findWindow(long maxTimeMillis, StateReader reader, TimerCallback<S, O> callback) {
         Window window = windows.createWindow(maxTimeMillis + 1 - windows.sizeMillis());
         StateFuture<S> stored = reader.read(summaries, window.startMillis());
-        return context -> { S summary = stored.get(); if (summary != null) { callback.run(context, new OpenWindow<>(window, summary), () -> context.remove(summaries, window.startMillis())); }
+        return context -> {
+            S summary = stored.get();
+            if (summary != null) {
+                callback.run(
+                        context,
+                        new OpenWindow<>(window, summary),
+                        () -> context.remove(summaries, window.startMillis()));
+            }
         };
     }
 

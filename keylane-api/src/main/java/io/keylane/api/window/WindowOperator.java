@@ -6,7 +6,6 @@ import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.Serializers;
-import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
@@ -33,9 +32,11 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
     }
 
     /** Handles a timer, given its window. */
-interface TimerCallback<S, O> { void run(KeyContext<O> context, OpenWindow<S> open, Runnable removeSummary); }
+    interface TimerCallback<S, O> {
+        void run(KeyContext<O> context, OpenWindow<S> open, Runnable removeSummary);
+    }
 
-/** The time of the key's last timer, until the watermark reaches it. */
+    /** The time of the key's last timer, until the watermark reaches it. */
     private static final ValueState<Long> TIMER_TIME =
             ValueState.declare("timer-time", Serializers.LONG).withTtl(Duration.ofMillis(1), time -> time);
 
@@ -49,14 +50,14 @@ interface TimerCallback<S, O> { void run(KeyContext<O> context, OpenWindow<S> op
         this.function = function;
     }
 
-/** Returns the states that hold the summaries. */
-abstract List<State<?>> getWindowStates();
+    /** Returns the states that hold the summaries. */
+    abstract List<State<?>> getWindowStates();
 
-/**
- * Runs {@code callback} with the last window that starts at or before {@code maxTimeMillis}, if there is one. A session may
- * have grown or ended since its timer was set.
- */
-abstract Callback<O> findWindow(long maxTimeMillis, StateReader reader, TimerCallback<S, O> callback);
+    /**
+     * Runs {@code callback} with the last window that starts at or before {@code maxTimeMillis}, if there is one. A session may
+     * have grown or ended since its timer was set.
+     */
+    abstract Callback<O> findWindow(long maxTimeMillis, StateReader reader, TimerCallback<S, O> callback);
 
     @Override
     public final List<State<?>> getStates() {
@@ -70,7 +71,8 @@ abstract Callback<O> findWindow(long maxTimeMillis, StateReader reader, TimerCal
     public final Callback<O> processTimer(K key, Timer timer, StateReader reader) {
         boolean isFiring = timer.tag().isEmpty();
         long maxTimeMillis = isFiring ? timer.timeMillis() : Long.parseLong(timer.tag());
-        return findWindow(maxTimeMillis, reader, (context, open, removeSummary) -> { if (open.window().getMaxTimeMillis() < maxTimeMillis) {
+        return findWindow(maxTimeMillis, reader, (context, open, removeSummary) -> {
+            if (open.window().getMaxTimeMillis() < maxTimeMillis) {
                 return;
             }
             if (open.window().getMaxTimeMillis() > maxTimeMillis) {
@@ -85,7 +87,11 @@ abstract Callback<O> findWindow(long maxTimeMillis, StateReader reader, TimerCal
             }
             if (options.getCleanupTime(maxTimeMillis) <= timer.timeMillis()) {
                 contents.removeRecords(open.summary(), context);
-                removeSummary.run(); } else { setCleanupTimer(open.window(), context); } });
+                removeSummary.run();
+            } else {
+                setCleanupTimer(open.window(), context);
+            }
+        });
     }
 
     /** Runs {@code callback} with a watermark that includes the timers that have fired for {@code windows}. */

@@ -1,12 +1,11 @@
 package io.keylane.api.window;
 
-import io.keylane.api.serialization.Serializers;
-
 import io.keylane.api.DataStream;
 import io.keylane.api.KeyedStream;
 import io.keylane.api.function.Output;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.AggregateFunction;
 import io.keylane.api.state.Fold;
 import java.time.Duration;
@@ -61,9 +60,11 @@ public final class WindowedStream<K, T> {
     }
 
     /** Stores the number of records per window. */
-public DataStream<WindowResult<K, Long>> countRecords(String name) { return aggregate(name, new RecordCounter<>(), Serializers.LONG); }
+    public DataStream<WindowResult<K, Long>> countRecords(String name) {
+        return aggregate(name, new RecordCounter<>(), Serializers.LONG);
+    }
 
-/** Stores one accumulator per window. */
+    /** Stores one accumulator per window. */
     public <A, R> DataStream<WindowResult<K, R>> aggregate(
             String name, AggregateFunction<T, A, R> function, Serializer<A> accumulatorSerializer) {
         return aggregate(name, function, accumulatorSerializer, WindowedStream::emitResult);
@@ -100,18 +101,25 @@ public DataStream<WindowResult<K, Long>> countRecords(String name) { return aggr
         output.emit(new WindowResult<>(key, window, value));
     }
 
+    private static final class RecordCounter<T> implements AggregateFunction<T, Long, Long> {
+        @Override
+        public Long createAccumulator() {
+            return 0L;
+        }
 
-private static final class RecordCounter<T> implements AggregateFunction<T, Long, Long> {
-@Override
-public Long createAccumulator() { return 0L; }
+        @Override
+        public Long add(T record, Long count) {
+            return count + 1;
+        }
 
-@Override
-public Long add(T record, Long count) { return count + 1; }
+        @Override
+        public Long getResult(Long count) {
+            return count;
+        }
 
-@Override
-public Long getResult(Long count) { return count; }
-
-@Override
-public Long merge(Long first, Long second) { return first + second; }
-}
+        @Override
+        public Long merge(Long first, Long second) {
+            return first + second;
+        }
+    }
 }

@@ -102,7 +102,8 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         // Otherwise a periodic timer would keep bounded input from ending.
         if (!services.isInputEnded() || getWatermark() < FunctionServices.FINAL_WATERMARK) {
             writeTimerKey(timeMillis, tag, TimeDomain.PROCESSING_TIME);
-            Entries.writeCell(beginEntry(), valueWriter.getArray(), 0, 0, State.NO_EXPIRY); services.countOtherTimer();
+            Entries.writeCell(beginEntry(), valueWriter.getArray(), 0, 0, State.NO_EXPIRY);
+            services.countOtherTimer();
         }
     }
 
@@ -119,7 +120,10 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     @Override
     public void setTimer(long timeMillis, String tag) {
-        changeTimer(timeMillis, tag, true); if (getInvocation().timerKey != null) { services.countOtherTimer(); }
+        changeTimer(timeMillis, tag, true);
+        if (getInvocation().timerKey != null) {
+            services.countOtherTimer();
+        }
     }
 
     @Override

@@ -18,7 +18,8 @@ public final class FunctionServices {
     final CallScheduler calls;
     private final LongSupplier wallClockMillis;
     private long processingTimeMillis = Long.MIN_VALUE;
-    private boolean isInputEnded; private long otherTimerCount;
+    private boolean isInputEnded;
+    private long otherTimerCount;
 
     public FunctionServices(CollectionCache collections, CallScheduler calls, LongSupplier wallClockMillis) {
         this.collections = collections;
@@ -48,9 +49,12 @@ public final class FunctionServices {
         return isInputEnded;
     }
 
+    /** Returns how often a processing-time timer was set, or a timer has set an event-time timer. */
+    public long getOtherTimerCount() {
+        return otherTimerCount;
+    }
 
-/** Returns how often a processing-time timer was set, or a timer has set an event-time timer. */
-public long getOtherTimerCount() { return otherTimerCount; }
-
-void countOtherTimer() { otherTimerCount++; }
+    void countOtherTimer() {
+        otherTimerCount++;
+    }
 }

@@ -16,8 +16,10 @@ import io.keylane.engine.model.Seeds;
 import io.keylane.engine.model.SimulatedService;
 import io.keylane.engine.model.StoredEntry;
 import io.keylane.protocol.testing.SimulatedCluster;
+import java.nio.LongBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +51,15 @@ class TaskPropertyTest {
                 RandomLimits.createLimits(random),
                 TaskTiming.createRandom(random));
         JobModel model = new JobModel(program, input, cluster.getPositions(), keyGroupCount);
-        cluster.setCheckpointListener(checkpoint -> checkCheckpoint(cluster, model, checkpoint));
+        AtomicReference<List<Object>> lastContents = new AtomicReference<>();
+        cluster.setCheckpointListener(checkpoint -> {
+            // Most checkpoints of a slow run have no output and equal the previous one, which has passed.
+            List<Object> contents = describeContents(cluster, checkpoint);
+            if (!contents.equals(lastContents.getAndSet(contents))
+                    || checkpoint.outboxes().stream().anyMatch(outbox -> outbox.length > 0)) {
+                checkCheckpoint(cluster, model, checkpoint);
+            }
+        });
 
         double restartProbability = chooseOne(random, 0.0, 0.05, 0.2);
         double pauseProbability = chooseOne(random, 0.0, 0.2);
@@ -75,6 +85,13 @@ class TaskPropertyTest {
             }
             simulation.runFor(Duration.ofMillis(50));
         }
+    }
+
+    private static List<Object> describeContents(TaskCluster cluster, TaskCluster.Checkpoint checkpoint) {
+        return List.of(
+                checkpoint.positions(),
+                LongBuffer.wrap(checkpoint.keyGroupWatermarks()),
+                cluster.storage.getWriteCount());
     }
 
     private static void checkCheckpoint(TaskCluster cluster, JobModel model, TaskCluster.Checkpoint checkpoint) {

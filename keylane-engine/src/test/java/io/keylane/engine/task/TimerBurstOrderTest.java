@@ -77,22 +77,26 @@ class TimerBurstOrderTest {
     }
 
     @Test
-void firesTimersAsFastAsWindowsSetThem() {
-TaskScenario scenario = new TaskScenario(
-events -> events.keyBy(Event::key, Serializers.STRING, EVENTS).window(Windows.createSessions(Duration.ofMillis(5)), Event::timeMillis)
-.withAllowedLateness(Duration.ofMillis(5)).countRecords("sessions").map(result -> Long.toString(result.value())),
-LIMITS, TaskTiming.DEFAULT);
+    void firesTimersAsFastAsWindowsSetThem() {
+        TaskScenario scenario = new TaskScenario(
+                events -> events.keyBy(Event::key, Serializers.STRING, EVENTS)
+                        .window(Windows.createSessions(Duration.ofMillis(5)), Event::timeMillis)
+                        .withAllowedLateness(Duration.ofMillis(5))
+                        .countRecords("sessions")
+                        .map(result -> Long.toString(result.value())),
+                LIMITS,
+                TaskTiming.DEFAULT);
 
-// Each session has two records and three timers: the first, its move to the end, and the cleanup.
-for (int index = 0; index < 4000; index++) {
-scenario.sendEvent("key " + index / 2, index, "");
-scenario.cluster.simulation.runFor(Duration.ofMillis(1));
-}
+        // Each session has two records and three timers: the first, its move to the end, and the cleanup.
+        for (int index = 0; index < 4000; index++) {
+            scenario.sendEvent("key " + index / 2, index, "");
+            scenario.cluster.simulation.runFor(Duration.ofMillis(1));
+        }
 
-assertThat(scenario.outputs).hasSizeGreaterThan(1700).containsOnly("2");
-}
+        assertThat(scenario.outputs).hasSizeGreaterThan(1700).containsOnly("2");
+    }
 
-private static void startBurst(TaskScenario scenario) {
+    private static void startBurst(TaskScenario scenario) {
         IntStream.range(100, 100 + KEY_COUNT).forEach(key -> scenario.sendEvent(Integer.toString(key), 5, ""));
         scenario.commitInput();
         scenario.cluster.simulation.runFor(Duration.ofSeconds(1));

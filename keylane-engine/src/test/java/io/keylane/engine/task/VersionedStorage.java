@@ -26,6 +26,8 @@ final class VersionedStorage {
 
     private final List<Shard> shards = new ArrayList<>();
 
+    private long writeCount;
+
     VersionedStorage(int shardCount) {
         for (int shard = 0; shard < shardCount; shard++) {
             shards.add(new Shard());
@@ -39,11 +41,16 @@ final class VersionedStorage {
         EntryCursor cursor = new EntryCursor();
         for (ByteReader reader = new ByteReader(entries); reader.getRemainingBytes() > 0; ) {
             cursor.readEntry(reader);
+            writeCount++;
             byte[] key = copyRange(entries, cursor.getKeyOffset(), cursor.getKeyLength());
             shard.cells
                     .computeIfAbsent(key, unused -> new TreeMap<>())
                     .put(epoch, copyRange(entries, cursor.getCellOffset(), cursor.getCellLength()));
         }
+    }
+
+    long getWriteCount() {
+        return writeCount;
     }
 
     long getWatermark(int shard) {
