@@ -22,13 +22,12 @@ public record Features(
         @Nullable WindowProgram window) {
     public static final Features NONE = new Features(0, 0, 0, false, false, 0, null);
 
-    static Features createRandom(RandomGenerator random) {
+    static Features createRandom(RandomGenerator random, boolean allowsChain) {
         return new Features(
                 chooseOne(random, 0.0, 0.3, 0.9),
                 chooseOne(random, 0.0, 0.0, 0.3),
                 chooseOne(random, 0.0, 0.0, 0.2),
-                random.nextBoolean(),
-                random.nextInt(3) == 0,
+                random.nextBoolean(), random.nextInt(3) == 0 && allowsChain,
                 chooseOne(random, 0, 0, 0, 20, 200),
                 random.nextInt(3) == 0 ? WindowProgram.createRandom(random) : null);
     }
