@@ -370,7 +370,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
 
     private void applyBarrier(long epoch) {
         epochs.closeEpoch(epoch);
-        timerAdmission.beginEpoch();
+        timerAdmission.beginEpoch(services.getOtherTimerCount());
         timerAdmission.observeSources(sources.computeLag(), sources.getRecordCount());
         executor.releaseHeldRecords();
     }

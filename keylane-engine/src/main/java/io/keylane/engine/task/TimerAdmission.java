@@ -1,10 +1,14 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.timer.TimerService;
 import java.util.function.BooleanSupplier;
 
-/** Limits the timers that become due. Timers that records set raise the quota, so that firing keeps pace. */
+/**
+ * Limits the timers that become due. Timers that records set raise the quota, so that firing keeps pace. Other timers
+ * raise that of the next epoch, so that a burst of periodic timers cannot pay for itself.
+ */
 final class TimerAdmission implements TimerService.DueTimerHandler {
     /** Sources that are this many epochs behind have no latency that the quota could protect. */
     private static final int BACKLOG_EPOCH_COUNT = 10;
@@ -20,6 +24,8 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
     private boolean wasHeldInEpoch;
     private long epochCount;
     private long setCountAtEpochStart;
+    private long otherCountAtEpochStart;
+    private long carriedCount;
     private int roundCount;
     private boolean hasRefusedTimer;
     private boolean hasQuota = true;
@@ -40,7 +46,10 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
         hasRefusedTimer = false;
     }
 
-    void beginEpoch() {
+    /** {@code otherTimerCount} is the total of {@link FunctionServices#getOtherTimerCount}. */
+    void beginEpoch(long otherTimerCount) {
+        carriedCount = otherTimerCount - otherCountAtEpochStart;
+        otherCountAtEpochStart = otherTimerCount;
         if (!wasHeldInEpoch) {
             lead.shrinkLead();
         }
@@ -85,7 +94,7 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
     public boolean canAcceptTimer() {
         long firedCount = epochCount + executor.getDueTimersSet() - dueCountAtEpochStart;
         long baseQuota = hasBacklog ? (long) BACKLOG_QUOTA_FACTOR * maxPerEpoch : maxPerEpoch;
-        long quota = baseQuota + executor.getTimersSetByRecords() - setCountAtEpochStart;
+        long quota = baseQuota + carriedCount + executor.getTimersSetByRecords() - setCountAtEpochStart;
         boolean canAccept = (firedCount < quota || !hasQuota) && roundCount < maxPerRound && hasBudget.getAsBoolean();
         hasRefusedTimer |= !canAccept;
         return canAccept;

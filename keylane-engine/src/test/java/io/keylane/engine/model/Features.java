@@ -27,7 +27,8 @@ public record Features(
                 chooseOne(random, 0.0, 0.3, 0.9),
                 chooseOne(random, 0.0, 0.0, 0.3),
                 chooseOne(random, 0.0, 0.0, 0.2),
-                random.nextBoolean(), random.nextInt(3) == 0 && allowsChain,
+                random.nextBoolean(),
+                random.nextInt(3) == 0 && allowsChain,
                 chooseOne(random, 0, 0, 0, 20, 200),
                 random.nextInt(3) == 0 ? WindowProgram.createRandom(random) : null);
     }
