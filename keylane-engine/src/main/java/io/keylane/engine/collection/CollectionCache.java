@@ -25,6 +25,10 @@ import java.util.Objects;
 public final class CollectionCache {
     private static final int MIN_SCAN_ENTRY_COUNT = 128;
     private static final int MAX_SCAN_ENTRY_COUNT = 16_384;
+    private static final int PAGE_AVERAGE_WEIGHT = 64;
+
+    /** Limits the first scans of an attempt, before the size of collections is known. */
+    private static final int INITIAL_PAGE_BYTES = 64 << 10;
 
     private final StateCache stateCache;
     private final StateClient client;
@@ -46,6 +50,7 @@ public final class CollectionCache {
     private CheckpointId floor;
 
     private long loadedBytes;
+    private long scaledAveragePageBytes = INITIAL_PAGE_BYTES * PAGE_AVERAGE_WEIGHT;
 
     public CollectionCache(StateCache stateCache, StateClient client, CheckpointId parent, long budgetBytes) {
         this.stateCache = stateCache;
@@ -62,12 +67,14 @@ public final class CollectionCache {
         }
     }
 
-    /** Starts to load a collection of which nothing is known. */
-    public void prefetchEntries(CollectionId id, int entryCount) {
+    /** Starts to load a collection of which nothing is known. Returns the expected size of that scan, or 0 without one. */
+    public long prefetchEntries(CollectionId id, int entryCount) {
         CollectionView view = getView(id);
-        if (!view.isLoaded()) {
-            startScan(view, CollectionView.FIRST_KEY, entryCount);
+        if (view.isLoaded()) {
+            return 0;
         }
+        startScan(view, CollectionView.FIRST_KEY, entryCount);
+        return scaledAveragePageBytes / PAGE_AVERAGE_WEIGHT;
     }
 
     public void completeCheckpoint(CheckpointId checkpoint) {
@@ -134,6 +141,9 @@ public final class CollectionCache {
 
     private void handlePage(CollectionView view, byte[] page, boolean isLast) {
         view.isScanning = false;
+        if (view.changeListener == null) {
+            scaledAveragePageBytes += page.length - scaledAveragePageBytes / PAGE_AVERAGE_WEIGHT;
+        }
         changeView(view, () -> view.addPage(page, isLast));
         if (!view.isQueued && view.changeListener == null) {
             view.isQueued = true;

@@ -61,6 +61,12 @@ final class DeferredWork implements Callback<Object> {
         aggregates.remove(findAggregate(state));
     }
 
+    /** Drops the requests that have not completed. None of them may be waiting. */
+    void discardWork() {
+        pageReads.forEach(PageRead::releaseBytes);
+        invocation.deferredWork = null;
+    }
+
     /** Must be called after the body and after each callback. */
     void interceptCallback() {
         boolean hasWork = !pageReads.isEmpty()
@@ -77,7 +83,7 @@ final class DeferredWork implements Callback<Object> {
     public void run(KeyContext<Object> keyContext) {
         if (invocation.isShadow && (nextCallback == null || !pageReads.isEmpty() || !unstartedCalls.isEmpty())) {
             // A shadow does not own its key, so it ends here.
-            invocation.deferredWork = null;
+            discardWork();
             return;
         }
         CallbackContext context = (CallbackContext) keyContext;
@@ -111,6 +117,7 @@ final class DeferredWork implements Callback<Object> {
                 return false;
             }
         }
+        pageReads.forEach(PageRead::releaseBytes);
         pageReads.clear();
         completePageCount = 0;
         return true;

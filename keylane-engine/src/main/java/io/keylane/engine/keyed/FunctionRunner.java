@@ -100,12 +100,18 @@ final class FunctionRunner {
         return context -> {
             if (timerEntry.get() == null) {
                 invocation.isCancelled = true;
-                invocation.deferredWork = null;
+                discardDeferredWork(invocation);
             } else {
                 deleteFiredTimer(invocation, context);
                 callback.run(context);
             }
         };
+    }
+
+    private static void discardDeferredWork(Invocation invocation) {
+        if (invocation.deferredWork != null) {
+            invocation.deferredWork.discardWork();
+        }
     }
 
     private static void deleteFiredTimer(Invocation invocation, KeyContext<Object> context) {
@@ -121,7 +127,7 @@ final class FunctionRunner {
         }
         writeSet.clear();
         invocation.callback = null;
-        invocation.deferredWork = null;
+        discardDeferredWork(invocation);
         if (invocation.isProcessingTimer) {
             deleteFiredTimer(invocation, context);
         }

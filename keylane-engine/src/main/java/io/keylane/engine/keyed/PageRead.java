@@ -36,6 +36,9 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
     private final RangeReader storedEntries;
     private boolean isComplete;
 
+    /** What the page counts in the budget for pending records: an estimate of its prefetch, and its entries. */
+    private long chargedBytes;
+
     /** Starts to prefetch. {@code writeSet} is null in a function's body. */
     PageRead(
             Invocation invocation,
@@ -56,7 +59,7 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         storedEntries =
                 new RangeReader(collections, id, request.fromKey(), isCleared ? 0 : neededCount, this::addStoredEntry);
         if (!isCleared) {
-            collections.prefetchEntries(id, neededCount);
+            chargeBytes(collections.prefetchEntries(id, neededCount));
         }
         if (writeSet != null) {
             copyOwnWrites(writeSet, prefix);
@@ -99,9 +102,19 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
                         : null);
     }
 
+    void releaseBytes() {
+        chargeBytes(-chargedBytes);
+    }
+
+    private void chargeBytes(long byteCount) {
+        chargedBytes += byteCount;
+        loader.addPageBytes(byteCount);
+    }
+
     private int addStoredEntry(byte[] key, Cell cell) {
         if (!ownWrites.containsKey(key)) {
             entries.add(Map.entry(key, cell));
+            chargeBytes(key.length + cell.value().length);
         }
         return neededCount - entries.size();
     }

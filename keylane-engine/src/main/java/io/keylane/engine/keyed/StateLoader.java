@@ -151,8 +151,16 @@ final class StateLoader {
         return requestEntry(invocation, writeSet, key, serializer);
     }
 
+    /** Counts the memory of pages like that of fetched cells. A negative {@code byteCount} releases it. */
+    void addPageBytes(long byteCount) {
+        fetchedBytes += byteCount;
+    }
+
     /** Releases the cells of a finished invocation, after its writes. An entry that nobody wrote enters the cache. */
     void releaseReads(Invocation invocation) {
+        if (invocation.deferredWork != null) {
+            invocation.deferredWork.discardWork();
+        }
         for (StateRead<?> read = invocation.lastRead; read != null; read = read.previousRead) {
             if (read.status == StateRead.Status.FETCHED) {
                 fetchedBytes -= READ_OVERHEAD_BYTES + read.cellLength;

@@ -12,6 +12,7 @@ import io.keylane.api.state.Page;
 import io.keylane.engine.model.StoredEntry;
 import io.keylane.engine.task.TaskScenario.Event;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
+import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,41 @@ class TaskCollectionTest {
                         .mapToObj(index -> Integer.toString(index % 4))
                         .toList());
         assertThat(countRequests(scenario) - requestCount).isEqualTo(1);
+    }
+
+    @Test
+    void countsPagesInBudgetForPendingRecords() {
+        String element = "x".repeat(100_000);
+        TaskScenario scenario = new TaskScenario(
+                new LambdaFunction<>(List.of(LIST), (event, reader) -> {
+                    if (event.text().equals("append")) {
+                        return context -> context.append(LIST, element);
+                    }
+                    CollectionFuture<List<String>> elements = reader.readAll(LIST);
+                    return context ->
+                            context.emit(Integer.toString(elements.get().size()));
+                }),
+                new TaskLimits(1 << 20, 1 << 20, 1 << 24, 1 << 24, 1000, 0, 0),
+                TaskTiming.DEFAULT);
+        IntStream.range(0, 300).forEach(key -> scenario.sendEvent("key " + key, 0, "append"));
+        scenario.commitInput();
+        scenario.cluster.startAttempt(1);
+        scenario.cluster.simulation.runFor(Duration.ofSeconds(1));
+        Gauge pendingCount = scenario.cluster
+                .getHosts()
+                .get(0)
+                .registry
+                .get("keylane.task.records.pending")
+                .gauge();
+
+        IntStream.range(0, 300).forEach(key -> scenario.sendEvent("key " + key, 0, "read"));
+        scenario.runUntil(() -> {
+            // The budget holds at most 16 pages, and is checked between polls of 128 records.
+            assertThat(pendingCount.value()).isLessThanOrEqualTo(16 + 128);
+            return scenario.outputs.size() == 300;
+        });
+
+        assertThat(scenario.outputs).hasSize(300).containsOnly("1");
     }
 
     @Test
