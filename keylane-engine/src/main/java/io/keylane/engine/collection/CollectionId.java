@@ -9,13 +9,13 @@ public final class CollectionId {
     final int shard;
     final byte[] prefix;
 
-    /** A polynomial hash would make the prefixes of numeric keys collide. */
+    /** A polynomial hash would make numeric keys collide. Processing-time timers have one prefix in all shards. */
     private final int hash;
 
     public CollectionId(int shard, byte[] prefix) {
         this.shard = shard;
         this.prefix = prefix;
-        hash = KeyGroups.hashKey(prefix, 0, prefix.length);
+        hash = KeyGroups.hashKey(prefix, 0, prefix.length) + shard;
     }
 
     @Override
