@@ -44,6 +44,11 @@ the key into the Raft log. As an attempt, it left a gap of 1.1 s between checkpo
 Deleted bytes stay in the segment log, in older runs, in tombstones and in freed extents. Free space is overwritten only
 after all nodes have merged, because replicas copy runs from each other. The test searches all files for the key.
 
+## Does the simulation test this?
+
+In 151 seeds it began 24 restores, 63 erasures and 21 upgrades. Two planted bugs were each found within those seeds: starting
+an edit before the output is published failed 5 of them (P3), and keeping the positions of list elements failed 6 (P2).
+
 ## Measurements
 
 3.35 million entries of the fraud job: 545 MB as JSON, 76 MB as a savepoint. One run each, with the JVM's start, on 16
