@@ -42,10 +42,14 @@ would save that work, but would tie stored timers to an operator's depth.
 
 ## Flow control
 
-Sources may read only as many bytes per epoch as the smallest credit of any exchange, so a slow last stage shortens the
-epochs instead of delaying the checkpoints. That also caps a task at `outputCreditBytes` (2 MiB) per checkpoint.
+Sources may read as many bytes per epoch as the first exchange grants, and pause while a later one is exhausted. The first
+version gave them the smallest credit of any exchange, but a later exchange's bytes say nothing about their own. The
+credit also caps a task at `outputCreditBytes` (2 MiB) per checkpoint.
 
 ## Checks
 
 Without the sort, 4 of the first 36 simulation seeds fail. Without restoring the stage watermarks, no failure appeared
 in a short run of the simulation, so `TimerBurstOrderTest` scripts that case.
+
+Property seed 108 combined a chain with the densest timers, one-entry scan pages and 3 ms checkpoints. It passed, but took
+127 s of CPU, because each checkpoint compares all state. Programs with that density of timers now get no chain.

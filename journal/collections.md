@@ -40,6 +40,11 @@ the engine instead reuses the record's earlier read, or makes one.
 `clear` writes one delete per entry. A range delete would be constant, but every store path (memtable, runs, merges,
 repair) would have to know it.
 
+## Memory
+
+Pages were at first outside the budget for pending records, so thousands of keys could each hold a large list. A page now
+counts with the average size of a scan while that is in flight, and with its entries afterwards.
+
 ## Measurements
 
 `benchmarks/state-types` on 16 cores that other work shared, so only large differences count. Worker CPU per record:
@@ -50,7 +55,7 @@ repair) would have to know it.
 | Murmur instead of `ByteBuffer.hashCode`, and a second-chance queue instead of an access-ordered map | 2.6 us | 7.7 us |
 
 The profile showed 7% in `equals` of the views' keys: the polynomial hash maps eight-byte numbers to few values. The two
-changes were not timed apart.
+changes were not timed apart. A later run on 8 other cores gave 3.8 and 8.6 us, so the gain is between 35% and 55%.
 
 A cold page still costs several times a cold value. A scan is one message each way, has no filter, and makes the memtable
 sort its additions (66% of the Java samples of a storage node). Batching scans like reads is the next step.

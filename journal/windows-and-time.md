@@ -8,7 +8,7 @@ Windows use only the public keyed API.
 |---|---|
 | Sliding windows: an accumulator per window, or per slide and a merge when firing | Per window. It needs no `merge` and keeps the order of records, but costs size / slide writes per record. |
 | Full contents: a list per window, or counted map entries | Counted entries. The records are then read by key, mostly from the cache, and removed without a scan. |
-| Sessions: one value with all sessions of a key, or a map by start | Both: the latest session in a value, the others in a map. While the watermark trails, as it does for a file, a key can have thousands of open sessions, and one value would be quadratic. With the map alone (commit f1ad5a0), each cold record and timer was a scan: 22 us of worker CPU and 23 us of storage CPU per record on 10 million keys, the worst of all operations. SESSIONFIG |
+| Sessions: one value with all sessions of a key, or a map by start | Both: the latest session in a value, the others in a map. While the watermark trails, as it does for a file, a key can have thousands of open sessions, and one value would be quadratic. With the map alone (commit f1ad5a0), each cold record and timer was a scan: 22 us of worker CPU and 23 us of storage CPU per record on 10 million keys, the worst of all operations. With the value it is 6 and 10 us, though on cores that were less contended. |
 | Moving a session's timer with each record | No. The old timer fires, finds the session longer, and sets the new one. |
 
 The first design had a fault. All tumbling windows end at the same millisecond t, so their timers spread over several
@@ -28,6 +28,10 @@ A second timer service with a cursor was the obvious design. But these timers ha
 timer is an ordinary state entry, and the loaded queue is only a hint. A due timer joins its key's queue like a record,
 reads its own entry, and deletes it with its other effects. A deleted timer, a duplicate and the epoch cut then need no
 code of their own. The price is one read per timer, usually cached.
+
+A timer first cost 12 to 13 us of worker CPU. The profile had 39% in one hash lookup: the timers of all shards have the same
+prefix, and the hash left out the shard. It now costs 7 us. Most of the rest is sorted maps, which the event-time timers
+avoid with an unsorted log.
 
 ## Idleness
 
