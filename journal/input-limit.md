@@ -38,3 +38,16 @@ drain time of 100 ms, 23,500 reads in flight and cold JVMs.
 
 A wrong guess: I charged all of a task's time to the records that it finishes. A task that reads a hot partition and owns
 few keys then got a limit of 2,300 records, which capped a hot card at 85,000 events/s on 60 tasks.
+
+The backlog under `fixed:50ms`, with 4 tasks, 2 million cards and 8 million events, on 12 cores of a busy machine. One run each.
+
+| Drain time 70 ms, and | Events/s | Peak reads in flight | Checkpoint p99, ms | Watermark p99, ms |
+|---|---|---|---|---|
+| 2,500 timers per epoch (4 million events) | 365,000 | 26,200 | 288 | 972 |
+| 50,000 timers per epoch | 407,000 | 27,000 | 329 | 569 |
+| 16 times the quota on a backlog; 4,096 timers per round instead of 512 | 401,000 | 25,800 | 369 | 352 |
+| The same with 10 MiB of pending records instead of 16 (chosen) | 372,000 | 18,800 | 270 | 285 |
+
+The slow watermarks are those at a window boundary, where 32,000 timers per task become due. The quota stays low without a
+backlog, because the output of those timers delays the scores in the same transaction. I estimated, and did not measure,
+that a quota of 10,000 would use up the headline's margin in p99.
