@@ -8,45 +8,27 @@ import io.keylane.avro.AvroFormat;
 import io.keylane.json.JsonFormat;
 import io.keylane.kafka.SerdeFormat;
 import io.keylane.protobuf.ProtobufFormat;
-import java.util.concurrent.TimeUnit;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.kafka.common.serialization.Serdes;
-import org.openjdk.jmh.annotations.Benchmark;
-import org.openjdk.jmh.annotations.BenchmarkMode;
-import org.openjdk.jmh.annotations.Fork;
-import org.openjdk.jmh.annotations.Measurement;
-import org.openjdk.jmh.annotations.Mode;
-import org.openjdk.jmh.annotations.OutputTimeUnit;
-import org.openjdk.jmh.annotations.Param;
-import org.openjdk.jmh.annotations.Scope;
-import org.openjdk.jmh.annotations.Setup;
-import org.openjdk.jmh.annotations.State;
-import org.openjdk.jmh.annotations.Warmup;
 
-/** Writes and reads one {@link Order}, or its equivalent, in each format. */
-@State(Scope.Thread)
-@BenchmarkMode(Mode.AverageTime)
-@OutputTimeUnit(TimeUnit.NANOSECONDS)
-@Fork(1)
-@Warmup(iterations = 2, time = 1)
-@Measurement(iterations = 3, time = 500, timeUnit = TimeUnit.MILLISECONDS)
-@SuppressWarnings("NullAway.Init") // JMH sets the parameters and calls the setup.
-public class FormatBenchmark {
-    @Param({"record", "json", "avro", "protobuf", "serde"})
-    String format;
+/**
+ * Writes and reads one {@link Order}, or its equivalent, in the format that the argument names. It reports the thread's
+ * CPU time in the fastest of ten rounds, which other processes hardly affect.
+ */
+@SuppressWarnings("NullAway.Init") // The constructor selects a format.
+public final class FormatBenchmark {
+    private static final int ROUND_COUNT = 10;
+    private static final int ITEMS_PER_ROUND = 1_000_000;
 
-    @Param({"2", "2000"})
-    int itemCount;
-
-    private final ByteWriter writer = new ByteWriter();
     private Serializer<Object> serializer;
     private Object value;
     private byte[] bytes;
 
-    @Setup
-    public void createValue() {
+    private FormatBenchmark(String format, int itemCount) {
         Order order = Order.createOrder(itemCount);
         Serializer<Order> recordFormat = Serializers.forRecord(Order.class);
         switch (format) {
@@ -67,16 +49,37 @@ public class FormatBenchmark {
         }
     }
 
-    @Benchmark
-    public int writeValue() {
-        writer.truncate(0);
-        serializer.write(value, writer);
-        return writer.getSize();
+    public static void main(String[] arguments) {
+        for (int itemCount : new int[] {2, 2000}) {
+            var benchmark = new FormatBenchmark(arguments[0], itemCount);
+            ByteWriter writer = new ByteWriter();
+            Object[] lastValue = new Object[1];
+            long writeNanos = timeCall(ITEMS_PER_ROUND / itemCount, () -> {
+                writer.truncate(0);
+                benchmark.serializer.write(benchmark.value, writer);
+            });
+            long readNanos = timeCall(
+                    ITEMS_PER_ROUND / itemCount, () -> lastValue[0] = benchmark.serializer.fromBytes(benchmark.bytes));
+            if (!benchmark.value.equals(lastValue[0])) {
+                throw new IllegalStateException("format=%s does not read what it wrote".formatted(arguments[0]));
+            }
+            System.out.printf(
+                    "%s item_count=%d bytes=%d write_ns=%d read_ns=%d%n",
+                    arguments[0], itemCount, writer.getSize(), writeNanos, readNanos);
+        }
     }
 
-    @Benchmark
-    public Object readValue() {
-        return serializer.fromBytes(bytes);
+    private static long timeCall(int callCount, Runnable call) {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long bestNanos = Long.MAX_VALUE;
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            long startNanos = threads.getCurrentThreadCpuTime();
+            for (int index = 0; index < callCount; index++) {
+                call.run();
+            }
+            bestNanos = Math.min(bestNanos, threads.getCurrentThreadCpuTime() - startNanos);
+        }
+        return bestNanos / callCount;
     }
 
     private void selectAvro(Order order) {
@@ -120,8 +123,5 @@ public class FormatBenchmark {
         serializer = (Serializer<Object>) typedSerializer;
         value = typedValue;
         bytes = typedSerializer.toBytes(typedValue);
-        if (!typedSerializer.fromBytes(bytes).equals(typedValue)) {
-            throw new IllegalStateException("format=%s does not read what it wrote".formatted(format));
-        }
     }
 }
