@@ -52,7 +52,8 @@ final class JobErrors {
     void countTimer(String operatorName) {
         if (++timerCount == MAX_TIMERS_PER_WAIT) {
             recordError(
-                    ("The job has fired %d timers without becoming idle, the last in operator '%s'. A timer that always sets another never ends once the input has ended")
+                    ("The job has fired %d timers without becoming idle, the last in operator '%s'."
+                                    + " A timer that always sets another never ends once the input has ended")
                             .formatted(MAX_TIMERS_PER_WAIT, operatorName),
                     null);
         }
