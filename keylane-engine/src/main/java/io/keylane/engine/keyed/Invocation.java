@@ -1,12 +1,14 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.api.function.Callback;
+import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.keyed.WatermarkEpochs.WatermarkEpoch;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.protocol.format.StorageKeys;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +114,20 @@ public final class Invocation {
     public void writeOperatorKey(ByteWriter writer) {
         writer.writeVarLong(key.operator.id);
         writer.writeBytes(key.bytes);
+    }
+
+    /** An event-time timer sees the watermark just below its time. */
+    static Invocation createTimer(OperatorKey key, Epoch epoch, byte[] timerKey, StorageKeys.DecodedKey decoded) {
+        TimeDomain domain = decoded.isProcessingTimer() ? TimeDomain.PROCESSING_TIME : TimeDomain.EVENT_TIME;
+        Timer input = new Timer(decoded.timeMillis(), new String(decoded.suffix(), StandardCharsets.UTF_8), domain);
+        Invocation timer = new Invocation(key, epoch, input, -1, -1, NO_SENDER, timerKey.length);
+        if (decoded.isProcessingTimer()) {
+            timer.isProcessingTimer = true;
+        } else {
+            timer.timerKey = timerKey;
+            timer.watermark = decoded.timeMillis() - 1;
+        }
+        return timer;
     }
 
     /** Loads this object and its last read, and returns bits of them. In a loop over many records, the loads overlap. */

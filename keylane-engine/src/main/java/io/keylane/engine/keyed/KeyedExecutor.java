@@ -1,25 +1,19 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.api.function.TimeDomain;
-import io.keylane.api.function.Timer;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.engine.timer.TimerService;
-import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.format.StorageKeys;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /**
  * The in-flight tracker: it runs the records and timers of each key in order, and different keys independently.
@@ -60,8 +54,7 @@ public final class KeyedExecutor {
     private final FunctionRunner runner;
     private final RunAhead runAhead;
     private final EffectApplier effects;
-    private final Map<Integer, KeyedOperator> operatorsById = new HashMap<>();
-    private final Set<Integer> foreignOperatorIds = new HashSet<>();
+
     private final WatermarkEpochs watermarkEpochs = new WatermarkEpochs();
     private final ArrayDeque<KeyQueue> readyQueues = new ArrayDeque<>();
     private final List<Invocation> readyBatch = new ArrayList<>();
@@ -96,10 +89,6 @@ public final class KeyedExecutor {
         runner = new FunctionRunner(loader, services, outboxTarget);
         runAhead = new RunAhead(loader, runner);
         effects = new EffectApplier(cache, services.collections, timers, this::enqueueDueTimer);
-    }
-
-    public void addOperator(KeyedOperator operator) {
-        operatorsById.put(operator.id, operator);
     }
 
     /** Lets a record request state only once it owns its key. This exists to measure prefetch (journal/ablation.md). */
@@ -140,44 +129,6 @@ public final class KeyedExecutor {
         // A table never shrinks, and one that a burst has enlarged is not in the processor's cache.
         queues = new HashMap<>(queues);
         submitRecords(records);
-    }
-
-    /** Declares an operator of another stage of a chained job, whose timers this executor ignores. */
-    public void addForeignOperator(int operatorId) {
-        foreignOperatorIds.add(operatorId);
-    }
-
-    /**
-     * Queues a due timer, and returns false if it belongs to another stage. The timer of an operator that the job no longer
-     * has is deleted.
-     */
-    public boolean admitTimer(int shard, byte[] timerKey) {
-        StorageKeys.DecodedKey decoded = StorageKeys.decodeKey(timerKey);
-        KeyedOperator operator = operatorsById.get(decoded.stateId());
-        Epoch epoch = epochs.getOpenEpoch();
-        if (operator == null) {
-            if (foreignOperatorIds.contains(decoded.stateId())) {
-                return false;
-            }
-            epoch.getTimerChanges().recordChange(shard, timerKey, false);
-            return true;
-        }
-        int keyHash = KeyGroups.hashKey(decoded.key(), 0, decoded.key().length);
-        OperatorKey key = new OperatorKey(operator, decoded.key(), keyHash, keyGroupWatermarks.length);
-        if (decoded.isProcessingTimer()) {
-            submitProcessingTimer(key, decoded, timerKey.length);
-            return true;
-        }
-        KeyQueue queue = queues.get(key);
-        if (queue == null) {
-            queue = new KeyQueue(key);
-            registerQueue(queue);
-        }
-        long watermark = decoded.timeMillis() - 1;
-        Invocation timer = enqueueTimer(queue, timerKey, decoded, epoch, watermark);
-        timer.joinWatermarkEpoch(watermarkEpochs.getEpoch(watermark));
-        admittedTimers.add(timer);
-        return true;
     }
 
     /** Runs about {@code maxCallbackCount} callbacks at most, and returns whether keys are still ready. */
@@ -247,6 +198,22 @@ public final class KeyedExecutor {
         return effects.getTimersSetByRecords();
     }
 
+    /** Queues a due timer. A processing-time timer is ordered like a record. */
+    void submitTimer(Invocation timer) {
+        if (timer.isProcessingTimer) {
+            startTimer(timer);
+            submitRecord(timer);
+            return;
+        }
+        KeyQueue queue = queues.get(timer.key);
+        if (queue == null) {
+            queue = new KeyQueue(timer.key);
+            registerQueue(queue);
+        }
+        enqueueTimer(queue, timer, watermarkEpochs.getEpoch(timer.watermark));
+        admittedTimers.add(timer);
+    }
+
     int getQueueLength(OperatorKey key) {
         KeyQueue queue = queues.get(key);
         return queue == null ? 0 : queue.getLength();
@@ -304,33 +271,22 @@ public final class KeyedExecutor {
         }
     }
 
-    private void submitProcessingTimer(OperatorKey key, StorageKeys.DecodedKey decoded, int byteCount) {
-        Timer input = new Timer(
-                decoded.timeMillis(), new String(decoded.suffix(), StandardCharsets.UTF_8), TimeDomain.PROCESSING_TIME);
-        Invocation timer = new Invocation(key, epochs.getOpenEpoch(), input, -1, -1, Invocation.NO_SENDER, byteCount);
-        timer.isProcessingTimer = true;
-        startInvocation(timer, key.operator.operation.keySerializer().fromBytes(key.bytes));
-        submitRecord(timer);
-    }
-
     private void enqueueDueTimer(Invocation cause, byte[] timerKey, Epoch epoch, long watermark) {
-        Invocation timer = enqueueTimer(
-                Objects.requireNonNull(cause.queue), timerKey, StorageKeys.decodeKey(timerKey), epoch, watermark);
-        timer.joinWatermarkEpoch(Objects.requireNonNull(cause.watermarkEpoch));
+        Invocation timer = Invocation.createTimer(cause.key, epoch, timerKey, StorageKeys.decodeKey(timerKey));
+        timer.watermark = watermark;
+        enqueueTimer(Objects.requireNonNull(cause.queue), timer, Objects.requireNonNull(cause.watermarkEpoch));
         awaitTimerReads(timer);
     }
 
-    private Invocation enqueueTimer(
-            KeyQueue queue, byte[] timerKey, StorageKeys.DecodedKey decoded, Epoch epoch, long watermark) {
-        Timer input = new Timer(decoded.timeMillis(), new String(decoded.suffix(), StandardCharsets.UTF_8));
-        Invocation timer = new Invocation(queue.key, epoch, input, -1, -1, Invocation.NO_SENDER, timerKey.length);
-        timer.timerKey = timerKey;
-        timer.watermark = watermark;
+    private void enqueueTimer(KeyQueue queue, Invocation timer, WatermarkEpochs.WatermarkEpoch watermarkEpoch) {
         timer.queue = queue;
-        startInvocation(timer, queue.key.operator.operation.keySerializer().fromBytes(decoded.key()));
+        timer.joinWatermarkEpoch(watermarkEpoch);
+        startTimer(timer);
+        queue.addTimer(Objects.requireNonNull(timer.timerKey), timer);
+    }
 
-        queue.addTimer(timerKey, timer);
-        return timer;
+    private void startTimer(Invocation timer) {
+        startInvocation(timer, timer.key.operator.operation.keySerializer().fromBytes(timer.key.bytes));
     }
 
     private void awaitTimerReads(Invocation timer) {

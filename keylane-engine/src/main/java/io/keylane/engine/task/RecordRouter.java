@@ -5,10 +5,10 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.keyed.Invocation;
-import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.keyed.KeyedOperator;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OperatorKey;
+import io.keylane.engine.keyed.TimerDispatcher;
 import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.message.ExchangeMessage;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ final class RecordRouter {
 
     private final int taskIndex;
     private final int[] keyGroupOwners;
-    private final KeyedExecutor executor;
+    private final TimerDispatcher timerDispatcher;
     private final PrefetchWindow window;
     private final List<Route> routes = new ArrayList<>();
     private final ByteWriter[] chunkWriters;
@@ -46,12 +46,16 @@ final class RecordRouter {
     private long bufferedBytes;
 
     RecordRouter(
-            int taskIndex, int[] keyGroupOwners, KeyedExecutor executor, PrefetchWindow window, boolean hasOrigins) {
+            int taskIndex,
+            int[] keyGroupOwners,
+            TimerDispatcher timerDispatcher,
+            PrefetchWindow window,
+            boolean hasOrigins) {
         this.hasOrigins = hasOrigins;
         this.window = window;
         this.taskIndex = taskIndex;
         this.keyGroupOwners = keyGroupOwners;
-        this.executor = executor;
+        this.timerDispatcher = timerDispatcher;
         recordCountsByKeyGroup = new long[keyGroupOwners.length];
         chunkWriters = new ByteWriter[Arrays.stream(keyGroupOwners).max().orElseThrow() + 1];
         Arrays.setAll(chunkWriters, task -> new ByteWriter(0));
@@ -60,12 +64,12 @@ final class RecordRouter {
     Route addOperator(KeyedOperator operator) {
         Route route = new Route(routes.size(), operator);
         routes.add(route);
-        executor.addOperator(operator);
+        timerDispatcher.addOperator(operator);
         return route;
     }
 
     void addForeignOperator(int operatorId) {
-        executor.addForeignOperator(operatorId);
+        timerDispatcher.addForeignOperator(operatorId);
     }
 
     void routeRecord(Route route, Object record, Epoch epoch, int partition, long offset) {

@@ -12,6 +12,7 @@ import io.keylane.engine.keyed.KeyMonitor;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.keyed.TimerDispatcher;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.KeyReport;
@@ -38,14 +39,10 @@ public final class Task implements TaskInput, ExchangeReceiver {
     /** Due timers come first, and can take all of the input limit that a round has freed. */
     private static final int MAX_TIMERS_PER_ROUND = 4096;
 
-    private static final int MAX_RECORDS_PER_POLL = 128;
     private static final int MAX_RELEASES_PER_ROUND = 2048;
 
     /** More than the releases, so that the queue of a hot key shrinks. */
     private static final int MAX_CALLBACKS_PER_ROUND = 4096;
-
-    /** Limits a poll to the records that the output credit probably covers. */
-    private static final int TYPICAL_RECORD_BYTES = 64;
 
     private final int attempt;
     private final boolean isSourceStage;
@@ -66,6 +63,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
     private final TaskBudgets budgets;
     private final WatermarkLatency watermarkLatency;
     private final SourceDriver sources;
+    private final SourcePolling polling;
     private final InputCredits inputCredits;
     private final TimerAdmission timerAdmission;
     private final ProcessingTimers processingTimers;
@@ -75,11 +73,6 @@ public final class Task implements TaskInput, ExchangeReceiver {
     private boolean isRunning;
     private boolean isClosed;
     private boolean isRoundScheduled;
-
-    private boolean mayHaveSourceRecords = true;
-    private long nextPollNanos;
-    private long outputCreditBytes;
-    private long emittedWatermark = Long.MIN_VALUE;
     private long completedEpoch;
 
     /** {@code stage} is null unless the task runs one stage of a chained job. */
@@ -100,7 +93,6 @@ public final class Task implements TaskInput, ExchangeReceiver {
         this.listener = listener;
         isSourceStage = stage != null && stage.getIndex() == 0;
         attempt = assignment.attempt();
-        outputCreditBytes = limits.outputCreditBytes();
         completedEpoch = assignment.parent().epoch();
 
         int[] owners = assignment.keyGroupOwners();
@@ -154,15 +146,17 @@ public final class Task implements TaskInput, ExchangeReceiver {
                 epochs,
                 executor,
                 client);
-        router = new RecordRouter(taskIndex, owners, executor, window, stage != null);
+        TimerDispatcher timerDispatcher = new TimerDispatcher(executor, epochs, owners.length);
+        router = new RecordRouter(taskIndex, owners, timerDispatcher, window, stage != null);
         inputs = new ExchangeInput(epochs, executor, router, window, limits.pendingRecordBytes());
-        timerAdmission =
-                new TimerAdmission(executor, limits.timersPerEpoch(), MAX_TIMERS_PER_ROUND, budgets::canAdmitNewWork);
+        timerAdmission = new TimerAdmission(
+                executor, timerDispatcher, limits.timersPerEpoch(), MAX_TIMERS_PER_ROUND, budgets::canAdmitNewWork);
         processingTimers =
                 new ProcessingTimers(loop, shards, services, timers, executor, timerAdmission, this::scheduleRound);
         idlePartitions = new IdlePartitions(loop);
         sources = new SourceDriver(
                 taskIndex, assignment.partitions(), idlePartitions, epochs.getOpenEpoch(), outboxTarget);
+        polling = new SourcePolling(loop, limits, sources, router, budgets, listener, isSourceStage);
         connectGraph = () -> Pipeline.connectGraph(graph, assignment.catalog(), stage, sources, router, outboxTarget);
     }
 
@@ -172,11 +166,10 @@ public final class Task implements TaskInput, ExchangeReceiver {
         runGuarded(() -> {
             connectGraph.run();
             registerMeters();
-            nextPollNanos = loop.getNanos();
             timers.startLoading();
             processingTimers.startLoading(limits.stateCacheBytes() / 8);
             idlePartitions.start(this::scheduleRound);
-            sources.openReaders(() -> loop.execute(this::handleSourceWakeUp));
+            polling.openReaders(this::scheduleRound);
             scheduleRound();
         });
     }
@@ -185,7 +178,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
     public void triggerCheckpoint(long epoch) {
         runGuarded(() -> {
             while (sources.getEpoch().getNumber() <= epoch) {
-                emitOutput(true);
+                polling.emitOutput(true);
                 sources.switchEpoch(epochs.getEpoch(sources.getEpoch().getNumber() + 1));
             }
         });
@@ -231,7 +224,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
 
     @Override
     public void grantOutputCredit(long byteCount) {
-        outputCreditBytes += byteCount;
+        polling.grantCredit(byteCount);
         scheduleRound();
     }
 
@@ -268,16 +261,6 @@ public final class Task implements TaskInput, ExchangeReceiver {
         }
     }
 
-    private void handleSourceWakeUp() {
-        long delayNanos = nextPollNanos - loop.getNanos();
-        if (delayNanos > 0) {
-            loop.schedule(delayNanos, this::handleSourceWakeUp);
-        } else {
-            mayHaveSourceRecords = true;
-            scheduleRound();
-        }
-    }
-
     private void scheduleRound() {
         if (isRunning && !isRoundScheduled) {
             isRoundScheduled = true;
@@ -308,11 +291,11 @@ public final class Task implements TaskInput, ExchangeReceiver {
         processingTimers.admitDueTimers();
         int admissionCount = inputs.admitInput(MAX_ADMISSIONS_PER_ROUND);
         long pollStartNanos = loop.getNanos();
-        admissionCount += inputs.isEmpty() ? pollSources() : 0;
+        admissionCount += inputs.isEmpty() ? polling.pollRecords(MAX_ADMISSIONS_PER_ROUND) : 0;
         // A barrier does not wait for the reading of sources, whose records may also finish on other tasks.
         startNanos += loop.getNanos() - pollStartNanos;
-        idlePartitions.setBackpressured(mayHaveSourceRecords && sources.getRecordCount() == oldSourceCount);
-        emitOutput(false);
+        idlePartitions.setBackpressured(polling.mayHaveRecords() && sources.getRecordCount() == oldSourceCount);
+        polling.emitOutput(false);
         executor.startReads();
         client.flushReads();
 
@@ -334,7 +317,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
         boolean hasProgress = admissionCount + releasedCount + timerAdmission.getRoundCount() > 0
                 || executor.getPendingCount() != oldPendingCount
                 || hasHigherLimit;
-        boolean hasWaitingWork = !inputs.isEmpty() || mayHaveSourceRecords || timerAdmission.hasRefusedTimer();
+        boolean hasWaitingWork = !inputs.isEmpty() || polling.mayHaveRecords() || timerAdmission.hasRefusedTimer();
         boolean hasTimerWork = processingTimers.hasChanged() || processingTimers.finishInput();
         isRoundScheduled = false;
         if (hasReadyKeys
@@ -377,40 +360,6 @@ public final class Task implements TaskInput, ExchangeReceiver {
 
     private boolean isDrained() {
         return window.isEmpty() && executor.isDrained();
-    }
-
-    /** Returns the number of records that were read. */
-    private int pollSources() {
-        long oldRecordCount = sources.getRecordCount();
-        while (mayHaveSourceRecords
-                && sources.getRecordCount() - oldRecordCount < MAX_ADMISSIONS_PER_ROUND
-                && getFreeCreditBytes() > 0
-                && budgets.canAdmitNewWork()) {
-            long creditRecordCount = 1 + getFreeCreditBytes() / TYPICAL_RECORD_BYTES;
-            int maxRecordCount =
-                    (int) Math.min(creditRecordCount, Math.min(MAX_RECORDS_PER_POLL, budgets.getFreeRecordCount()));
-            if (!sources.pollRecords(maxRecordCount)) {
-                mayHaveSourceRecords = false;
-                nextPollNanos = loop.getNanos() + limits.batchDelayNanos();
-            }
-        }
-        return (int) (sources.getRecordCount() - oldRecordCount);
-    }
-
-    /** The sources of a chained job keep their records in the outbox until the barrier. */
-    private long getFreeCreditBytes() {
-        return outputCreditBytes
-                - (isSourceStage ? sources.getEpoch().getOutbox().getSize() : router.getBufferedBytes());
-    }
-
-    private void emitOutput(boolean closesEpoch) {
-        long watermark = sources.getWatermark();
-        if (closesEpoch || router.getBufferedBytes() > 0 || watermark != emittedWatermark) {
-            long epoch = sources.getEpoch().getNumber();
-            emittedWatermark = watermark;
-            outputCreditBytes -= router.getBufferedBytes();
-            listener.emitOutput(epoch, router.takeChunks(epoch), watermark, closesEpoch);
-        }
     }
 
     private void acknowledgeEpoch(Epoch epoch, byte[] outbox, int placementVersion) {

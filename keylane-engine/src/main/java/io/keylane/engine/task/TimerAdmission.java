@@ -2,6 +2,7 @@ package io.keylane.engine.task;
 
 import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.keyed.KeyedExecutor;
+import io.keylane.engine.keyed.TimerDispatcher;
 import io.keylane.engine.timer.TimerService;
 import java.util.function.BooleanSupplier;
 
@@ -16,6 +17,7 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
     private static final int BACKLOG_QUOTA_FACTOR = 16;
 
     private final KeyedExecutor executor;
+    private final TimerDispatcher dispatcher;
     private final int maxPerEpoch;
     private final int maxPerRound;
     private final BooleanSupplier hasBudget;
@@ -32,8 +34,14 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
     private boolean hasBacklog;
     private long sourceCountAtEpochStart;
 
-    TimerAdmission(KeyedExecutor executor, int maxPerEpoch, int maxPerRound, BooleanSupplier hasBudget) {
+    TimerAdmission(
+            KeyedExecutor executor,
+            TimerDispatcher dispatcher,
+            int maxPerEpoch,
+            int maxPerRound,
+            BooleanSupplier hasBudget) {
         this.executor = executor;
+        this.dispatcher = dispatcher;
         this.maxPerEpoch = maxPerEpoch;
         this.maxPerRound = maxPerRound;
         this.hasBudget = hasBudget;
@@ -103,6 +111,6 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
     @Override
     public void acceptTimer(int shard, byte[] timerKey) {
         roundCount++;
-        epochCount += executor.admitTimer(shard, timerKey) ? 1 : 0;
+        epochCount += dispatcher.dispatchTimer(shard, timerKey) ? 1 : 0;
     }
 }

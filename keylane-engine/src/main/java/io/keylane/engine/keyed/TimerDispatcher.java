@@ -1,0 +1,54 @@
+package io.keylane.engine.keyed;
+
+import io.keylane.engine.epoch.EpochQueue;
+import io.keylane.protocol.format.KeyGroups;
+import io.keylane.protocol.format.StorageKeys;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds the operator and the key of each due timer, and passes it to the executor.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+public final class TimerDispatcher {
+    private final KeyedExecutor executor;
+    private final EpochQueue epochs;
+    private final int keyGroupCount;
+    private final Map<Integer, KeyedOperator> operatorsById = new HashMap<>();
+    private final Set<Integer> foreignOperatorIds = new HashSet<>();
+
+    public TimerDispatcher(KeyedExecutor executor, EpochQueue epochs, int keyGroupCount) {
+        this.executor = executor;
+        this.epochs = epochs;
+        this.keyGroupCount = keyGroupCount;
+    }
+
+    public void addOperator(KeyedOperator operator) {
+        operatorsById.put(operator.id, operator);
+    }
+
+    /** Declares an operator of another stage of a chained job, whose timers this task ignores. */
+    public void addForeignOperator(int operatorId) {
+        foreignOperatorIds.add(operatorId);
+    }
+
+    /** Returns false if the timer belongs to another stage. The timer of an operator that the job no longer has is deleted. */
+    public boolean dispatchTimer(int shard, byte[] timerKey) {
+        StorageKeys.DecodedKey decoded = StorageKeys.decodeKey(timerKey);
+        KeyedOperator operator = operatorsById.get(decoded.stateId());
+        if (operator == null) {
+            if (foreignOperatorIds.contains(decoded.stateId())) {
+                return false;
+            }
+            epochs.getOpenEpoch().getTimerChanges().recordChange(shard, timerKey, false);
+            return true;
+        }
+        int keyHash = KeyGroups.hashKey(decoded.key(), 0, decoded.key().length);
+        OperatorKey key = new OperatorKey(operator, decoded.key(), keyHash, keyGroupCount);
+        executor.submitTimer(Invocation.createTimer(key, epochs.getOpenEpoch(), timerKey, decoded));
+        return true;
+    }
+}
