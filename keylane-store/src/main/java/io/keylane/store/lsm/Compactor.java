@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.store.RunExchange.Role;
 import io.keylane.store.StoreException;
 import io.keylane.store.key.Keys;
@@ -182,12 +183,16 @@ final class Compactor {
     private void installOutput(Merge merge, @Nullable Run output) {
         try (var unused = lock.acquire()) {
             if (!merge.shard().isDeleted) {
+                List<Run> inputs = merge.inputs();
+                CheckpointId end = inputs.get(0).getEndCheckpoint();
                 if (output != null) {
-                    output.setEndCheckpoint(merge.inputs().get(0).getEndCheckpoint());
+                    output.setEndCheckpoint(end);
                 }
-                merge.shard().view = merge.shard().view.replaceRuns(merge.inputs(), output);
+                merge.shard().view = merge.shard().view.replaceRuns(inputs, output);
+                // The merge may have taken only some runs of an import.
+                merge.shard().moveBoundary(inputs.get(inputs.size() - 1).getEndCheckpoint(), end);
                 merge.shard().extendNewestRun();
-                committer.recordChange(merge.inputs());
+                committer.recordChange(inputs);
                 return;
             }
         }

@@ -17,6 +17,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -213,11 +214,11 @@ public final class LsmStateStore implements StateStore {
 
     private void flushShards(List<Shard> flushedShards) {
         flushedShards.forEach(writeBuffer::sealMemtable);
-        for (Shard shard : flushedShards) {
-            // A purge runs beside the writer, so it waits only for the memtables that the shard has now.
-            List<Memtable> sealed = List.of(shard.view.memtables());
-            lock.waitUntil(() -> Arrays.stream(shard.view.memtables()).noneMatch(sealed::contains));
-        }
+        // Each wait releases the lock, and a write or a seal notice then starts a memtable that nothing has sealed.
+        Map<Shard, List<Memtable>> sealedByShard = new LinkedHashMap<>();
+        flushedShards.forEach(shard -> sealedByShard.put(shard, List.of(shard.view.memtables())));
+        sealedByShard.forEach((shard, memtables) ->
+                lock.waitUntil(() -> Arrays.stream(shard.view.memtables()).noneMatch(memtables::contains)));
     }
 
     @Override

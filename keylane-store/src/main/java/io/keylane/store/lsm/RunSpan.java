@@ -10,7 +10,8 @@ import java.util.Optional;
  * The checkpoints after {@code start} through {@code end}. A run holds the changes since the end of the next older
  * run. Replicas have the same committed changes, so any of their runs and memtables for one span are interchangeable.
  *
- * <p>The runs of an import all end at the same checkpoint. They have a span only together.
+ * <p>The runs of an import all end at the same checkpoint. They have a span only together, and so has a merge of some of
+ * them with the rest.
  */
 record RunSpan(CheckpointId start, CheckpointId end) {
     /** Returns the span of {@code runs[index]}, if it has one. Runs are newest first. */

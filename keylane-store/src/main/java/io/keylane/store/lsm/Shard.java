@@ -84,9 +84,19 @@ final class Shard {
     /** The newest run always ends at the flushed position. The runs of an import get their end when it finishes. */
     void extendNewestRun() {
         Run[] runs = view.runs();
-        for (int index = 0; index < runs.length; index++) {
-            if (index == 0 || runs[index].getEndCheckpoint().equals(CheckpointId.INITIAL)) {
-                runs[index].setEndCheckpoint(flushedPosition.checkpoint());
+        if (runs.length > 0) {
+            moveBoundary(runs[0].getEndCheckpoint(), flushedPosition.checkpoint());
+        }
+    }
+
+    /**
+     * Makes all runs that end at {@code oldEnd} end at {@code newEnd}. Runs with the same end represent that checkpoint
+     * only together, so none of them may keep it when another gives it up.
+     */
+    void moveBoundary(CheckpointId oldEnd, CheckpointId newEnd) {
+        for (Run run : view.runs()) {
+            if (run.getEndCheckpoint().equals(oldEnd)) {
+                run.setEndCheckpoint(newEnd);
             }
         }
     }

@@ -3,6 +3,7 @@ package io.keylane.store.lsm;
 import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.readValue;
 import static io.keylane.store.StoreFixtures.scanShard;
+import static io.keylane.store.StoreFixtures.toBytes;
 import static io.keylane.store.StoreFixtures.waitUntil;
 import static io.keylane.store.lsm.ReplicaStore.HASH_SEED;
 import static io.keylane.store.lsm.ReplicaStore.SHARD_COUNT;
@@ -149,6 +150,25 @@ class RunExchangeModelTest {
         }
     }
 
+    /** The snapshot ends a run of its source, and the import may have several. */
+    private void importShard(StateStore store, long shard, int epoch) {
+        replicas[random.nextInt(replicas.length)].store().openSnapshot(shard).close();
+        store.deleteShard(shard);
+        byte[] splitKey = toBytes(entries.drawKey() + "a");
+        importRange(store, shard, Keys.EMPTY, splitKey);
+        if (random.nextBoolean()) {
+            store.requestFlush();
+        }
+        importRange(store, shard, splitKey, Keys.EMPTY);
+        store.finishImport(Map.of(shard, createPosition(epoch)));
+    }
+
+    private void importRange(StateStore store, long shard, byte[] fromKey, byte[] toKey) {
+        ByteWriter page = new ByteWriter();
+        model.scanEntries(shard, new ScanRange(fromKey, toKey, Integer.MAX_VALUE, Integer.MAX_VALUE), page);
+        store.importEntries(shard, page.toByteArray());
+    }
+
     private void injectFault(int index, long shard, int epoch) {
         ReplicaStore replica = replicas[index];
         switch (random.nextInt(100)) {
@@ -158,14 +178,7 @@ class RunExchangeModelTest {
                 replica.close();
                 openReplica(index, disk);
             }
-            case 1 -> {
-                ByteWriter snapshot = new ByteWriter();
-                model.scanEntries(
-                        shard, new ScanRange(Keys.EMPTY, Keys.EMPTY, Integer.MAX_VALUE, Integer.MAX_VALUE), snapshot);
-                replica.store().deleteShard(shard);
-                replica.store().importEntries(shard, snapshot.toByteArray());
-                replica.store().finishImport(Map.of(shard, createPosition(epoch)));
-            }
+            case 1 -> importShard(replica.store(), shard, epoch);
             case 2 -> {
                 producerIndex = index;
                 for (int role = 0; role < replicas.length * SHARD_COUNT; role++) {
