@@ -31,6 +31,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
             }
 
             @Override
+            public long getResponseCount(int partition) {
+                return reader.getResponseCount(partition);
+            }
+
+            @Override
             public void close() {
                 reader.close();
             }

@@ -20,6 +20,7 @@ final class FetchQueue implements FetchTarget {
     private final Queue<FetchedRecords> entries = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final Map<Integer, Long> endOffsets = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> responseCounts = new ConcurrentHashMap<>();
     private final Runnable wakeReader;
     private boolean hasUnflushedRecords;
     private volatile int partitionCount;
@@ -45,6 +46,7 @@ final class FetchQueue implements FetchTarget {
     @Override
     public void setEndOffset(int partition, long endOffset) {
         endOffsets.put(partition, endOffset);
+        responseCounts.merge(partition, 1L, Long::sum);
     }
 
     @Override
@@ -61,6 +63,10 @@ final class FetchQueue implements FetchTarget {
             failure = exception;
             wakeReader.run();
         }
+    }
+
+    long getResponseCount(int partition) {
+        return responseCounts.getOrDefault(partition, 0L);
     }
 
     long getEndOffset(int partition) {

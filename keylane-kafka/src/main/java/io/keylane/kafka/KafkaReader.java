@@ -56,6 +56,11 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     }
 
     @Override
+    public long getResponseCount(int partition) {
+        return queue.getResponseCount(partition);
+    }
+
+    @Override
     public void close() {
         fetcher.removeReader(queue);
         cursor.close();

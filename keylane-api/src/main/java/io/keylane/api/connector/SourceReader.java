@@ -10,6 +10,14 @@ public interface SourceReader<T> extends AutoCloseable {
         return -1;
     }
 
+    /**
+     * Returns how many answers about {@code partition} have arrived from a remote system, empty ones included, or -1 if the
+     * source is always reachable. A partition becomes idle only while this number rises.
+     */
+    default long getResponseCount(int partition) {
+        return -1;
+    }
+
     @Override
     void close();
 }

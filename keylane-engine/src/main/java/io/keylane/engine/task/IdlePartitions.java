@@ -16,15 +16,23 @@ import org.jspecify.annotations.Nullable;
 final class IdlePartitions {
     private static final int CHECKS_PER_TIMEOUT = 8;
 
+    /** The first response after the timeout may answer a request from before an outage. */
+    private static final int CONFIRMING_RESPONSE_COUNT = 2;
+
+    private static final long NO_COUNT = -1;
+
     /** The activity of one partition. */
     static final class Activity {
         private final LongSupplier offset;
+        private final LongSupplier responseCount;
         private final long timeoutNanos;
         private long checkedOffset;
         private long activeNanos;
+        private long responseCountAtTimeout = NO_COUNT;
         private boolean hasTimedOut;
 
-        private Activity(LongSupplier offset, long timeoutNanos) {
+        private Activity(LongSupplier offset, LongSupplier responseCount, long timeoutNanos) {
+            this.responseCount = responseCount;
             this.offset = offset;
             this.timeoutNanos = timeoutNanos;
             checkedOffset = offset.getAsLong();
@@ -33,6 +41,15 @@ final class IdlePartitions {
         /** A record ends the idleness at once, so the watermark that follows it never ignores its partition. */
         boolean isIdle() {
             return hasTimedOut && offset.getAsLong() == checkedOffset;
+        }
+
+        /** Returns whether the source has answered since the timeout, so that the silence is not an outage. */
+        private boolean confirmSilence() {
+            long count = responseCount.getAsLong();
+            if (responseCountAtTimeout == NO_COUNT) {
+                responseCountAtTimeout = count;
+            }
+            return count == NO_COUNT || count - responseCountAtTimeout >= CONFIRMING_RESPONSE_COUNT;
         }
     }
 
@@ -51,8 +68,8 @@ final class IdlePartitions {
         this.loop = loop;
     }
 
-    Activity addPartition(LongSupplier offset, Duration timeout) {
-        Activity activity = new Activity(offset, timeout.toNanos());
+    Activity addPartition(LongSupplier offset, LongSupplier responseCount, Duration timeout) {
+        Activity activity = new Activity(offset, responseCount, timeout.toNanos());
         partitions.add(activity);
         intervalNanos = Math.min(intervalNanos, timeout.toNanos() / CHECKS_PER_TIMEOUT);
         return activity;
@@ -92,7 +109,11 @@ final class IdlePartitions {
                 partition.checkedOffset = partition.offset.getAsLong();
                 partition.activeNanos = readyNanos;
                 partition.hasTimedOut = false;
-            } else if (!partition.hasTimedOut && readyNanos - partition.activeNanos >= partition.timeoutNanos) {
+                partition.responseCountAtTimeout = NO_COUNT;
+            } else if (!partition.hasTimedOut
+                    && readyNanos - partition.activeNanos >= partition.timeoutNanos
+                    && !isBackpressured
+                    && partition.confirmSilence()) {
                 partition.hasTimedOut = true;
                 onIdle.run();
             }

@@ -153,7 +153,10 @@ final class SourceDriver {
                     Partition partition = new Partition(position);
                     partition.activity = idleTimeout == null
                             ? null
-                            : idlePartitions.addPartition(() -> partition.offset, idleTimeout);
+                            : idlePartitions.addPartition(
+                                    () -> partition.offset,
+                                    () -> Objects.requireNonNull(input.reader).getResponseCount(position.partition()),
+                                    idleTimeout);
                     input.partitions.put(position.partition(), partition);
                 }
             }

@@ -23,6 +23,7 @@ public final class InputLog<T> implements Source<T> {
     private final BitSet endedPartitions = new BitSet();
     private boolean startsAtEnd;
     private long replayCount;
+    private long responseCount = -1;
 
     public InputLog(int partitionCount) {
         readOffsets = new long[partitionCount];
@@ -129,6 +130,11 @@ public final class InputLog<T> implements Source<T> {
         readers.forEach(reader -> reader.wakeUp.run());
     }
 
+    /** Makes readers report {@code count} as the number of responses for each partition. */
+    public void setResponseCount(long count) {
+        responseCount = count;
+    }
+
     private final class Reader implements SourceReader<T> {
         private final int[] partitionIndexes;
         private final long[] offsets;
@@ -143,6 +149,11 @@ public final class InputLog<T> implements Source<T> {
             this.offsets =
                     startOffsets.stream().mapToLong(PartitionOffset::offset).toArray();
             this.wakeUp = wakeUp;
+        }
+
+        @Override
+        public long getResponseCount(int partition) {
+            return responseCount;
         }
 
         @Override

@@ -58,6 +58,20 @@ class IdleSourceTest {
         assertThat(getWatermark()).isEqualTo(101);
     }
 
+    @Test
+    void doesNotTreatUnreachableSourceAsIdle() {
+        input.setResponseCount(0);
+        cluster.startAttempt(1);
+        sendEachSecond(0, 500, 500);
+        sendEachSecond(1, 101, 101);
+        cluster.simulation.runFor(IDLE_TIMEOUT.multipliedBy(10));
+        assertThat(getWatermark()).isEqualTo(100);
+
+        input.setResponseCount(2);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(getWatermark()).isEqualTo(499);
+    }
+
     private void sendEachSecond(int partition, long firstTimeMillis, long lastTimeMillis) {
         for (long timeMillis = firstTimeMillis; timeMillis <= lastTimeMillis; timeMillis++) {
             input.appendRecord(partition, new Event("key", timeMillis, ""));
