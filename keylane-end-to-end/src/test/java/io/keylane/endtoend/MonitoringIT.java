@@ -150,7 +150,7 @@ class MonitoringIT extends AccountClusterFixture {
 
     /** A timer appears as several series. */
     private static String removeSummarySuffix(String name) {
-        return name.replaceFirst("_seconds_(count|sum|max)$", "_seconds");
+        return name.replaceFirst("_seconds_(count|sum|max|bucket)$", "_seconds");
     }
 
     private LocalNode findLeader() {

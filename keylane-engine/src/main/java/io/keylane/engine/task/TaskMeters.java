@@ -6,14 +6,21 @@ import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The meters of one task. They read its fields without synchronization, so a value may be slightly old. */
 final class TaskMeters {
+    private static final Duration[] LATENCY_BUCKETS = LongStream.of(
+                    50, 100, 150, 200, 250, 300, 350, 400, 600, 1_000, 3_000, 20_000, 3_600_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
     private final MeterRegistry registry;
     private final Tags tags;
     private final List<Meter> meters = new ArrayList<>();
@@ -30,7 +37,7 @@ final class TaskMeters {
         watermarkLatency = Timer.builder("keylane.task.watermark.latency")
                 .description(
                         "The time from a watermark's arrival until its timers and all earlier records have finished")
-                .publishPercentiles(0.5, 0.99)
+                .serviceLevelObjectives(LATENCY_BUCKETS)
                 .tags(tags)
                 .register(registry);
         meters.add(watermarkLatency);

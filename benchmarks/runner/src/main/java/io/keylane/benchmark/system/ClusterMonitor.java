@@ -38,6 +38,7 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
     private final Map<String, Double> initialPeakGauges = new HashMap<>();
     private final List<CheckpointSummary> checkpoints = new ArrayList<>();
     private final List<Double> inFlightCounts = new ArrayList<>();
+    private final TaskHistograms watermarkLatencies = new TaskHistograms();
     private final int initialAttempt;
     private @Nullable String lastCheckpointId;
 
@@ -52,6 +53,7 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
         counters.clearIncreases();
         peaks.clear();
         inFlightCounts.clear();
+        watermarkLatencies.clearIncreases();
     }
 
     @Override
@@ -84,6 +86,9 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
                 .skip(inFlightCounts.size() / 2)
                 .findFirst()
                 .ifPresent(median -> figures.put(Metric.MEDIAN_READS_IN_FLIGHT, median));
+        watermarkLatencies
+                .findWorstQuantile(0.99)
+                .ifPresent(seconds -> figures.put(Metric.WATERMARK_P99_MS, seconds * 1000));
         List<Double> durations = checkpoints.stream()
                 .filter(checkpoint -> checkpoint.outcome() == CheckpointSummary.Outcome.COMPLETED)
                 .map(checkpoint -> (double) checkpoint.durationMillis())
@@ -97,8 +102,7 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
     }
 
     private void sampleNodes() throws IOException {
-        // A task's percentile covers the preceding minutes, so only the last sample counts.
-        peaks.remove(Metric.WATERMARK_P99_MS);
+
         for (LocalNode node : cluster.readManifest().findLiveNodes()) {
             if (node.role() == Role.WORKER) {
                 sampleWorker(node);
@@ -128,11 +132,7 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
                 peaks.merge(Metric.PEAK_READS_IN_FLIGHT, value, Math::max);
                 inFlightCounts.add(value);
             }
-            case "keylane_task_watermark_latency_seconds" -> {
-                if (seriesId.contains("quantile=\"0.99\"")) {
-                    peaks.merge(Metric.WATERMARK_P99_MS, value * 1000, Math::max);
-                }
-            }
+            case "keylane_task_watermark_latency_seconds_bucket" -> watermarkLatencies.addBucketSample(seriesId, value);
             case "keylane_task_reads_in_flight_max" -> {
                 // The gauge counts only once its value cannot stem from the preload.
                 double initialValue = initialPeakGauges.computeIfAbsent(seriesId, id -> value);
