@@ -15,6 +15,12 @@ final class ReplicaWriter {
     /** Approximates a segment's size on the wire beyond its arrays. */
     private static final int SEGMENT_OVERHEAD_BYTES = 8;
 
+    /**
+     * The timeout grows by this much per byte of the awaited epoch, which is 4 MB/s: all tasks of a worker share its link.
+     * Otherwise large epochs are resent while they are still queued, which lengthens the queue (journal/scale.md).
+     */
+    private static final long TRANSFER_NANOS_PER_BYTE = 250;
+
     private static final long NO_REQUEST = -1;
 
     private final ClientContext context;
@@ -95,10 +101,29 @@ final class ReplicaWriter {
     }
 
     void checkTimeout(Iterable<StagedEpoch> epochs, long nowNanos) {
-        if (nowNanos - waitStartNanos >= timeoutNanos && resendSegments(epochs, nowNanos, timeoutNanos)) {
+        long waitNanos = timeoutNanos + TRANSFER_NANOS_PER_BYTE * countAwaitedBytes(epochs);
+        if (nowNanos - waitStartNanos >= waitNanos && resendSegments(epochs, nowNanos, waitNanos)) {
             waitStartNanos = nowNanos;
             setTimeout(2 * timeoutNanos);
         }
+    }
+
+    /** Returns the size of the unacknowledged segments of the oldest epoch that has any. */
+    private long countAwaitedBytes(Iterable<StagedEpoch> epochs) {
+        for (StagedEpoch epoch : epochs) {
+            long byteCount = assignedIndexes.stream()
+                    .filter(localIndex -> !hasAcknowledged(localIndex, epoch.getEpoch()))
+                    .mapToLong(localIndex -> countBytes(epoch.segments().get(localIndex)))
+                    .sum();
+            if (byteCount > 0) {
+                return byteCount;
+            }
+        }
+        return 0;
+    }
+
+    private static long countBytes(StorageMessage.Segment segment) {
+        return (long) SEGMENT_OVERHEAD_BYTES + segment.entries().length + segment.outbox().length;
     }
 
     private void setTimeout(long proposedNanos) {
@@ -132,7 +157,7 @@ final class ReplicaWriter {
             if (!hasAcknowledged(localIndex, epoch.getEpoch())) {
                 StorageMessage.Segment segment = epoch.segments().get(localIndex);
                 batch.add(segment);
-                sentBytes += (long) SEGMENT_OVERHEAD_BYTES + segment.entries().length + segment.outbox().length;
+                sentBytes += countBytes(segment);
                 if (sentBytes - batchStartBytes >= context.settings().maxRequestBytes()) {
                     sendRequest(epoch, batch);
                     batch = new ArrayList<>();

@@ -71,10 +71,23 @@ class StateClientStageTest {
     }
 
     @Test
+    void allowsForTheTransferOfLargeEpochBeforeResending() {
+        setStatus(Status.UNAVAILABLE, 2);
+        stageEpoch(11, 1 << 19);
+
+        fixture.cluster.runFor(Duration.ofMillis(800));
+        assertThat(getStageRequests(2)).hasSize(1);
+
+        fixture.cluster.runFor(Duration.ofMillis(300));
+        assertThat(getStageRequests(2)).hasSize(2);
+    }
+
+    @Test
     void resendsBoundedBytesToLaggingReplicaUntilTheCheckpointCompletes() {
         setStatus(Status.UNAVAILABLE, 2);
         LongStream.rangeClosed(11, 20).forEach(epoch -> stageEpoch(epoch, 1 << 20));
-        fixture.cluster.runFor(SETTLE_TIME);
+        // Each timeout allows 1.6 s for the transfer of an epoch.
+        fixture.cluster.runFor(SETTLE_TIME.multipliedBy(4));
 
         assertThat(durableEpochs).hasSize(10);
         List<StorageMessage.StageRequest> requests = getStageRequests(2);
