@@ -91,6 +91,10 @@ final class BrokerClient implements AutoCloseable {
         return metadata.fetch();
     }
 
+    long getMetadataMaxAgeMillis() {
+        return metadata.metadataExpireMs();
+    }
+
     /** Returns the number of metadata responses so far. */
     int getMetadataVersion() {
         return metadata.updateVersion();

@@ -27,6 +27,9 @@ final class FetchPosition {
     /** The replica to which the leader has referred a client with a {@code client.rack}. */
     private @Nullable Node follower;
 
+    /** A follower that stops replicating reports no error, so a referral expires after {@code metadata.max.age.ms}. */
+    private long referralMillis;
+
     /** A probe only learns the end offset while the target is full. It fetches one batch, which is discarded. */
     private boolean isProbe;
 
@@ -60,6 +63,9 @@ final class FetchPosition {
     Node findNode(long nowMillis) {
         if (isInFlight || retryMillis > nowMillis || (nextProbeMillis > nowMillis && target.isFull())) {
             return null;
+        }
+        if (nowMillis - referralMillis >= client.getMetadataMaxAgeMillis()) {
+            follower = null;
         }
         Node node =
                 follower != null ? follower : client.getLeader(partition).leader.orElse(null);
@@ -100,6 +106,7 @@ final class FetchPosition {
             if (follower == null) {
                 return endFetch(null, nowMillis);
             }
+            referralMillis = nowMillis;
         }
         if (data.lastStableOffset() >= 0) {
             target.setEndOffset(partition.partition(), data.lastStableOffset());
