@@ -109,6 +109,26 @@ final class ShardMoveTest {
     }
 
     @Test
+    void isNotBalancedWhileUnavailableOrLaggingReplicaPreventsMoves() {
+        cluster.runForMillis(2000);
+        assertThat(cluster.getLeader().describeCluster().isBalanced()).isTrue();
+
+        cluster.simulation.findRunningNode("storage-0").setPaused(true);
+        cluster.runForMillis(5000);
+        assertThat(getMoves()).isEmpty();
+        assertThat(cluster.getLeader().describeCluster().isBalanced()).isFalse();
+        assertThat(cluster.getLeader().describeCluster().waitReason()).contains("[storage-0]");
+
+        cluster.storageNodes.get(0).laggingShards = IntStream.range(0, 16).toArray();
+        cluster.simulation.findRunningNode("storage-0").setPaused(false);
+        cluster.runForMillis(1000);
+        assertThat(cluster.getLeader().describeCluster().isBalanced()).isFalse();
+
+        finishRepairs();
+        cluster.runUntil(() -> cluster.getLeader().describeCluster().isBalanced(), 3000);
+    }
+
+    @Test
     void keepsWorkingReplicaWhileItsJointLearnerLags() {
         cluster.runForMillis(2000);
         workers.get(0).acceptsPlacements = false;

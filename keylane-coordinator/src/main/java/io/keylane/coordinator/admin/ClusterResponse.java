@@ -8,7 +8,7 @@ import java.util.Optional;
  * The response of {@code GET /cluster}: all jobs and storage nodes.
  *
  * @param movingShardCount the shards that are being copied now
- * @param isBalanced whether no shard moves or is about to
+ * @param isBalanced whether all replicas are current, and no shard moves or is about to
  * @param waitReason what keeps moves from finishing; empty if nothing does
  */
 public record ClusterResponse(

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the admin requests that concern the storage nodes of all jobs. */
@@ -72,13 +74,26 @@ final class StorageAdmin {
                 .toList();
         int movingShardCount =
                 records.stream().mapToInt(job -> job.placement().moves().size()).sum();
+        List<String> degradedNodes =
+                records.stream().flatMap(this::findDegradedNodes).distinct().toList();
         boolean isBalanced = movingShardCount == 0
+                && degradedNodes.isEmpty()
                 && views.stream().noneMatch(node -> node.health() == StorageNodeView.Health.UNKNOWN)
                 && nodes.stream().noneMatch(node -> node.isDecommissioned() && node.shardCount() > 0)
                 && records.stream()
                         .allMatch(job -> PlacementScheduler.findNextPlacement(context, storage, job) == null);
         return new ClusterResponse(
-                jobs, nodes, movingShardCount, isBalanced, isBalanced ? "" : describeWait(jobs, views));
+                jobs, nodes, movingShardCount, isBalanced, isBalanced ? "" : describeWait(jobs, views, degradedNodes));
+    }
+
+    /** Returns the nodes with an unavailable or lagging replica. Its shard is rebalanced only after the repair. */
+    private Stream<String> findDegradedNodes(JobRecord job) {
+        List<StorageNodeView> views = storage.getViews(job);
+        int[] replicas = job.placement().replicas();
+        return IntStream.range(0, replicas.length)
+                .filter(index -> views.get(replicas[index]).isUnavailable()
+                        || views.get(replicas[index]).laggingShards().contains(index / Placement.REPLICA_COUNT))
+                .mapToObj(index -> views.get(replicas[index]).endpoint().name());
     }
 
     private boolean tryAnswer(Request request, StorageMembership membership) {
@@ -159,7 +174,7 @@ final class StorageAdmin {
                 report == null ? 0 : report.repairedBytes());
     }
 
-    private String describeWait(List<JobSummary> jobs, List<StorageNodeView> nodes) {
+    private String describeWait(List<JobSummary> jobs, List<StorageNodeView> nodes, List<String> degradedNodes) {
         long acceptingCount =
                 nodes.stream().filter(StorageNodeView::acceptsShards).count();
         if (acceptingCount < Placement.REPLICA_COUNT) {
@@ -173,6 +188,6 @@ final class StorageAdmin {
                 .map(job ->
                         "job '%s' is %s, and a move ends only at a checkpoint".formatted(job.name(), job.jobState()))
                 .findFirst()
-                .orElse("");
+                .orElse(degradedNodes.isEmpty() ? "" : "%s must catch up or be replaced".formatted(degradedNodes));
     }
 }
