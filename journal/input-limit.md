@@ -51,3 +51,7 @@ The backlog under `fixed:50ms`, with 4 tasks, 2 million cards and 8 million even
 The slow watermarks are those at a window boundary, where 32,000 timers per task become due. The quota stays low without a
 backlog, because the output of those timers delays the scores in the same transaction. I estimated, and did not measure,
 that a quota of 10,000 would use up the headline's margin in p99.
+
+Two more defects of the CPU estimate. A task that finishes no records accumulated time only, fell to 8 records and throttled
+every sender. And the average decayed with busy time, so a limit that a cold JVM had lowered kept the task too idle to
+forget it; it now decays with elapsed time.

@@ -16,15 +16,15 @@ final class InputLimit {
     private static final long INITIAL_RECORD_COUNT = 64;
     private static final int STEPS_PER_DRAIN_TIME = 4;
 
-    /** The CPU time per record is averaged over this many drain times, which dilutes a collection pause. */
-    private static final int AVERAGED_DRAIN_TIMES = 10;
+    /** The weight that earlier rounds keep at each step. It dilutes a collection pause, and soon forgets a cold JVM. */
+    private static final double DECAY_FACTOR = 0.96;
 
     private final long drainTimeNanos;
     private final long maxRecordCount;
     private long recordCount;
     private long nextStepNanos;
-    private long busyNanos;
-    private long finishedCount;
+    private double busyNanos;
+    private double finishedCount;
 
     InputLimit(TaskLimits limits, long nowNanos) {
         drainTimeNanos = limits.drainTimeNanos();
@@ -45,10 +45,6 @@ final class InputLimit {
         }
         busyNanos += durationNanos;
         finishedCount += count;
-        if (busyNanos / AVERAGED_DRAIN_TIMES > drainTimeNanos) {
-            busyNanos /= 2;
-            finishedCount /= 2;
-        }
     }
 
     /** {@code slowKeyLimit} is the longest queue that the slowest key can finish in time. */
@@ -57,9 +53,11 @@ final class InputLimit {
         if (nowNanos - nextStepNanos >= 0) {
             nextStepNanos = nowNanos + drainTimeNanos / STEPS_PER_DRAIN_TIME;
             limit *= 2;
+            busyNanos *= DECAY_FACTOR;
+            finishedCount *= DECAY_FACTOR;
         }
         if (busyNanos > drainTimeNanos) {
-            limit = Math.min(limit, (long) ((double) finishedCount * drainTimeNanos / busyNanos));
+            limit = Math.min(limit, (long) (finishedCount * drainTimeNanos / busyNanos));
         }
         recordCount = Math.min(maxRecordCount, Math.max(MIN_RECORD_COUNT, Math.min(limit, slowKeyLimit)));
     }

@@ -140,6 +140,19 @@ class InputLimitTest {
                 .isEqualTo(TaskScenario.DEFAULT_LIMITS.pendingRecordBytes() / KeyedExecutor.INVOCATION_OVERHEAD_BYTES);
     }
 
+    @Test
+    void recoversFromSlowRoundsWhileMostlyIdle() {
+        InputLimit limit = new InputLimit(TaskScenario.DEFAULT_LIMITS, 0);
+        long nowNanos = runRounds(limit, 0, 10);
+
+        for (long endNanos = nowNanos + 2000 * MILLISECOND; nowNanos < endNanos; nowNanos += 10 * MILLISECOND) {
+            limit.recordRound(MILLISECOND / 10, 20);
+            limit.updateLimit(Long.MAX_VALUE, nowNanos);
+        }
+
+        assertThat(limit.getRecordCount()).isGreaterThan(10_000);
+    }
+
     private static long runRounds(InputLimit limit, long startNanos, int recordsPerRound) {
         long nowNanos = startNanos;
         for (int round = 0; round < 1000; round++) {
