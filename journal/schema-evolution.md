@@ -33,3 +33,7 @@ The noise exceeds the difference between the first three rows. On busier cores, 
 and crashed before its first checkpoint would then have made the previous one incompatible, though it had written nothing.
 Workers are now checked against the catalog of the last completed checkpoint. Formats also had to record which references
 are never null: a new field of a strict record would otherwise have passed the check and failed on the first read.
+
+A renamed field first counted as a removed and an added one, so an IDE's rename silently reset it in every stored value.
+A new name at the index of a removed field of the same type is now refused. Only the previous version is compared, so a
+deliberate replacement takes two upgrades. A rename that also moves the field is not detected.

@@ -89,7 +89,7 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
                 .map(format -> FormatEvolution.findConflict(format, declared.valueFormat()))
                 .filter(Objects::nonNull)
                 .findFirst()
-                .orElse(null);
+                .orElseGet(() -> FormatEvolution.findRenamedField(stored.valueFormat(), declared.valueFormat()));
     }
 
     private static String describeChange(String property, Object stored, Object declared) {

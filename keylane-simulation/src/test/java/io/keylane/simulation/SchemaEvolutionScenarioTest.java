@@ -27,6 +27,10 @@ class SchemaEvolutionScenarioTest {
 
     private record Retyped(String count) {}
 
+    private record Renamed(long count, String note) {}
+
+    private record Reduced(long count) {}
+
     /** Emits the stored value of each record's key, and replaces it. */
     private record Updater<V>(ValueState<V> state, BiFunction<V, Event, V> update)
             implements KeyedFunction<String, Event, String> {
@@ -82,6 +86,23 @@ class SchemaEvolutionScenarioTest {
         startVersion(ORIGINAL);
         assertThat(processKey("a")).isEqualTo("a=Original[count=3, lastText=null]");
         assertThat(processKey("b")).isEqualTo("b=Original[count=1, lastText=text]");
+    }
+
+    @Test
+    void refusesRenamedFieldButAcceptsRemovalAndAdditionInTwoVersions() {
+        Updater<Renamed> renamed = createUpdater(Renamed.class, (stored, event) -> stored);
+        startVersion(ORIGINAL);
+        processKey("a");
+        processKey("b");
+
+        startVersion(renamed);
+        cluster.runUntil(() -> !cluster.refusals.isEmpty());
+        assertThat(cluster.refusals.get(0)).contains("field='lastText' seems to be renamed to 'note'");
+
+        startVersion(createUpdater(Reduced.class, (stored, event) -> stored));
+        assertThat(processKey("a")).isEqualTo("a=Reduced[count=1]");
+        startVersion(renamed);
+        assertThat(processKey("b")).isEqualTo("b=Renamed[count=1, note=null]");
     }
 
     @Test

@@ -19,6 +19,42 @@ public final class FormatEvolution {
         }
     }
 
+    /**
+     * Returns a description of the first field that {@code declaredFormat} seems to rename, or null. Such a field has
+     * the index and type of one that disappears from {@code previousFormat}, whose values would be lost.
+     */
+    public static @Nullable String findRenamedField(String previousFormat, String declaredFormat) {
+        Layout previous = Layout.parseRecordFormat(previousFormat);
+        Layout declared = Layout.parseRecordFormat(declaredFormat);
+        return previous == null || declared == null ? null : findRenamedField(previous, declared, "");
+    }
+
+    private static @Nullable String findRenamedField(Layout previous, Layout declared, String prefix) {
+        if (!previous.kind().equals(declared.kind())) {
+            return null;
+        }
+        boolean isRecord = previous.kind().equals("record");
+        for (int index = 0; index < previous.children().size(); index++) {
+            Layout child = previous.children().get(index);
+            String name = isRecord ? previous.names().get(index) : "";
+            int declaredIndex = isRecord ? declared.names().indexOf(name) : index;
+            if (declaredIndex >= 0) {
+                String nested = findRenamedField(
+                        child, declared.children().get(declaredIndex), isRecord ? prefix + name + "." : prefix);
+                if (nested != null) {
+                    return nested;
+                }
+            } else if (index < declared.names().size()
+                    && !previous.names().contains(declared.names().get(index))
+                    && child.kind().equals(declared.children().get(index).kind())) {
+                return ("field='%s' seems to be renamed to '%s', which would lose its values. Keep its name, or remove it"
+                                + " in one version and add the new field in the next")
+                        .formatted(prefix + name, declared.names().get(index));
+            }
+        }
+        return null;
+    }
+
     static Conversion compileConversion(String storedFormat, String declaredFormat) {
         Layout stored = Layout.parseRecordFormat(storedFormat);
         Layout declared = Layout.parseRecordFormat(declaredFormat);

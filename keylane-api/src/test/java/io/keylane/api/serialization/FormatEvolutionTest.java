@@ -52,6 +52,12 @@ class FormatEvolutionTest {
 
     private record Right(long b, long c) {}
 
+    private record Renamed(long a, long total) {}
+
+    private record Lefts(List<Left> items) {}
+
+    private record RenamedItems(List<Renamed> items) {}
+
     private record Retyped(String a) {}
 
     private record Required(long a, String note) {}
@@ -102,6 +108,20 @@ class FormatEvolutionTest {
         assertThat(left.fromBytes(rightBytes)).isEqualTo(new Left(0, 3));
         assertThat(rightBytes).hasSameSizeAs(leftBytes);
         assertThatThrownBy(() -> right.fromBytes(new byte[] {9, 2, 2})).isInstanceOf(MalformedBytesException.class);
+    }
+
+    @Test
+    void findsRenamedFieldAtAnyDepthButNotOtherRemovalsAndAdditions() {
+        assertThat(FormatEvolution.findRenamedField(getFormat(Left.class), getFormat(Renamed.class)))
+                .startsWith("field='b' seems to be renamed to 'total'");
+        assertThat(FormatEvolution.findRenamedField(getFormat(Lefts.class), getFormat(RenamedItems.class)))
+                .startsWith("field='items.b' seems to be renamed to 'total'");
+        assertThat(FormatEvolution.findRenamedField(getFormat(Left.class), getFormat(Right.class)))
+                .isNull();
+        assertThat(FormatEvolution.findRenamedField(getFormat(Left.class), getFormat(Required.class)))
+                .isNull();
+        assertThat(FormatEvolution.findRenamedField(getFormat(First.class), getFormat(Second.class)))
+                .isNull();
     }
 
     @Test
