@@ -8,4 +8,14 @@ package io.keylane.protocol;
  * @param partition the source partition of the failed record, or -1
  * @param offset the source offset of the failed record, or -1
  */
-public record Failure(boolean isFatal, String message, String operator, int partition, long offset) {}
+public record Failure(boolean isFatal, String message, String operator, int partition, long offset) {
+    /**
+     * Returns this failure with only the class name of an operator's exception, whose message may quote keys or values.
+     * Fatal failures and those outside operators have messages of the engine or a connector, and stay as they are.
+     */
+    public Failure maskMessage() {
+        return isFatal || operator.isEmpty()
+                ? this
+                : new Failure(false, message.split("[:\\n]", 2)[0], operator, partition, offset);
+    }
+}

@@ -112,7 +112,7 @@ final class AttemptScheduler {
         // After a lost log, the workers' epochs are not related to this log's.
         List<CheckpointSummary> declined = failure == null || phase == Lifecycle.Phase.LOG_LOST
                 ? List.of()
-                : tracker.declineAll(job, "The attempt failed: " + StatusReporter.getFirstLine(failure));
+                : tracker.declineAll(job, "The attempt failed: " + StatusReporter.getFirstLine(failure.maskMessage()));
         return new HaltJob(new Lifecycle(phase, failure, failureCount, knownIncarnations), declined);
     }
 

@@ -41,13 +41,18 @@ final class JobMonitors {
     }
 
     StatusResponse createStatus(@Nullable JobController controller, boolean showsKeys) {
-        StatusResponse status = reporter.createStatus(controller);
+        return createStatus(controller, showsKeys, false);
+    }
+
+    private StatusResponse createStatus(@Nullable JobController controller, boolean showsKeys, boolean masksFailure) {
+        StatusResponse status = reporter.createStatus(controller, masksFailure);
         JobRecord job = controller == null ? null : controller.findJob();
         return job == null ? status : getMonitor(job.name()).diagnoseStatus(status, job, showsKeys);
     }
 
     DashboardResponse createDashboard(List<String> jobNames, @Nullable JobController controller, boolean showsKeys) {
-        StatusResponse status = createStatus(controller, showsKeys);
+        // The monitoring credential reads the masked dashboard, but not the status.
+        StatusResponse status = createStatus(controller, showsKeys, !showsKeys);
         JobMonitor monitor = getMonitor(status.job());
         List<CheckpointSummary> history =
                 context.state.getHistory(status.job()).listCheckpoints(null, Integer.MAX_VALUE);

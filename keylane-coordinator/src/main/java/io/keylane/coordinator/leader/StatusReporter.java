@@ -34,8 +34,12 @@ final class StatusReporter {
         return failure.message().lines().findFirst().orElse("");
     }
 
-    /** Describes the job of {@code controller}, or only the cluster if it is null. */
-    StatusResponse createStatus(@Nullable JobController controller) {
+    /**
+     * Describes the job of {@code controller}, or only the cluster if it is null.
+     *
+     * @param masksFailure whether to apply {@link Failure#maskMessage}
+     */
+    StatusResponse createStatus(@Nullable JobController controller, boolean masksFailure) {
         JobRecord job = controller == null ? null : controller.findJob();
         List<StorageNodeView> nodes = storage.getViews(job);
         String leader = context.environment.getEndpoint().name();
@@ -73,7 +77,9 @@ final class StatusReporter {
                     List.of());
         }
         ShardHealth shards = countUnhealthyShards(job.placement(), nodes);
-        Condition condition = findCondition(controller, job, shards);
+        Failure storedFailure = job.lifecycle().failure();
+        Failure failure = masksFailure && storedFailure != null ? storedFailure.maskMessage() : storedFailure;
+        Condition condition = findCondition(controller, job, shards, failure);
         int failureCount = controller.scheduler.getRecentFailureCount(job);
         return new StatusResponse(
                 job.name(),
@@ -88,7 +94,7 @@ final class StatusReporter {
                 job.placement().version(),
                 shards.underReplicatedCount(),
                 job.placement().moves().size(),
-                failureCount == 0 ? null : job.lifecycle().failure(),
+                failureCount == 0 ? null : failure,
                 failureCount,
                 describeWorkers(controller, job),
                 describeStorageNodes(nodes, job.placement()),
@@ -97,8 +103,8 @@ final class StatusReporter {
                 List.of());
     }
 
-    private Condition findCondition(JobController controller, JobRecord job, ShardHealth shards) {
-        Failure failure = job.lifecycle().failure();
+    private Condition findCondition(
+            JobController controller, JobRecord job, ShardHealth shards, @Nullable Failure failure) {
         String failureLine = failure == null ? "" : getFirstLine(failure);
         return switch (job.lifecycle().phase()) {
             case FAILED, LOG_LOST -> new Condition(JobState.FAILED, failureLine);
