@@ -24,8 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Leads one job: turns reports and timeouts into commands, and committed commands into directives.
@@ -34,8 +32,6 @@ import org.slf4j.LoggerFactory;
  * so a lost one needs no retry logic: the next update derives it, or a better one, again.
  */
 final class JobController {
-    private static final Logger LOG = LoggerFactory.getLogger(JobController.class);
-
     final String jobName;
     final WorkerRegistry workers;
     final AttemptScheduler scheduler;
@@ -157,33 +153,15 @@ final class JobController {
     /** Announces {@code change}, which has just been applied and has produced {@code job}. */
     void handleCommit(JobRecord job, Change change) {
         getTracker(job).handleCommit(job);
+        CommitLogger.logCommit(job, change);
         if (change instanceof CreateJob) {
-            LOG.info(
-                    "Created job='{}' with keyGroupCount={}",
-                    jobName,
-                    job.placement().getShardCount());
             workers.repeatAdmissions(job);
         } else if (change instanceof StartAttempt) {
-            List<String> names = job.attempt().workers().stream()
-                    .map(worker -> worker.endpoint().name())
-                    .toList();
-            LOG.info(
-                    "Starting attempt={} of job='{}' from checkpoint={} on {}",
-                    job.attempt().number(),
-                    jobName,
-                    job.getCompleted(),
-                    names);
             scheduler.recordPhaseStart();
             workers.expectWorkers(job.attempt());
             workers.repeatAdmissions(job);
             messenger.broadcastAssignment(job);
         } else if (change instanceof HaltJob) {
-            Failure failure = job.lifecycle().failure();
-            LOG.warn(
-                    "Job '{}' is {}{}",
-                    jobName,
-                    job.lifecycle().phase(),
-                    failure == null ? "" : ": " + failure.message());
             scheduler.recordPhaseStart();
         }
         pins.handleCommit(job, change);

@@ -27,9 +27,7 @@ import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.MessageHandler;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +44,7 @@ public final class Leader implements MessageHandler {
     private final StorageRegistry storage;
     private final StorageAdmin storageAdmin;
     private final JobMonitors monitors;
-    private final Map<String, JobController> controllers = new TreeMap<>();
+    private final JobControllers controllers;
     private EventLoop.ScheduledAction tickAction;
 
     public Leader(
@@ -60,7 +58,7 @@ public final class Leader implements MessageHandler {
         this.storage = new StorageRegistry(context);
         this.storageAdmin = new StorageAdmin(context, storage);
         this.monitors = new JobMonitors(context, storage);
-        state.getJobs().forEach(job -> getController(job.name()));
+        this.controllers = new JobControllers(context, storage);
         this.tickAction =
                 environment.getMainLoop().schedule(settings.timeouts().tick().toNanos(), this::handleTick);
     }
@@ -70,15 +68,15 @@ public final class Leader implements MessageHandler {
         if (message instanceof StorageReport report) {
             storage.handleReport(report);
         } else if (message instanceof WorkerReport report) {
-            JobController controller = claimWorker(senderName, report.jobName());
+            JobController controller = controllers.claimWorker(senderName, report.jobName());
             controller.handleReport(senderName, report);
             monitors.updateProgress(controller);
-        } else if (message instanceof WorkerStatistics statistics && controllers.containsKey(statistics.jobName())) {
+        } else if (message instanceof WorkerStatistics statistics && controllers.hasController(statistics.jobName())) {
             monitors.getMonitor(statistics.jobName()).handleStatistics(senderName, statistics);
         } else if (message instanceof WorkerRegistration registration) {
-            claimWorker(senderName, registration.jobName()).handleRegistration(registration);
-        } else if (message instanceof LoadReport report && controllers.containsKey(report.jobName())) {
-            getController(report.jobName()).handleLoadReport(senderName, report);
+            controllers.claimWorker(senderName, registration.jobName()).handleRegistration(registration);
+        } else if (message instanceof LoadReport report && controllers.hasController(report.jobName())) {
+            controllers.getController(report.jobName()).handleLoadReport(senderName, report);
         } else if (message instanceof EditRequest request) {
             handleEditRequest(senderName, request);
         }
@@ -87,7 +85,7 @@ public final class Leader implements MessageHandler {
     @Override
     public void handleDisconnect(String nodeName) {
         storage.handleDisconnect(nodeName);
-        controllers.values().forEach(controller -> controller.workers.handleDisconnect(nodeName));
+        controllers.forEachController(controller -> controller.workers.handleDisconnect(nodeName));
     }
 
     /** Reacts to a command that has just taken effect. */
@@ -100,14 +98,14 @@ public final class Leader implements MessageHandler {
             if (command.change() instanceof Change.FinishImport) {
                 // The workers register again, and are admitted against the new state.
                 dropController(ImportNames.toJobName(command.jobName()));
-                getController(ImportNames.toJobName(command.jobName()));
+                controllers.getController(ImportNames.toJobName(command.jobName()));
             }
             return;
         }
         if (command.change() instanceof Change.CompleteCheckpoint completion) {
             monitors.getMonitor(command.jobName()).handleCompletion(completion);
         }
-        JobController controller = getController(command.jobName());
+        JobController controller = controllers.getController(command.jobName());
         controller.handleCommit(getJob(controller), command.change());
     }
 
@@ -116,8 +114,12 @@ public final class Leader implements MessageHandler {
         tickAction.cancel();
         RuntimeException cause =
                 new IllegalStateException("The leadership of term=%d has ended".formatted(context.term));
-        controllers.values().forEach(controller -> controller.close(cause));
+        controllers.forEachController(controller -> controller.close(cause));
         storageAdmin.failRequests(cause);
+    }
+
+    public List<String> listJobNames() {
+        return controllers.listJobNames();
     }
 
     public StatusResponse getStatus(@Nullable String jobName) {
@@ -125,7 +127,7 @@ public final class Leader implements MessageHandler {
     }
 
     public StatusResponse getStatus(@Nullable String jobName, boolean showsKeys) {
-        return monitors.createStatus(findController(jobName), showsKeys);
+        return monitors.createStatus(controllers.findController(jobName), showsKeys);
     }
 
     /** Shows the first job if {@code jobName} is null. */
@@ -133,7 +135,7 @@ public final class Leader implements MessageHandler {
         List<String> jobNames = listJobNames();
         return monitors.createDashboard(
                 jobNames,
-                findController(jobName == null && !jobNames.isEmpty() ? jobNames.get(0) : jobName),
+                controllers.findController(jobName == null && !jobNames.isEmpty() ? jobNames.get(0) : jobName),
                 showsKeys);
     }
 
@@ -151,7 +153,7 @@ public final class Leader implements MessageHandler {
 
     /** Returns the oldest {@code limit} checkpoints after {@code after}, or the newest ones if it is null. */
     public CheckpointsResponse listCheckpoints(@Nullable String jobName, @Nullable CheckpointId after, int limit) {
-        JobController controller = findController(jobName);
+        JobController controller = controllers.findController(jobName);
         String name = controller == null ? "" : controller.jobName;
         return new CheckpointsResponse(name, context.state.getHistory(name).listCheckpoints(after, limit));
     }
@@ -159,17 +161,18 @@ public final class Leader implements MessageHandler {
     /** Pauses the sources and takes a last checkpoint. Cancelling the result lets the job continue. */
     public CompletableFuture<StopResponse> stopJob(@Nullable String jobName) {
         CompletableFuture<StopResponse> request = new CompletableFuture<>();
-        requireController(jobName).requestStop(request);
+        controllers.requireController(jobName).requestStop(request);
         return request;
     }
 
     /** Deletes a job that has no workers, or its unfinished import, from all nodes. */
     public CompletableFuture<Boolean> deleteJob(@Nullable String jobName, boolean isImport) {
-        JobController named = isImport ? findController(jobName) : requireController(jobName);
+        JobController named = isImport ? controllers.findController(jobName) : controllers.requireController(jobName);
         if (named == null || (isImport && !named.hasImport())) {
             return CompletableFuture.completedFuture(false);
         }
-        JobController controller = isImport ? getController(ImportNames.toImportName(named.jobName)) : named;
+        JobController controller =
+                isImport ? controllers.getController(ImportNames.toImportName(named.jobName)) : named;
         List<String> workerNames = controller.workers.getAdmitted().stream()
                 .map(WorkerSession::getName)
                 .toList();
@@ -187,19 +190,19 @@ public final class Leader implements MessageHandler {
     /** Pins the next checkpoint, or the last completed one if the job completes none. */
     public CompletableFuture<PinnedCheckpoint> pinCheckpoint(@Nullable String jobName) {
         CompletableFuture<PinnedCheckpoint> request = new CompletableFuture<>();
-        JobController controller = requireController(jobName);
+        JobController controller = controllers.requireController(jobName);
         controller.pins.addRequest(request);
         controller.update();
         return request;
     }
 
     public void renewPin(@Nullable String jobName, CheckpointId checkpoint) {
-        JobController controller = requireController(jobName);
+        JobController controller = controllers.requireController(jobName);
         controller.pins.renewLease(getJob(controller), checkpoint);
     }
 
     public void releasePin(@Nullable String jobName, CheckpointId checkpoint) {
-        JobController controller = requireController(jobName);
+        JobController controller = controllers.requireController(jobName);
         controller.pins.endLease(getJob(controller), checkpoint);
     }
 
@@ -209,74 +212,25 @@ public final class Leader implements MessageHandler {
             context.sendMessage(senderName, end);
             return;
         }
-        JobController controller = getController(EditScheduler.getEditedJobName(request));
+        JobController controller = controllers.getController(EditScheduler.getEditedJobName(request));
         controller.edits.handleRequest(senderName, request, controller.findJob());
         controller.update();
     }
 
     private void dropController(String jobName) {
         monitors.removeMonitor(jobName);
-        JobController controller = controllers.remove(jobName);
-        if (controller != null) {
-            if (controller.deletion != null) {
-                controller.deletion.complete(true);
-            }
-            controller.close(new IllegalStateException("job='%s' has been deleted or replaced".formatted(jobName)));
-        }
+        controllers.dropController(jobName);
     }
 
     private void handleTick() {
         context.clock.getNanos();
-        controllers.values().removeIf(JobController::isUnused);
-        controllers.values().forEach(JobController::update);
-        controllers.values().forEach(monitors::updateProgress);
+        controllers.removeUnusedControllers();
+        controllers.forEachController(JobController::update);
+        controllers.forEachController(monitors::updateProgress);
         storageAdmin.update();
         tickAction = context.environment
                 .getMainLoop()
                 .schedule(context.timeouts.tick().toNanos(), this::handleTick);
-    }
-
-    /** Returns the controller of {@code jobName}, after removing the worker from all other jobs. */
-    private JobController claimWorker(String workerName, String jobName) {
-        controllers.forEach((name, controller) -> {
-            if (!name.equals(jobName)) {
-                controller.workers.removeWorker(workerName);
-            }
-        });
-        controllers.values().removeIf(controller -> controller.isUnused() && !controller.jobName.equals(jobName));
-        return getController(jobName);
-    }
-
-    private JobController getController(String jobName) {
-        return controllers.computeIfAbsent(jobName, name -> new JobController(context, storage, name));
-    }
-
-    private @Nullable JobController findController(@Nullable String jobName) {
-        List<String> jobNames = listJobNames();
-        if (jobName == null && jobNames.size() <= 1) {
-            return jobNames.isEmpty() ? null : getController(jobNames.get(0));
-        }
-        if (jobName == null || !jobNames.contains(jobName)) {
-            throw new IllegalArgumentException(
-                    "job='%s' must be one of %s".formatted(Objects.requireNonNullElse(jobName, ""), jobNames));
-        }
-        return getController(jobName);
-    }
-
-    /** A job counts from the start of its import. */
-    public List<String> listJobNames() {
-        return controllers.keySet().stream()
-                .map(ImportNames::toJobName)
-                .distinct()
-                .toList();
-    }
-
-    private JobController requireController(@Nullable String jobName) {
-        JobController controller = findController(jobName);
-        if (controller == null || controller.findJob() == null) {
-            throw new IllegalArgumentException("No job has been created yet");
-        }
-        return controller;
     }
 
     private static JobRecord getJob(JobController controller) {

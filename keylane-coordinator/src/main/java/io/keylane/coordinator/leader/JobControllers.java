@@ -1,0 +1,90 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.coordinator.state.ImportNames;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The controllers of a leadership, by job name. A controller exists while its job has state, a worker or an editor. */
+final class JobControllers {
+    private final LeaderContext context;
+    private final StorageRegistry storage;
+    private final Map<String, JobController> controllers = new TreeMap<>();
+
+    JobControllers(LeaderContext context, StorageRegistry storage) {
+        this.context = context;
+        this.storage = storage;
+        context.state.getJobs().forEach(job -> getController(job.name()));
+    }
+
+    boolean hasController(String jobName) {
+        return controllers.containsKey(jobName);
+    }
+
+    void forEachController(Consumer<JobController> action) {
+        controllers.values().forEach(action);
+    }
+
+    /** Ends the controller of a job that has been deleted or replaced. */
+    void dropController(String jobName) {
+        JobController controller = controllers.remove(jobName);
+        if (controller != null) {
+            if (controller.deletion != null) {
+                controller.deletion.complete(true);
+            }
+            controller.close(new IllegalStateException("job='%s' has been deleted or replaced".formatted(jobName)));
+        }
+    }
+
+    void removeUnusedControllers() {
+        controllers.values().removeIf(JobController::isUnused);
+    }
+
+    /** Returns the controller of {@code jobName}, after removing the worker from all other jobs. */
+    JobController claimWorker(String workerName, String jobName) {
+        controllers.forEach((name, controller) -> {
+            if (!name.equals(jobName)) {
+                controller.workers.removeWorker(workerName);
+            }
+        });
+        controllers.values().removeIf(controller -> controller.isUnused() && !controller.jobName.equals(jobName));
+        return getController(jobName);
+    }
+
+    JobController getController(String jobName) {
+        return controllers.computeIfAbsent(jobName, name -> new JobController(context, storage, name));
+    }
+
+    /** Returns the only job, or null without one, if {@code jobName} is null. */
+    @Nullable
+    JobController findController(@Nullable String jobName) {
+        List<String> jobNames = listJobNames();
+        if (jobName == null && jobNames.size() <= 1) {
+            return jobNames.isEmpty() ? null : getController(jobNames.get(0));
+        }
+        if (jobName == null || !jobNames.contains(jobName)) {
+            throw new IllegalArgumentException(
+                    "job='%s' must be one of %s".formatted(Objects.requireNonNullElse(jobName, ""), jobNames));
+        }
+        return getController(jobName);
+    }
+
+    /** A job counts from the start of its import. */
+    List<String> listJobNames() {
+        return controllers.keySet().stream()
+                .map(ImportNames::toJobName)
+                .distinct()
+                .toList();
+    }
+
+    JobController requireController(@Nullable String jobName) {
+        JobController controller = findController(jobName);
+        if (controller == null || controller.findJob() == null) {
+            throw new IllegalArgumentException("No job has been created yet");
+        }
+        return controller;
+    }
+}
