@@ -7,7 +7,7 @@ import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.OutboxTarget;
-import io.keylane.engine.task.ChunkRecordEncoder;
+import io.keylane.engine.routing.ChunkRecordEncoder;
 import io.keylane.engine.task.Stage;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package io.keylane.engine.exchange;
 
-import io.keylane.engine.task.ExchangeReceiver;
-import io.keylane.engine.task.TaskListener;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
@@ -28,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the main loop. A local index is a task's position among the tasks of its worker.
  */
 public final class Exchange {
+    /**
+     * The watermark of a task without event-time partitions. It holds nothing back, and if all tasks have it, the job
+     * has no watermark.
+     */
+    public static final long NO_WATERMARK_INPUT = Long.MAX_VALUE;
+
     /** The window of a task until it announces one. */
     private static final long INITIAL_WINDOW_BYTES = 16 << 10;
 
@@ -87,12 +91,12 @@ public final class Exchange {
         }
     }
 
-    /** Accepts the output of a local task, as in {@link TaskListener#emitOutput}. */
+    /** Accepts a local task's chunks, then its source watermark, then a barrier if {@code closesEpoch}. */
     public void emitOutput(int localIndex, long epoch, List<RecordChunk> chunks, long watermark, boolean closesEpoch) {
         sendAligner.addInput(localIndex, epoch, chunks, watermark, closesEpoch);
     }
 
-    /** Accepts the credit of a local task, as in {@link TaskListener#returnInputCredit}. */
+    /** Records that a local task has finished further chunk bytes from one worker. */
     public void returnInputCredit(int localIndex, int senderIndex, long byteCount) {
         PeerBuffer buffer = buffers.get(senderIndex);
         windows.addFinishedBytes(localIndex, byteCount);
@@ -103,7 +107,7 @@ public final class Exchange {
         scheduleEarlyFlush(buffer);
     }
 
-    /** Accepts the window of a local task, as in {@link TaskListener#setInputWindow}. */
+    /** Sets how many unfinished chunk bytes each worker may have at a local task. */
     public void setInputWindow(int localIndex, long byteCount) {
         windows.setAnnouncedBytes(localIndex, byteCount);
         buffers.forEach(buffer -> updateWindow(buffer, localIndex));
@@ -248,7 +252,7 @@ public final class Exchange {
     private final class ReceiveListener implements EpochAligner.Listener {
         @Override
         public void handleWatermark(long watermark) {
-            if (watermark != TaskListener.NO_WATERMARK_INPUT) {
+            if (watermark != NO_WATERMARK_INPUT) {
                 localTasks.forEach(task -> task.receiveWatermark(watermark));
             }
         }

@@ -1,6 +1,5 @@
 package io.keylane.engine.exchange;
 
-import io.keylane.engine.task.ExchangeReceiver;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -1,4 +1,16 @@
-/** The ordered, asynchronous execution of keyed functions. */
+/**
+ * The ordered, asynchronous execution of keyed functions.
+ *
+ * <ul>
+ *   <li>Order: {@link KeyedExecutor} keeps a {@link KeyQueue} of {@link Invocation}s for each key with pending work.
+ *   <li>User code: {@link FunctionRunner} calls a body with a {@link RequestReader}, and a callback with a {@link
+ *       CallbackContext}.
+ *   <li>Reads: {@link StateLoader} resolves entries, {@link DeferredWork} the requests that need the key, and {@link
+ *       RunAhead} prefetches dependent reads.
+ *   <li>Effects: {@link EffectApplier} applies an invocation's {@link WriteSet} atomically.
+ *   <li>Observation: {@link KeyMonitor} finds hot and slow keys.
+ * </ul>
+ */
 @NullMarked
 package io.keylane.engine.keyed;
 

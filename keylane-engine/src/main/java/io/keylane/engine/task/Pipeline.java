@@ -10,6 +10,8 @@ import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.keyed.KeyedOperator;
 import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.routing.RecordRouter;
+import io.keylane.engine.source.SourceDriver;
 import io.keylane.protocol.StateCatalog;
 import java.util.ArrayList;
 import java.util.HashMap;

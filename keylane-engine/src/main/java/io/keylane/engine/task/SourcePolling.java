@@ -1,5 +1,7 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.routing.RecordRouter;
+import io.keylane.engine.source.SourceDriver;
 import io.keylane.protocol.runtime.EventLoop;
 
 /**

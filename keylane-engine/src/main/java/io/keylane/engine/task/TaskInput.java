@@ -1,5 +1,6 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.protocol.KeyReport;
 import java.util.List;
 

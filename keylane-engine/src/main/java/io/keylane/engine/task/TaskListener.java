@@ -1,5 +1,6 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.exchange.Exchange;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.ExchangeMessage;
 import java.util.List;
@@ -10,15 +11,10 @@ public interface TaskListener {
      * Passes on records for other tasks, then the task's source watermark, then a barrier if {@code closesEpoch}.
      * Records for the task itself bypass the exchange.
      *
-     * @param watermark the minimum over the task's partitions that have event time, or {@link #NO_WATERMARK_INPUT}
+     * @param watermark the minimum over the task's partitions that have event time, or {@link
+     *     Exchange#NO_WATERMARK_INPUT}
      */
     void emitOutput(long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, boolean closesEpoch);
-
-    /**
-     * The watermark of a task without event-time partitions. It holds nothing back, and if all tasks have it, the job
-     * has no watermark.
-     */
-    long NO_WATERMARK_INPUT = Long.MAX_VALUE;
 
     /** Reports that the task has finished {@code byteCount} further chunk bytes from one worker. */
     void returnInputCredit(int senderIndex, long byteCount);

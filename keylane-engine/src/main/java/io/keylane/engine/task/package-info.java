@@ -1,4 +1,4 @@
-/** One task: it reads source partitions and runs the keyed operators for its key groups. */
+/** One task: its rounds, budgets and flow control, which connect sources, routing, time and keyed execution. */
 @NullMarked
 package io.keylane.engine.task;
 

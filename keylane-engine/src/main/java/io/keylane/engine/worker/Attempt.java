@@ -4,10 +4,9 @@ import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.client.ClientContext;
 import io.keylane.engine.client.PageReader;
 import io.keylane.engine.exchange.Exchange;
+import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.output.Publisher;
-import io.keylane.engine.task.ExchangeReceiver;
 import io.keylane.engine.task.TaskCheckpoint;
-import io.keylane.engine.task.TaskListener;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.Placement;
@@ -67,8 +66,9 @@ final class Attempt {
         int exchangeCount = TaskFactory.countExchanges(context.job().graphs().get(0));
         for (int taskIndex : assignment.workers().get(workerIndex).tasks()) {
             int localIndex = tasks.size();
-            List<TaskEvents> listeners = IntStream.range(0, exchangeCount)
-                    .mapToObj(exchangeIndex -> new TaskEvents(localIndex, exchangeIndex))
+            List<TaskEventRelay> listeners = IntStream.range(0, exchangeCount)
+                    .mapToObj(exchangeIndex ->
+                            new TaskEventRelay(environment.getMainLoop(), this, localIndex, exchangeIndex))
                     .toList();
             var task = new TaskHandle(context, assignment, localIndex, taskIndex, listeners);
             tasks.add(task);
@@ -193,6 +193,18 @@ final class Attempt {
                 .toArray();
     }
 
+    int getNumber() {
+        return assignment.attempt();
+    }
+
+    Exchange getExchange(int exchangeIndex) {
+        return exchanges.get(exchangeIndex);
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
     List<KeyReport> getKeyReports() {
         return tasks.stream().flatMap(task -> task.getKeyReports().stream()).toList();
     }
@@ -233,7 +245,7 @@ final class Attempt {
                 .orElseGet(() -> tasks.get(collector.findMissingTask()).describeWait(epoch));
     }
 
-    private void addTaskCheckpoint(int localIndex, TaskCheckpoint checkpoint) {
+    void addTaskCheckpoint(int localIndex, TaskCheckpoint checkpoint) {
         List<TaskCheckpoint> checkpoints = collector.addCheckpoint(localIndex, checkpoint);
         if (!checkpoints.isEmpty()) {
             publisher.addEpoch(
@@ -255,14 +267,14 @@ final class Attempt {
         }
     }
 
-    private void requestTrigger() {
+    void requestTrigger() {
         if (requestedEpoch <= triggeredEpoch) {
             requestedEpoch = triggeredEpoch + 1;
             onReportChanged.run();
         }
     }
 
-    private void recordFailure(Failure newFailure) {
+    void recordFailure(Failure newFailure) {
         if (failure == null || (newFailure.isFatal() && !failure.isFatal())) {
             LOG.warn("Attempt {} has failed: {}", assignment.attempt(), newFailure.message());
             failure = newFailure;
@@ -287,59 +299,6 @@ final class Attempt {
         @Override
         public void handleFailure(Failure newFailure) {
             recordFailure(newFailure);
-        }
-    }
-
-    /** Moves one task's events from its loop to the main loop. */
-    private final class TaskEvents implements TaskListener {
-        private final int localIndex;
-        private final int exchangeIndex;
-
-        TaskEvents(int localIndex, int exchangeIndex) {
-            this.exchangeIndex = exchangeIndex;
-            this.localIndex = localIndex;
-        }
-
-        @Override
-        public void emitOutput(
-                long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, boolean closesEpoch) {
-            List<ExchangeMessage.RecordChunk> ownedChunks = List.copyOf(chunks);
-            executeUnlessClosed(() ->
-                    exchanges.get(exchangeIndex).emitOutput(localIndex, epoch, ownedChunks, watermark, closesEpoch));
-        }
-
-        @Override
-        public void returnInputCredit(int senderIndex, long byteCount) {
-            executeUnlessClosed(
-                    () -> exchanges.get(exchangeIndex).returnInputCredit(localIndex, senderIndex, byteCount));
-        }
-
-        @Override
-        public void setInputWindow(long byteCount) {
-            executeUnlessClosed(() -> exchanges.get(exchangeIndex).setInputWindow(localIndex, byteCount));
-        }
-
-        @Override
-        public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
-            executeUnlessClosed(() -> addTaskCheckpoint(localIndex, checkpoint));
-        }
-
-        @Override
-        public void requestCheckpoint() {
-            executeUnlessClosed(Attempt.this::requestTrigger);
-        }
-
-        @Override
-        public void reportFailure(Failure newFailure) {
-            executeUnlessClosed(() -> recordFailure(newFailure));
-        }
-
-        private void executeUnlessClosed(Runnable action) {
-            environment.getMainLoop().execute(() -> {
-                if (!isClosed) {
-                    action.run();
-                }
-            });
         }
     }
 }

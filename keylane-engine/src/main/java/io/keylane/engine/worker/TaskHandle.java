@@ -3,7 +3,7 @@ package io.keylane.engine.worker;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.client.ClientContext;
 import io.keylane.engine.client.RemoteStateClient;
-import io.keylane.engine.task.ExchangeReceiver;
+import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.task.TaskEnvironment;
 import io.keylane.engine.task.TaskInput;
 import io.keylane.engine.task.TaskListener;

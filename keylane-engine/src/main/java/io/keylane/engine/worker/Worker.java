@@ -10,12 +10,10 @@ import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.protocol.runtime.Transport;
-import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +36,12 @@ public final class Worker implements MessageHandler {
     private static final int MAX_EARLY_FRAME_COUNT = 1024;
 
     private final WorkerContext context;
-    private final EventLoop loop;
     private final Transport transport;
     private final CoordinatorLink link;
     private final Consumer<String> onRefusal;
     private final Membership membership;
     private final ArrayDeque<ExchangeMessage> earlyFrames = new ArrayDeque<>();
-    private final AtomicLong unpublishedBytesGauge = new AtomicLong();
-    private final AtomicLong backpressureGauge = new AtomicLong();
+    private final WorkerTelemetry telemetry;
     private ControlMessage.WorkerRegistration registration;
     private @Nullable Attempt attempt;
     private @Nullable WarmUp warmUp;
@@ -71,11 +67,10 @@ public final class Worker implements MessageHandler {
                 .toList();
         this.context = new WorkerContext(
                 environment, job, job.graphs().get(0).getDestination(), taskLoops, settings, registry);
-        this.loop = environment.getMainLoop();
         this.transport = environment.getTransport();
         this.link = new CoordinatorLink(environment, coordinators, this::createReport);
         this.onRefusal = onRefusal;
-        this.membership = new Membership(loop, settings.membership());
+        this.membership = new Membership(environment.getMainLoop(), settings.membership());
         registration = new ControlMessage.WorkerRegistration(
                 environment.getEndpoint(),
                 environment.createRandom().nextLong(),
@@ -85,14 +80,7 @@ public final class Worker implements MessageHandler {
                 job.hasSink(),
                 job.describeSchemas(),
                 job.startPositions());
-        registry.gauge("keylane.worker.unpublished.bytes", unpublishedBytesGauge);
-        registry.gauge("keylane.worker.exchange.backpressured", backpressureGauge);
-        for (int slotIndex = 0; slotIndex < taskLoops.size(); slotIndex++) {
-            FunctionCounter.builder(
-                            "keylane.worker.busy.seconds", taskLoops.get(slotIndex), slot -> slot.getBusyNanos() / 1e9)
-                    .tag("slot", Integer.toString(slotIndex))
-                    .register(registry);
-        }
+        telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);
     }
 
     /** Becomes the transport's handler and starts to register. */
@@ -100,9 +88,7 @@ public final class Worker implements MessageHandler {
         link.start();
         transport.setHandler(this);
         link.repeatAction(context.settings().reportIntervalNanos(), this::sendHeartbeat);
-        link.repeatAction(context.settings().membership().loadReportIntervalNanos(), this::sendLoadReport);
-        StatisticsSampler sampler = new StatisticsSampler(context);
-        link.repeatAction(StatisticsSampler.INTERVAL_NANOS, () -> sendStatistics(sampler));
+        telemetry.start();
     }
 
     /** Returns whether the leading coordinator has admitted this worker, and it is not leaving. */
@@ -302,30 +288,7 @@ public final class Worker implements MessageHandler {
             link.sendToAll(registration);
         }
         link.sendToAll(createReport());
-        unpublishedBytesGauge.set(attempt == null ? 0 : attempt.getUnpublishedBytes());
-        backpressureGauge.set(attempt != null && attempt.isBackpressured() ? 1 : 0);
-    }
-
-    private void sendLoadReport() {
-        if (attempt != null) {
-            long[] busyNanos = context.taskLoops().stream()
-                    .mapToLong(TimedLoop::getBusyNanos)
-                    .toArray();
-            link.sendToLeader(new ControlMessage.LoadReport(
-                    registration.jobName(),
-                    registration.incarnation(),
-                    lastAssignedAttempt,
-                    loop.getNanos(),
-                    busyNanos,
-                    attempt.getRecordCounts()));
-        }
-    }
-
-    private void sendStatistics(StatisticsSampler sampler) {
-        Message statistics = sampler.takeSample(attempt == null ? List.of() : attempt.getKeyReports());
-        if (attempt != null) {
-            link.sendToLeader(statistics);
-        }
+        telemetry.updateGauges();
     }
 
     private ControlMessage.WorkerReport createReport() {

@@ -1,11 +1,10 @@
 package io.keylane.engine.exchange;
 
-import static io.keylane.engine.task.TaskListener.NO_WATERMARK_INPUT;
+import static io.keylane.engine.exchange.Exchange.NO_WATERMARK_INPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.engine.task.ExchangeReceiver;
 import io.keylane.engine.worker.TestAssignments;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage;

@@ -1,5 +1,7 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.exchange.Exchange;
+import io.keylane.engine.exchange.ExchangeReceiver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,7 +52,7 @@ final class BarrierAligner {
             }
         }
         long minimum = Arrays.stream(senderWatermarks).min().orElseThrow();
-        if (minimum != watermark && minimum != TaskListener.NO_WATERMARK_INPUT) {
+        if (minimum != watermark && minimum != Exchange.NO_WATERMARK_INPUT) {
             watermark = minimum;
             task.receiveWatermark(minimum);
         }

@@ -1,4 +1,4 @@
-package io.keylane.engine.task;
+package io.keylane.engine.source;
 
 import io.keylane.api.function.Timer;
 

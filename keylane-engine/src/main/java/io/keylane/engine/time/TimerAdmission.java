@@ -1,4 +1,4 @@
-package io.keylane.engine.task;
+package io.keylane.engine.time;
 
 import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.keyed.KeyedExecutor;
@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
  * Limits the timers that become due. Timers that records set raise the quota, so that firing keeps pace. Other timers
  * raise that of the next epoch, so that a burst of periodic timers cannot pay for itself.
  */
-final class TimerAdmission implements TimerService.DueTimerHandler {
+public final class TimerAdmission implements TimerService.DueTimerHandler {
     /** Sources that are this many epochs behind have no latency that the quota could protect. */
     private static final int BACKLOG_EPOCH_COUNT = 10;
 
@@ -34,7 +34,7 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
     private boolean hasBacklog;
     private long sourceCountAtEpochStart;
 
-    TimerAdmission(
+    public TimerAdmission(
             KeyedExecutor executor,
             TimerDispatcher dispatcher,
             int maxPerEpoch,
@@ -48,14 +48,14 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
         lead = new CursorLead(executor, maxPerEpoch);
     }
 
-    void beginRound() {
+    public void beginRound() {
         lead.adaptLead();
         roundCount = 0;
         hasRefusedTimer = false;
     }
 
     /** {@code otherTimerCount} is the total of {@link FunctionServices#getOtherTimerCount}. */
-    void beginEpoch(long otherTimerCount) {
+    public void beginEpoch(long otherTimerCount) {
         carriedCount = otherTimerCount - otherCountAtEpochStart;
         otherCountAtEpochStart = otherTimerCount;
         if (!wasHeldInEpoch) {
@@ -68,7 +68,7 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
     }
 
     /** Must be called once per epoch, with the sources' unread records and the total that they have read. */
-    void observeSources(long lag, long sourceRecordCount) {
+    public void observeSources(long lag, long sourceRecordCount) {
         hasBacklog = lag / BACKLOG_EPOCH_COUNT > Math.max(maxPerEpoch, sourceRecordCount - sourceCountAtEpochStart);
         sourceCountAtEpochStart = sourceRecordCount;
     }
@@ -78,11 +78,11 @@ final class TimerAdmission implements TimerService.DueTimerHandler {
         hasQuota = false;
     }
 
-    int getRoundCount() {
+    public int getRoundCount() {
         return roundCount;
     }
 
-    boolean hasRefusedTimer() {
+    public boolean hasRefusedTimer() {
         return hasRefusedTimer;
     }
 

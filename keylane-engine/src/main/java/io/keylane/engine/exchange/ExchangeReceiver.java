@@ -1,4 +1,4 @@
-package io.keylane.engine.task;
+package io.keylane.engine.exchange;
 
 import io.keylane.protocol.message.ExchangeMessage;
 
@@ -11,14 +11,11 @@ public interface ExchangeReceiver {
      * Delivers the job's watermark, in the epoch after the last barrier. It must derive only from records of that
      * epoch or earlier ones, and all chunks with such records must have been delivered.
      */
-    void receiveWatermark(long watermark);
+    public void receiveWatermark(long watermark);
 
     /** Delivers the aligned barrier of the next epoch, after all chunks of that epoch. */
-    void receiveBarrier(long epoch);
+    public void receiveBarrier(long epoch);
 
-    /**
-     * Lets the task emit {@code byteCount} more chunk bytes, or fewer if it is negative. It starts with {@link
-     * TaskLimits#outputCreditBytes}.
-     */
+    /** Lets the task emit {@code byteCount} chunk bytes beyond its current credit, or fewer if it is negative. */
     void grantOutputCredit(long byteCount);
 }

@@ -1,4 +1,4 @@
-package io.keylane.engine.task;
+package io.keylane.engine.routing;
 
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteReader;

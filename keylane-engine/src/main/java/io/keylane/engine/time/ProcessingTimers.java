@@ -1,4 +1,4 @@
-package io.keylane.engine.task;
+package io.keylane.engine.time;
 
 import io.keylane.api.function.Timer;
 import io.keylane.engine.collection.StoredQueue;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: the task's loop.
  */
-final class ProcessingTimers {
+public final class ProcessingTimers {
     /** Bounds the effect of a change of the wall clock. */
     private static final long MAX_SLEEP_MILLIS = 1000;
 
@@ -41,7 +41,7 @@ final class ProcessingTimers {
     private long wakeUpTimeMillis = Long.MAX_VALUE;
     private EventLoop.@Nullable ScheduledAction wakeUp;
 
-    ProcessingTimers(
+    public ProcessingTimers(
             EventLoop loop,
             int[] shards,
             FunctionServices services,
@@ -58,7 +58,7 @@ final class ProcessingTimers {
         this.onDue = onDue;
     }
 
-    void startLoading(long budgetBytes) {
+    public void startLoading(long budgetBytes) {
         for (int shard : shards) {
             queues.add(new ShardQueue(
                     shard,
@@ -75,7 +75,7 @@ final class ProcessingTimers {
     }
 
     /** Returns whether {@link #admitDueTimers} has yet to see a change. */
-    boolean hasChanged() {
+    public boolean hasChanged() {
         return hasChanged;
     }
 
@@ -83,7 +83,7 @@ final class ProcessingTimers {
      * Raises the input watermark of the event-time timers. After the end of bounded input, it stays 1 ms lower until all
      * processing-time timers have fired, because the final watermark tells the coordinators that the task has finished.
      */
-    void raiseInputWatermark(long watermark) {
+    public void raiseInputWatermark(long watermark) {
         if (watermark >= Timer.END_OF_INPUT_MILLIS) {
             services.endInput();
             admission.removeQuota();
@@ -92,7 +92,7 @@ final class ProcessingTimers {
     }
 
     /** Returns true once, when it has passed on the final watermark. */
-    boolean finishInput() {
+    public boolean finishInput() {
         if (isFinished
                 || !isFiringEarly()
                 || !executor.isDrained()
@@ -104,7 +104,7 @@ final class ProcessingTimers {
         return true;
     }
 
-    void admitDueTimers() {
+    public void admitDueTimers() {
         boolean isFiringEarly = isFiringEarly();
         if (!hasChanged && nextTimeMillis == Long.MAX_VALUE && !isFiringEarly) {
             return;

@@ -1,4 +1,4 @@
-package io.keylane.engine.task;
+package io.keylane.engine.source;
 
 import io.keylane.protocol.runtime.EventLoop;
 import java.time.Duration;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: the task's loop.
  */
-final class IdlePartitions {
+public final class IdlePartitions {
     private static final int CHECKS_PER_TIMEOUT = 8;
 
     /** The first response after the timeout may answer a request from before an outage. */
@@ -64,7 +64,7 @@ final class IdlePartitions {
     private boolean isBackpressured;
     private EventLoop.@Nullable ScheduledAction nextCheck;
 
-    IdlePartitions(EventLoop loop) {
+    public IdlePartitions(EventLoop loop) {
         this.loop = loop;
     }
 
@@ -76,21 +76,21 @@ final class IdlePartitions {
     }
 
     /** {@code onIdle} runs when a partition has become idle. */
-    void start(Runnable onIdle) {
+    public void start(Runnable onIdle) {
         if (!partitions.isEmpty()) {
             lastUpdateNanos = loop.getNanos();
             nextCheck = loop.schedule(intervalNanos, () -> checkPartitions(onIdle));
         }
     }
 
-    void setBackpressured(boolean backpressured) {
+    public void setBackpressured(boolean backpressured) {
         if (backpressured != isBackpressured && !partitions.isEmpty()) {
             updateClock();
             isBackpressured = backpressured;
         }
     }
 
-    void close() {
+    public void close() {
         if (nextCheck != null) {
             nextCheck.cancel();
         }

@@ -1,4 +1,4 @@
-package io.keylane.engine.task;
+package io.keylane.engine.source;
 
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.SourceOutput;
@@ -7,6 +7,7 @@ import io.keylane.api.function.Output;
 import io.keylane.api.function.Timer;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.epoch.Epoch;
+import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.protocol.SourcePosition;
@@ -20,7 +21,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Polls the source partitions of one task, and tracks their offsets and watermarks. */
-final class SourceDriver {
+public final class SourceDriver {
     private static final class Partition {
         final SourcePosition start;
         long offset;
@@ -126,7 +127,7 @@ final class SourceDriver {
     private boolean hasAnyEventTime;
     private boolean hasIdleTimeout;
 
-    SourceDriver(
+    public SourceDriver(
             int taskIndex,
             List<AssignedPartition> assignedPartitions,
             IdlePartitions idlePartitions,
@@ -139,7 +140,7 @@ final class SourceDriver {
         this.outboxTarget = outboxTarget;
     }
 
-    void addSource(
+    public void addSource(
             Operation.Read<Object> operation, Operation.@Nullable EventTime<?> eventTime, Output<Object> output) {
         hasAnyEventTime |= eventTime != null;
         Duration idleTimeout = eventTime == null ? null : eventTime.idleTimeout();
@@ -166,7 +167,7 @@ final class SourceDriver {
         }
     }
 
-    void openReaders(Runnable wakeUp) {
+    public void openReaders(Runnable wakeUp) {
         for (Input input : inputs) {
             List<PartitionOffset> offsets = input.partitions.values().stream()
                     .filter(state -> !state.start.hasEnded())
@@ -177,7 +178,7 @@ final class SourceDriver {
     }
 
     /** Reads from the next source that has records. Returns false if none has. */
-    boolean pollRecords(int maxRecordCount) {
+    public boolean pollRecords(int maxRecordCount) {
         outboxTarget.setWriter(epoch.getOutbox());
         for (int pollCount = 0; pollCount < inputs.size(); pollCount++) {
             Input input = inputs.get(nextInputIndex);
@@ -192,15 +193,15 @@ final class SourceDriver {
         return false;
     }
 
-    void observeEventTime(long eventTimeMillis, long maxOutOfOrdernessMillis) {
+    public void observeEventTime(long eventTimeMillis, long maxOutOfOrdernessMillis) {
         Partition state = Objects.requireNonNull(currentPartition);
         if (eventTimeMillis > Long.MIN_VALUE + maxOutOfOrdernessMillis) {
             state.raiseWatermark(eventTimeMillis - maxOutOfOrdernessMillis - 1);
         }
     }
 
-    long getWatermark() {
-        long watermark = TaskListener.NO_WATERMARK_INPUT;
+    public long getWatermark() {
+        long watermark = Exchange.NO_WATERMARK_INPUT;
         for (Input input : inputs) {
             // In a job without event time, all partitions count, so that the end of its input fires its timers.
             if (input.hasEventTime || !hasAnyEventTime) {
@@ -218,12 +219,12 @@ final class SourceDriver {
     }
 
     /** Returns the job's watermark, given the minimum of {@link #getWatermark} over all tasks. */
-    long decodeWatermark(long minimum) {
+    public long decodeWatermark(long minimum) {
         return hasIdleTimeout ? IdleWatermarks.decodeWatermark(minimum) : minimum;
     }
 
     /** Records the positions at the end of the current epoch. */
-    void switchEpoch(Epoch nextEpoch) {
+    public void switchEpoch(Epoch nextEpoch) {
         epoch.setPositions(inputs.stream()
                 .flatMap(input -> input.partitions.values().stream())
                 .map(state -> new SourcePosition(
@@ -236,20 +237,20 @@ final class SourceDriver {
         epoch = nextEpoch;
     }
 
-    Epoch getEpoch() {
+    public Epoch getEpoch() {
         return epoch;
     }
 
-    int getCurrentPartition() {
+    public int getCurrentPartition() {
         return Objects.requireNonNull(currentPartition).start.partition();
     }
 
-    long getCurrentOffset() {
+    public long getCurrentOffset() {
         return Objects.requireNonNull(currentPartition).offset;
     }
 
     /** Returns the unread offsets of the task's partitions, or -1 if no end is known. Any thread may call it. */
-    long computeLag() {
+    public long computeLag() {
         long lag = -1;
         for (Input input : inputs) {
             SourceReader<Object> reader = input.reader;
@@ -263,11 +264,11 @@ final class SourceDriver {
         return lag;
     }
 
-    long getRecordCount() {
+    public long getRecordCount() {
         return recordCount;
     }
 
-    void closeReaders() {
+    public void closeReaders() {
         for (Input input : inputs) {
             if (input.reader != null) {
                 input.reader.close();

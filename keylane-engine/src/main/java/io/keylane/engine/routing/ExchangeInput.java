@@ -1,4 +1,4 @@
-package io.keylane.engine.task;
+package io.keylane.engine.routing;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.engine.epoch.EpochQueue;
@@ -14,7 +14,7 @@ import java.util.ArrayDeque;
  *
  * <p>Thread ownership: the task's loop.
  */
-final class ExchangeInput {
+public final class ExchangeInput {
     private sealed interface Element {}
 
     private record Chunk(int senderIndex, long epoch, ByteReader records) implements Element {}
@@ -33,7 +33,7 @@ final class ExchangeInput {
     /** The epoch after the last barrier that was admitted. */
     private long currentEpoch;
 
-    ExchangeInput(
+    public ExchangeInput(
             EpochQueue epochs, KeyedExecutor executor, RecordRouter router, PrefetchWindow window, long budgetBytes) {
         this.epochs = epochs;
         this.executor = executor;
@@ -43,25 +43,25 @@ final class ExchangeInput {
         currentEpoch = epochs.getOpenEpoch().getNumber();
     }
 
-    void addChunk(int senderIndex, ExchangeMessage.RecordChunk chunk) {
+    public void addChunk(int senderIndex, ExchangeMessage.RecordChunk chunk) {
         elements.addLast(new Chunk(senderIndex, chunk.epoch(), new ByteReader(chunk.records())));
     }
 
-    void addWatermark(Runnable action) {
+    public void addWatermark(Runnable action) {
         elements.addLast(new Control(action, false));
     }
 
-    void addBarrier(Runnable action) {
+    public void addBarrier(Runnable action) {
         elements.addLast(new Control(action, true));
     }
 
     /** Returns whether nothing waits, apart from deferred chunks. */
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return elements.isEmpty();
     }
 
     /** Returns the number of records that were admitted. */
-    int admitInput(int maxRecordCount) {
+    public int admitInput(int maxRecordCount) {
         int recordCount = 0;
         while (!elements.isEmpty() && recordCount < maxRecordCount) {
             if (!(elements.getFirst() instanceof Chunk chunk)) {

@@ -1,4 +1,4 @@
-package io.keylane.engine.task;
+package io.keylane.engine.routing;
 
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteReader;
@@ -16,12 +16,12 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Passes each keyed record to the task that owns its key: directly if that is this task, otherwise in a chunk. */
-final class RecordRouter {
+public final class RecordRouter {
     /** A local record is serialized only this often, to estimate the memory of pending records. */
     private static final int SIZE_SAMPLE_INTERVAL = 64;
 
     /** The input of one keyed operator. */
-    static final class Route {
+    public static final class Route {
         private final int index;
         private final KeyedOperator operator;
         private int recordsUntilSample;
@@ -45,7 +45,7 @@ final class RecordRouter {
     private final ByteReader valueReader = new ByteReader(new byte[0]);
     private long bufferedBytes;
 
-    RecordRouter(
+    public RecordRouter(
             int taskIndex,
             int[] keyGroupOwners,
             TimerDispatcher timerDispatcher,
@@ -61,18 +61,18 @@ final class RecordRouter {
         Arrays.setAll(chunkWriters, task -> new ByteWriter(0));
     }
 
-    Route addOperator(KeyedOperator operator) {
+    public Route addOperator(KeyedOperator operator) {
         Route route = new Route(routes.size(), operator);
         routes.add(route);
         timerDispatcher.addOperator(operator);
         return route;
     }
 
-    void addForeignOperator(int operatorId) {
+    public void addForeignOperator(int operatorId) {
         timerDispatcher.addForeignOperator(operatorId);
     }
 
-    void routeRecord(Route route, Object record, Epoch epoch, int partition, long offset) {
+    public void routeRecord(Route route, Object record, Epoch epoch, int partition, long offset) {
         Operation.Process<Object, Object, Object> operation = route.operator.getOperation();
         Object key = encoder.encodeKey(operation, record);
         int keyHash = encoder.getKeyHash();
@@ -140,15 +140,15 @@ final class RecordRouter {
         window.addRecord(invocation, key);
     }
 
-    long getRecordCount(int keyGroup) {
+    public long getRecordCount(int keyGroup) {
         return recordCountsByKeyGroup[keyGroup];
     }
 
-    long getBufferedBytes() {
+    public long getBufferedBytes() {
         return bufferedBytes;
     }
 
-    List<ExchangeMessage.RecordChunk> takeChunks(long epoch) {
+    public List<ExchangeMessage.RecordChunk> takeChunks(long epoch) {
         List<ExchangeMessage.RecordChunk> chunks = new ArrayList<>();
         for (int task = 0; bufferedBytes > 0; task++) {
             ByteWriter writer = chunkWriters[task];

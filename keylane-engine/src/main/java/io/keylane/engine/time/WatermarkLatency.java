@@ -1,4 +1,4 @@
-package io.keylane.engine.task;
+package io.keylane.engine.time;
 
 import io.keylane.engine.keyed.KeyedExecutor;
 import java.util.ArrayDeque;
@@ -9,7 +9,7 @@ import java.util.function.LongConsumer;
  *
  * <p>Thread ownership: the task's loop.
  */
-final class WatermarkLatency {
+public final class WatermarkLatency {
     /** While more watermarks than this wait, further ones are not measured. */
     private static final int MAX_WAITING_COUNT = 4096;
 
@@ -20,19 +20,19 @@ final class WatermarkLatency {
     private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
 
     /** {@code recorder} receives nanoseconds. */
-    WatermarkLatency(KeyedExecutor executor, LongConsumer recorder) {
+    public WatermarkLatency(KeyedExecutor executor, LongConsumer recorder) {
         this.executor = executor;
         this.recorder = recorder;
     }
 
     /** Must be called at the watermark's position in the input, with the time of its arrival. */
-    void addWatermark(long watermark, long startNanos) {
+    public void addWatermark(long watermark, long startNanos) {
         if (arrivals.size() < MAX_WAITING_COUNT) {
             arrivals.addLast(new Arrival(watermark, startNanos));
         }
     }
 
-    void recordProgress(long effectiveWatermark, long nowNanos) {
+    public void recordProgress(long effectiveWatermark, long nowNanos) {
         long passedWatermark = Math.min(effectiveWatermark, executor.findOldestWatermark());
         while (!arrivals.isEmpty() && arrivals.getFirst().watermark() <= passedWatermark) {
             recorder.accept(nowNanos - arrivals.removeFirst().startNanos());

@@ -1,4 +1,4 @@
-package io.keylane.engine.task;
+package io.keylane.engine.time;
 
 import io.keylane.engine.keyed.KeyedExecutor;
 

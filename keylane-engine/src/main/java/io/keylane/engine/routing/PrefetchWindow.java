@@ -1,4 +1,4 @@
-package io.keylane.engine.task;
+package io.keylane.engine.routing;
 
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.KeyedExecutor;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: the task's loop.
  */
-final class PrefetchWindow {
+public final class PrefetchWindow {
     /** The records that are examined before they run, so that they are still in the processor's cache then. */
     private static final int MAX_BATCH_SIZE = 192;
 
@@ -51,7 +51,7 @@ final class PrefetchWindow {
     @SuppressWarnings("UnusedVariable")
     private int prefetchSink;
 
-    PrefetchWindow(EventLoop loop, long delayNanos, KeyedExecutor executor, Runnable onDeadline) {
+    public PrefetchWindow(EventLoop loop, long delayNanos, KeyedExecutor executor, Runnable onDeadline) {
         this.loop = loop;
         this.delayNanos = delayNanos;
         this.executor = executor;
@@ -65,11 +65,11 @@ final class PrefetchWindow {
     }
 
     /** A later watermark's action must cover this one. */
-    void addWatermark(Runnable action) {
+    public void addWatermark(Runnable action) {
         addControlAction(action).isMovableWatermark = true;
     }
 
-    void addBarrier(Runnable action) {
+    public void addBarrier(Runnable action) {
         Runnable lastWatermark = null;
         boolean isBehindRecords = false;
         for (Group group : groups) {
@@ -86,12 +86,12 @@ final class PrefetchWindow {
         }
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return groups.isEmpty();
     }
 
     /** Passes on at most about {@code maxCount} elements, and returns their number. */
-    int releaseInput(int maxCount) {
+    public int releaseInput(int maxCount) {
         openGroup = null;
         int releasedCount = 0;
         long nowNanos = loop.getNanos();

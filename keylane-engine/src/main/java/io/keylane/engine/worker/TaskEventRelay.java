@@ -1,0 +1,67 @@
+package io.keylane.engine.worker;
+
+import io.keylane.engine.exchange.Exchange;
+import io.keylane.engine.task.TaskCheckpoint;
+import io.keylane.engine.task.TaskListener;
+import io.keylane.protocol.Failure;
+import io.keylane.protocol.message.ExchangeMessage;
+import io.keylane.protocol.runtime.EventLoop;
+import java.util.List;
+
+/** Moves the events of one task and exchange from the task's loop to the main loop, until the attempt is closed. */
+final class TaskEventRelay implements TaskListener {
+    private final EventLoop mainLoop;
+    private final Attempt attempt;
+    private final int localIndex;
+    private final int exchangeIndex;
+
+    TaskEventRelay(EventLoop mainLoop, Attempt attempt, int localIndex, int exchangeIndex) {
+        this.mainLoop = mainLoop;
+        this.attempt = attempt;
+        this.localIndex = localIndex;
+        this.exchangeIndex = exchangeIndex;
+    }
+
+    @Override
+    public void emitOutput(long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, boolean closesEpoch) {
+        List<ExchangeMessage.RecordChunk> ownedChunks = List.copyOf(chunks);
+        executeUnlessClosed(() -> getExchange().emitOutput(localIndex, epoch, ownedChunks, watermark, closesEpoch));
+    }
+
+    @Override
+    public void returnInputCredit(int senderIndex, long byteCount) {
+        executeUnlessClosed(() -> getExchange().returnInputCredit(localIndex, senderIndex, byteCount));
+    }
+
+    @Override
+    public void setInputWindow(long byteCount) {
+        executeUnlessClosed(() -> getExchange().setInputWindow(localIndex, byteCount));
+    }
+
+    @Override
+    public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
+        executeUnlessClosed(() -> attempt.addTaskCheckpoint(localIndex, checkpoint));
+    }
+
+    @Override
+    public void requestCheckpoint() {
+        executeUnlessClosed(attempt::requestTrigger);
+    }
+
+    @Override
+    public void reportFailure(Failure newFailure) {
+        executeUnlessClosed(() -> attempt.recordFailure(newFailure));
+    }
+
+    private Exchange getExchange() {
+        return attempt.getExchange(exchangeIndex);
+    }
+
+    private void executeUnlessClosed(Runnable action) {
+        mainLoop.execute(() -> {
+            if (!attempt.isClosed()) {
+                action.run();
+            }
+        });
+    }
+}
