@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * profiles, 0.75 transactions, 0.6 seen-card entries, 0.3 holds, timers and their deletions, and 0.2 windows.
  */
 final class FraudTraffic {
-    static final int EVENTS_PER_CHECKPOINT = 30_000;
+    static final int EVENTS_PER_CHECKPOINT = Integer.getInteger("keylane.benchmark.checkpoint-events", 30_000);
     static final long CHECKPOINT_MILLIS = 100;
 
     private static final long START_MILLIS = 1_800_000_000_000L;

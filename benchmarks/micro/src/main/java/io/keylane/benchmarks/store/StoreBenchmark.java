@@ -64,6 +64,9 @@ public final class StoreBenchmark implements Callable<Integer> {
     @Option(names = "--flush-interval", description = "Checkpoints between calls of requestFlush.")
     private int flushInterval = 600;
 
+    @Option(names = "--paced", description = "Starts a measured checkpoint every 100 ms, not as fast as possible.")
+    private boolean isPaced;
+
     @Option(names = "--seed", description = "The seed of the traffic.")
     private long seed = new SecureRandom().nextLong();
 
@@ -92,9 +95,19 @@ public final class StoreBenchmark implements Callable<Integer> {
             long startEventCount = traffic.getEventCount();
             long startBackgroundNanos = getBackgroundCpuNanos();
             long startWrittenBytes = IoCounters.readProcessCounters().writtenBytes();
+            double startStallSeconds = getStallSeconds();
+            long startNanos = System.nanoTime();
             for (int checkpoint = 1; traffic.getEventCount() < startEventCount + eventCount; checkpoint++) {
                 runCheckpoint(store, traffic, checkpoint);
+                if (isPaced) {
+                    long elapsedNanos = System.nanoTime() - startNanos;
+                    LockSupport.parkNanos(
+                            TimeUnit.MILLISECONDS.toNanos(checkpoint * FraudTraffic.CHECKPOINT_MILLIS) - elapsedNanos);
+                }
             }
+            System.out.printf(
+                    "write stalls: %.2f s in %.1f s%n",
+                    getStallSeconds() - startStallSeconds, (System.nanoTime() - startNanos) / 1e9);
             flushStore(store);
             printReport(
                     traffic.getEventCount() - startEventCount,
@@ -103,6 +116,10 @@ public final class StoreBenchmark implements Callable<Integer> {
             printLiveSize(store);
         }
         return 0;
+    }
+
+    private double getStallSeconds() {
+        return meters.counter("keylane.store.write.stall.seconds").count();
     }
 
     private void runCheckpoint(StateStore store, FraudTraffic traffic, int checkpoint) {
