@@ -103,6 +103,7 @@ public final class LsmStateStore implements StateStore {
         registerGauge("memtable.bytes", this::getMemtableBytes);
         registerGauge("metadata.bytes", context.runs()::getMetadataBytes);
         registerGauge("filter.bytes", context.runs()::getFilterBytes);
+        registerGauge("index.bytes", context.indexes()::getResidentBytes);
         registerGauge("runs", context.runs()::getRunCount);
         registerGauge("disk.used.bytes", context.file()::getAllocatedBytes);
         registerGauge("disk.file.bytes", context.disk()::getDataBytes);

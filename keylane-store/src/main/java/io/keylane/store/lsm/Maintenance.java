@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** The periodic work that no write triggers: expiry in shards that get few writes, filter memory, and the file's end. */
+/** The periodic work that no write triggers: expiry in shards that get few writes, metadata memory, and the file's end. */
 final class Maintenance {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -28,6 +28,7 @@ final class Maintenance {
                         .flatMap(shard -> Arrays.stream(shard.view.runGroups()))
                         .toList());
 
+        context.runs().evictUnusedIndexes();
         context.file().truncateFreeSpace();
         context.shards().listShards().forEach(this::flushWatermarkIfEntriesExpired);
         lock.waitUntil(() -> false, INTERVAL_NANOS);

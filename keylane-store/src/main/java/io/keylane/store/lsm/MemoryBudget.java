@@ -40,6 +40,11 @@ record MemoryBudget(long totalBytes) {
         return totalBytes / 5;
     }
 
+    /** Returns the size of filters, indexes and directories above which unused indexes yield to memtables. */
+    long getMaxRelaxedMetadataBytes() {
+        return totalBytes / 2;
+    }
+
     /** Returns the limit of all memtables together, while filters, indexes and directories take {@code metadataBytes}. */
     long getMaxMemtableBytes(long metadataBytes) {
         return Math.max(totalBytes / 8, totalBytes - totalBytes / 10 - metadataBytes);

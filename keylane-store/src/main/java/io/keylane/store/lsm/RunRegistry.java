@@ -18,6 +18,9 @@ import java.util.function.Consumer;
  * manifest without it is durable, by snapshots, and by compactions. Thread-safe.
  */
 final class RunRegistry {
+    /** An index of 1 to 2 KB that is used once in this many rounds saves as many reads per byte as a busy filter. */
+    private static final int INDEX_SWEEP_ROUND_COUNT = 8;
+
     private final MemoryBudget budget;
     private final IndexCache indexes;
     private final FilterCache filters;
@@ -97,6 +100,13 @@ final class RunRegistry {
             usedBytes += group.getInterleavedBytes() - previousBytes;
         }
         interleavedFilterBytes = usedBytes;
+    }
+
+    /** Called once per round. Most indexes belong to shards that other replicas serve. */
+    void evictUnusedIndexes() {
+        if (getMetadataBytes() > budget.getMaxRelaxedMetadataBytes()) {
+            indexes.evictUnusedIndexes(indexes.getResidentBytes() / INDEX_SWEEP_ROUND_COUNT);
+        }
     }
 
     /** See {@link FilterCache#balanceFilters}. */

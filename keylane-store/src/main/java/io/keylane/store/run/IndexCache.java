@@ -3,7 +3,6 @@ package io.keylane.store.run;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.disk.RangeBatch;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -81,15 +80,32 @@ public final class IndexCache {
         residentBytes.addAndGet(table.getIndexBytes());
         linkNewest(table);
         while (residentBytes.get() > maxBytes) {
-            Table candidate = Objects.requireNonNull(oldest);
-            if (candidate.isReferenced) {
-                candidate.isReferenced = false;
-                unlinkTable(candidate);
-                linkNewest(candidate);
-            } else {
-                removeIndex(candidate);
-            }
+            visitOldestIndex();
         }
+    }
+
+    /** Visits up to {@code visitedBytes} of the oldest indexes, and evicts those unused since their last visit. */
+    public void evictUnusedIndexes(long visitedBytes) {
+        // The monitor is released after each index, so that readers do not wait for the whole pass.
+        for (long remainingBytes = visitedBytes; remainingBytes > 0 && residentBytes.get() > 0; ) {
+            remainingBytes -= visitOldestIndex();
+        }
+    }
+
+    /** Gives the oldest index its second chance or evicts it. Returns its size, or 0 if there is none. */
+    private synchronized int visitOldestIndex() {
+        Table candidate = oldest;
+        if (candidate == null) {
+            return 0;
+        }
+        if (candidate.isReferenced) {
+            candidate.isReferenced = false;
+            unlinkTable(candidate);
+            linkNewest(candidate);
+        } else {
+            removeIndex(candidate);
+        }
+        return candidate.getIndexBytes();
     }
 
     synchronized void removeIndex(Table table) {

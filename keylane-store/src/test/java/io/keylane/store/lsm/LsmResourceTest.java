@@ -122,6 +122,23 @@ class LsmResourceTest {
     }
 
     @Test
+    void evictsUnusedIndexesWhileMetadataExceedsHalfOfBudget() {
+        openStore(512 << 10);
+        byte[] entries = new Segment().put("key", VALUE).encode();
+        store.applySegment(0, createPosition(1), entries);
+        flushShard(store, 0);
+        long bytesPerIndex = getGauge("index.bytes");
+
+        // The directories of these runs take about 300 KB.
+        int shardCount = 300;
+        LongStream.range(1, shardCount).forEach(shard -> store.applySegment(shard, createPosition(1), entries));
+        LongStream.range(1, shardCount).forEach(shard -> flushShard(store, shard));
+
+        waitUntil(() -> getGauge("index.bytes") < shardCount * bytesPerIndex);
+        assertThat(readValue(store, 0, "key")).isEqualTo(VALUE);
+    }
+
+    @Test
     void needsOneReadPerHitAndAlmostNonePerMissAfterReopen() {
         openStore(64 << 20);
         for (int epoch = 1; epoch <= 3; epoch++) {
