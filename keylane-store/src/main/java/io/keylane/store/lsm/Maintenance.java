@@ -31,9 +31,6 @@ final class Maintenance {
         context.runs().evictUnusedIndexes();
         context.file().truncateFreeSpace();
         context.shards().listShards().forEach(this::flushWatermarkIfEntriesExpired);
-        try (var unused = lock.acquire()) {
-            writeBuffer.adjustBurstReserve();
-        }
         lock.waitUntil(() -> false, INTERVAL_NANOS);
     }
 

@@ -25,7 +25,6 @@ final class WriteBuffer {
     private final ChunkPool chunks;
     private final FlushQueue flushQueue = new FlushQueue();
     private final WaitReserve waitReserve = new WaitReserve();
-    private final BurstReserve burstReserve = new BurstReserve();
 
     /** The shards whose active memtable is not due, and those whose is, oldest first. */
     private final Set<Shard> growingShards = new LinkedHashSet<>();
@@ -81,7 +80,6 @@ final class WriteBuffer {
     /** Waits while the budget is exceeded, so the memtables exceed it by at most one segment. */
     void appendSegment(Shard shard, ShardPosition position, byte[] entries, ParsedSegment segment) {
         while (!makeRoom()) {
-            burstReserve.recordStall();
             long startNanos = System.nanoTime();
             long awaitedBytes = flushQueue.getMemoryBytes();
             lock.waitUntil(() -> flushQueue.getMemoryBytes() < awaitedBytes);
@@ -115,8 +113,7 @@ final class WriteBuffer {
     private boolean makeRoom() {
         long maxBytes = getMaxBytes();
         long sharedBytes = maxBytes - maxBytes / 16;
-        long reservedBytes = Math.max(waitReserve.getBytes(maxBytes), burstReserve.getBytes(maxBytes));
-        while (growingBytes > sharedBytes - reservedBytes) {
+        while (growingBytes > sharedBytes - waitReserve.getBytes(maxBytes)) {
             requestSeal(growingShards.iterator().next());
         }
         while (growingBytes + dueBytes + flushQueue.getWaitingBytes() > sharedBytes) {
@@ -129,11 +126,6 @@ final class WriteBuffer {
         }
         limitFreeChunks(maxBytes);
         return getMemoryBytes() <= maxBytes;
-    }
-
-    /** Called once per round of maintenance. */
-    void adjustBurstReserve() {
-        burstReserve.endRound();
     }
 
     private void limitFreeChunks(long maxBytes) {
