@@ -84,6 +84,44 @@ The price is network traffic, one hash seed for the whole cluster, and that a bu
 - **Copying is not as cheap as its bytes.** I estimated 2 ns per byte, and it takes about 4 with the main loop's share. A
   byte is copied nine times, and a fifth of the copying thread is the write to the page cache, which a flush also pays.
 
+## Two faults beside snapshot imports
+
+The simulation uses a store in memory, so it could find neither. Both are fixed in `a6d14a4`, and the five cases of
+`RunExchangeImportTest` fail without that commit.
+
+**An import blocked the apply thread for 3 s per shard.** A `chaos` run had about 60 s of under-replication and a 26 s output
+gap. I suspected consumers that wait for a dead producer, but those fall back at once when memory is short. A thread dump showed
+the apply thread in `finishImport`, with the flush thread idle. That method sealed all imported shards, and then waited for each
+shard's memtables in turn. Meanwhile a peer's seal notice started a new memtable in a later shard, and the wait included it. Only the
+blocked thread could reach the announced epoch, so the timeout had to seal it, and by then the next notices had come. Deleting
+several shards had the same fault. Small budgets expose it, because each shard then gets a notice every few seconds. The method now
+lists the memtables before its first wait.
+
+| `chaos --set storage.log-flush-size=16MiB`, one run each on overloaded cores | Before | After |
+|---|---|---|
+| `--seed 1 --faults kill,wipe,rewind,pause`: from the return of the first wiped storage node until healthy | 65.7 s | 4.6 s |
+| Loss of one of four storage nodes, two seeds: longest output gap | 387, 341 ms | 489, 334 ms |
+
+**The 26 s gap was not reproduced.** A blocked node serves no reads, so a fault of a second replica during that minute would explain
+it, but the files of that run were gone.
+
+**A copy could lose entries, or restore deleted ones.** Reading the code found this. An import that exceeds a memtable has several
+runs, which all end at the snapshot's checkpoint `c`. A merge could take the newest of them, or an empty flush could extend it. The
+others still claimed `c`, although only a part of that state remained in them. The snapshot's source has a true boundary at `c`. So:
+
+- an importing consumer replaced its merged run by the producer's run from `c` on, and lost the imported entries in it;
+- an importing producer dropped a tombstone together with the imported value, and a consumer that copied that run kept its older value.
+
+Runs with the same end now move together (`Shard.moveBoundary`). The model test had imported each shard as one run.
+
+| Also reviewed | Why a copy stays right |
+|---|---|
+| Another producer, or a wiped or rewound one | A run depends only on the committed changes of its span. The consumer checks both boundaries again when it installs it. |
+| Tombstones that the producer drops | Its older runs lack the key, so the key is absent or expired at the span's start on every replica. |
+| Expired entries that the producer drops | It uses no watermark after the span's end. |
+| Purge | The merge of all runs removes every earlier boundary, and the purge waits for open copies. |
+| Deleted shards and jobs | A copy belongs to the deleted shard object, and is discarded. |
+
 ## Remaining headroom
 
 - Apply costs about 90 ns per entry on each replica, mostly cache misses. Consumers need their index only for hedged reads.
