@@ -2,6 +2,7 @@ package io.keylane.endtoend;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -44,6 +45,22 @@ class ArchitectureTest {
                 .should()
                 .onlyDependOnClassesThat(JavaClass.Predicates.resideOutsideOfPackages("io.keylane..", "fraudchecker..")
                         .or(JavaClass.Predicates.resideInAnyPackage(allowedPackages)))
+                .check(CLASSES);
+    }
+
+    @Test
+    void enginePackagesHaveNoCycles() {
+        slices().matching("io.keylane.engine.(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void productionCodeUsesNoTestDoubles() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.keylane..testing..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.keylane..testing..")
                 .check(CLASSES);
     }
 

@@ -106,18 +106,18 @@ class RecoveryScenarioTest extends Scenario {
     @Test
     void publishesNothingWhenReplacedWorkerOpensItsStreamLate() {
         startJob();
-        Host zombie = getWorker(0);
-        Runnable removeDelay = zombie.addLoopDelay("output", Duration.ofMillis(400));
+        Host replacedWorker = getWorker(0);
+        Runnable removeDelay = replacedWorker.addLoopDelay("output", Duration.ofMillis(400));
         cluster.failNextCallback();
         runUntilNextAttempt();
         runWithInput(Duration.ofMillis(20));
-        zombie.setPaused(true);
-        cluster.getNetwork().isolateNode(zombie.getName());
+        replacedWorker.setPaused(true);
+        cluster.getNetwork().isolateNode(replacedWorker.getName());
         runUntilNextAttempt();
         runWithInput(Duration.ofSeconds(1));
 
         removeDelay.run();
-        zombie.setPaused(false);
+        replacedWorker.setPaused(false);
         runUntilNextAttempt();
         cluster.getNetwork().healPartitions();
         runWithInput(Duration.ofSeconds(2));

@@ -48,10 +48,10 @@ final class RandomFaultTest {
         random = cluster.simulation.createRandom();
         for (int round = 0; round < ROUND_COUNT; round++) {
             cluster.simulation.getNetwork().setConditions(NetworkConditions.UNRELIABLE);
-            String victim = pickReplica();
-            SimulatedDisk oldDisk = cluster.disks.get(victim).copyDurableState();
+            String targetName = pickReplica();
+            SimulatedDisk oldDisk = cluster.disks.get(targetName).copyDurableState();
             for (int step = 0; step < STEP_COUNT; step++) {
-                injectFault(victim, oldDisk);
+                injectFault(targetName, oldDisk);
                 job.stageEpoch();
                 if (random.nextInt(4) > 0 && !job.tryCommit(Duration.ofMillis(300))) {
                     endOutages();
@@ -61,8 +61,8 @@ final class RandomFaultTest {
                 }
             }
             endOutages();
-            // Reveals the damage that the victim has not noticed, before another node may lose data.
-            cluster.restartNode(victim);
+            // Reveals the damage that the node has not noticed, before another node may lose data.
+            cluster.restartNode(targetName);
             cluster.simulation.getNetwork().setConditions(NetworkConditions.RELIABLE);
             job.runEpochs(1);
             StorageCluster.REPLICAS.forEach(job::verifyNode);
@@ -71,10 +71,10 @@ final class RandomFaultTest {
         return cluster.simulation.getTraceHash();
     }
 
-    private void injectFault(String victim, SimulatedDisk oldDisk) {
+    private void injectFault(String targetName, SimulatedDisk oldDisk) {
         String name = pickReplica();
         SimulatedDisk disk = cluster.disks.get(name);
-        SimulatedDisk victimDisk = cluster.disks.get(victim);
+        SimulatedDisk targetDisk = cluster.disks.get(targetName);
         cluster.simulation.runFor(Duration.ofNanos(random.nextInt(20_000_000)));
         switch (random.nextInt(70)) {
             case 0, 1 -> cluster.cutPower(name);
@@ -91,11 +91,11 @@ final class RandomFaultTest {
             case 16 -> disk.getStore().setFlushSuspended(true);
             case 17 -> cluster.nodes.get(name).setLatencyProfile(LatencyProfile.parse("remote"));
             case 18 -> killProcess(name);
-            case 19 -> cluster.replaceDisk(victim, new SimulatedDisk());
-            case 20 -> cluster.replaceDisk(victim, oldDisk.copyDurableState());
-            case 21, 22 -> victimDisk.corruptLog(random);
-            case 23 -> victimDisk.getStore().corruptShard((1L << 32) + random.nextInt(SHARD_COUNT));
-            case 24 -> victimDisk.setSyncMode(SyncMode.LYING);
+            case 19 -> cluster.replaceDisk(targetName, new SimulatedDisk());
+            case 20 -> cluster.replaceDisk(targetName, oldDisk.copyDurableState());
+            case 21, 22 -> targetDisk.corruptLog(random);
+            case 23 -> targetDisk.getStore().corruptShard((1L << 32) + random.nextInt(SHARD_COUNT));
+            case 24 -> targetDisk.setSyncMode(SyncMode.LYING);
             case 25, 26, 27, 28 -> endOutages();
             default -> {}
         }

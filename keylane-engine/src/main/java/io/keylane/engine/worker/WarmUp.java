@@ -32,7 +32,8 @@ final class WarmUp {
     WarmUp(WorkerContext workerContext, ControlMessage.Assignment assignment, Runnable onFinished) {
         var environment =
                 new WarmUpEnvironment(workerContext.environment(), assignment.parent(), this::handleStorageResponse);
-        this.context = workerContext.isolate(environment, (jobInstanceId, streamIndex) -> new DiscardingWriter());
+        this.context = workerContext.createIsolatedContext(
+                environment, (jobInstanceId, streamIndex) -> new DiscardingWriter());
         this.attemptNumber = assignment.attempt();
         this.attempt = new Attempt(context, assignment, 0, () -> {});
         this.onFinished = onFinished;

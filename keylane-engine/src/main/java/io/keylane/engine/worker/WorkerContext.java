@@ -25,7 +25,7 @@ record WorkerContext(
     }
 
     /** Returns a context on the same task slots, whose messages, output and meters are separate. */
-    WorkerContext isolate(Environment newEnvironment, Destination newDestination) {
+    WorkerContext createIsolatedContext(Environment newEnvironment, Destination newDestination) {
         return new WorkerContext(
                 newEnvironment, job, newDestination, taskLoops, settings, new CompositeMeterRegistry());
     }

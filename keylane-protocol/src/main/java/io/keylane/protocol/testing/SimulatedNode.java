@@ -36,7 +36,6 @@ public final class SimulatedNode implements Environment {
     private final Set<String> addressableNames = new HashSet<>();
     private final Set<String> connectedNames = new TreeSet<>();
     private @Nullable MessageHandler handler;
-    private @Nullable Consumer<Throwable> exitHandler;
     private ToLongFunction<String> loopDelayNanos = loopName -> 0;
     private boolean isPaused;
     private boolean isCrashed;
@@ -85,14 +84,6 @@ public final class SimulatedNode implements Environment {
     @Override
     public long getEpochMillis() {
         return START_EPOCH_MILLIS + cluster.getNanos() / 1_000_000;
-    }
-
-    /**
-     * Makes an action that throws crash the node and call {@code exitHandler}. By default, the exception propagates
-     * to the test.
-     */
-    public void setExitHandler(Consumer<Throwable> exitHandler) {
-        this.exitHandler = exitHandler;
     }
 
     /** Adds a delay before each action, by the name of its loop. It stands for slow threads and blocking calls. */
@@ -150,14 +141,9 @@ public final class SimulatedNode implements Environment {
         try {
             action.run();
         } catch (RuntimeException | Error exception) {
-            if (exception instanceof ProcessExit && isCrashed) {
-                return;
-            }
-            if (exitHandler == null) {
+            if (!(exception instanceof ProcessExit && isCrashed)) {
                 throw exception;
             }
-            crash();
-            exitHandler.accept(exception);
         }
     }
 

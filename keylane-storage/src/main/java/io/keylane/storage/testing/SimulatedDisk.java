@@ -125,10 +125,6 @@ public final class SimulatedDisk implements Disk, StoreProvider {
         return quarantineCount;
     }
 
-    public long getLogBytes() {
-        return files.values().stream().mapToLong(file -> file.bytes.getSize()).sum();
-    }
-
     @Override
     public StateStore openStore() {
         if (isStoreUnreadable) {

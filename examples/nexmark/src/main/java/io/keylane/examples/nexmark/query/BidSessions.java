@@ -17,7 +17,7 @@ public final class BidSessions {
         return events.selectBids()
                 .keyBy(Bid::bidder, Serializers.LONG, EventStreams.BID)
                 .window(Windows.createSessions(GAP), Bid::dateTime)
-                .aggregate("bid-sessions", new RecordCount<>(), Serializers.LONG)
+                .countRecords("bid-sessions")
                 .map(session -> new BidSession(
                         session.key(),
                         session.value(),

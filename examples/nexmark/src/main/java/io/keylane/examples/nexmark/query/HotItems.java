@@ -25,7 +25,7 @@ public final class HotItems implements AggregateFunction<HotItem, HotItems.Leade
         return events.selectBids()
                 .keyBy(Bid::auction, Serializers.LONG, EventStreams.BID)
                 .window(Windows.createSliding(WINDOW_SIZE, SLIDE), Bid::dateTime)
-                .aggregate("bid-counts", new RecordCount<>(), Serializers.LONG)
+                .countRecords("bid-counts")
                 .map(count -> new HotItem(count.window().startMillis(), count.key(), count.value()))
                 .keyBy(HotItem::windowStart, Serializers.LONG, ITEM)
                 // Each count is emitted at the last millisecond of its window.
