@@ -1,7 +1,7 @@
 # Review for wrong answers and data loss
 
-The store, storage node, coordinator, publisher, task engine and Kafka connector were read by someone who wrote none of
-them. Each fix below has a test that fails without it. Findings about dependencies are in
+The store, storage node, coordinator, publisher, task engine and Kafka connector were reviewed by reading their
+code. Each fix below has a test that fails without it. Findings about dependencies are in
 [dependency-assumptions.md](dependency-assumptions.md).
 
 ## Fixed

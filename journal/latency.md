@@ -33,7 +33,7 @@ Medians in ms, at 300,000 events/s:
 | Score p50 / p99 | 160 / 239 | 148 / 221 | 169 / 240 | 159 / 234 | 152 / 230 | 143 / 211 |
 | CPU time per event, us | 25.3 | 22.0 | 21.0 | 20.6 | 21.2 | 21.9 |
 
-Other work lowered the CPU time between the first two columns. The fourth column ran on JDK 25: its two runs on JDK 17 had
+Other changes lowered the CPU time between the first two columns. The fourth column ran on JDK 25: its two runs on JDK 17 had
 contention on the host (p99 261 and 272 ms, 23.7 and 26.5 us). The Kafka phase varies with the machine's page faults.
 
 ## Changes
