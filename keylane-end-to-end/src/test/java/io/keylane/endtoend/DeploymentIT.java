@@ -66,7 +66,7 @@ class DeploymentIT {
                 .containsExactlyInAnyOrder(
                         "{\"operator\":\"counter\",\"key\":42,\"timer\":1000000,\"tag\":\"pending\"}",
                         "{\"operator\":\"counter\",\"key\":42,\"state\":\"count\",\"value\":100}");
-        Keylane.runCommand("state", "get", target, classPath, "counter", "text").requireFailure("format=long");
+        Keylane.runCommand("state", "get", target, classPath, "counter", "text").requireFailure("format='long'");
         Keylane.runCommand("cluster", "stop", target).requireSuccess();
         assertThat(Keylane.runCommand("status", target).output()).contains("STOPPED");
     }
