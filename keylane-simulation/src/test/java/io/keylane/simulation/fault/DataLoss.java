@@ -1,5 +1,6 @@
 package io.keylane.simulation.fault;
 
+import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.simulation.check.PromiseChecker;
 import io.keylane.simulation.cluster.CheckedJob;
@@ -79,16 +80,22 @@ final class DataLoss {
     }
 
     private boolean beginLoss() {
-        boolean isRepaired = highestStagedAtLoss.entrySet().stream().allMatch(loss -> loss.getKey()
-                .getStaging()
-                .isFullyReplicatedAfter(loss.getValue(), loss.getKey().findJob().placement()));
         List<PromiseChecker> checkers =
                 cluster.getJobs().stream().map(CheckedJob::getChecker).toList();
-        if (hasLatentCorruption || !isRepaired || checkers.stream().anyMatch(checker -> checker.findJob() == null)) {
+        if (hasLatentCorruption || !checkers.stream().allMatch(this::canLoseReplica)) {
             return false;
         }
         checkers.forEach(
                 checker -> highestStagedAtLoss.put(checker, checker.getStaging().getHighestStaged()));
         return true;
+    }
+
+    /** A job that started after the last loss may have placed replicas on the lost node before its timeout. */
+    private boolean canLoseReplica(PromiseChecker checker) {
+        JobRecord job = checker.findJob();
+        CheckpointId highestStaged = highestStagedAtLoss.getOrDefault(checker, CheckpointId.INITIAL);
+        return job != null
+                && (highestStagedAtLoss.isEmpty()
+                        || checker.getStaging().isFullyReplicatedAfter(highestStaged, job.placement()));
     }
 }
