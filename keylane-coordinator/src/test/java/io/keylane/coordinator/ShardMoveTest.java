@@ -109,6 +109,23 @@ final class ShardMoveTest {
     }
 
     @Test
+    void restoresLostReplicasOnDecommissionedNodeIfNoOtherCanTakeThem() {
+        cluster.runForMillis(2000);
+        cluster.storageNodes.forEach(
+                node -> node.laggingShards = IntStream.range(0, 16).toArray());
+        var request = cluster.getLeader().decommissionNode("storage-0", true);
+        cluster.runUntil(request::isDone, 500);
+        request.join();
+        cluster.simulation.findRunningNode("storage-1").setPaused(true);
+        cluster.simulation.findRunningNode("storage-2").setPaused(true);
+        cluster.runForMillis(35_000);
+        finishRepairs();
+        cluster.runForMillis(10_000);
+
+        assertMovedOff(1, 2);
+    }
+
+    @Test
     void isNotBalancedWhileUnavailableOrLaggingReplicaPreventsMoves() {
         cluster.runForMillis(2000);
         assertThat(cluster.getLeader().describeCluster().isBalanced()).isTrue();

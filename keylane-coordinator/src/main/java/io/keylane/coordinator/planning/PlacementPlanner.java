@@ -118,8 +118,9 @@ public final class PlacementPlanner {
         boolean isNeeded = !source.acceptsShards()
                 || !areAllNodesKnown
                 || distribution.isImprovement(shardNodes, move.fromNode(), move.toNode());
+        boolean isLastResort = source.needsReplacement() && distribution.selectNode(shardNodes, move.fromNode()) < 0;
         // Also if joint: the learner may have failed unnoticed, and finishing would delete a working replica.
-        if (!isNeeded || learner.isUnavailable() || learner.isDecommissioned()) {
+        if (!isNeeded || learner.isUnavailable() || (learner.isDecommissioned() && !isLastResort)) {
             return;
         }
         distribution.moveReplica(move.fromNode(), move.toNode());
@@ -161,7 +162,7 @@ public final class PlacementPlanner {
             int[] shardNodes = getShardNodes(shard);
             for (int node : shardNodes) {
                 if (nodes.get(node).needsReplacement() && !moves.containsKey(shard)) {
-                    int learner = distribution.selectNode(shardNodes, node);
+                    int learner = distribution.selectReplacementNode(shardNodes, node);
                     if (learner >= 0) {
                         addMove(new ShardMove(shard, node, learner, false));
                     }

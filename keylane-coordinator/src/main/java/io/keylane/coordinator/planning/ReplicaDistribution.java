@@ -33,12 +33,27 @@ final class ReplicaDistribution {
 
     /** Returns the best node outside {@code shardNodes} for another replica, or -1. {@code fromNode} may be -1. */
     int selectNode(int[] shardNodes, int fromNode) {
+        return selectNode(shardNodes, fromNode, node -> nodes.get(node).acceptsShards());
+    }
+
+    /**
+     * As {@link #selectNode}, but a lost replica that no other node can take goes to a decommissioned one. That node must
+     * still hold shards, since the operator may be deleting an empty one.
+     */
+    int selectReplacementNode(int[] shardNodes, int lostNode) {
+        int bestNode = selectNode(shardNodes, lostNode);
+        return bestNode >= 0
+                ? bestNode
+                : selectNode(shardNodes, lostNode, node -> nodes.get(node).isAvailable() && shardCounts[node] > 0);
+    }
+
+    private int selectNode(int[] shardNodes, int fromNode, IntPredicate isEligible) {
         int bestNode = -1;
         long bestCost = Long.MAX_VALUE;
         for (int node = 0; node < shardCounts.length; node++) {
             long cost = (long) countInZone(shardNodes, fromNode, node) << Integer.SIZE | shardCounts[node];
             if (cost < bestCost
-                    && nodes.get(node).acceptsShards()
+                    && isEligible.test(node)
                     && Arrays.stream(shardNodes).noneMatch(isNode(node))) {
                 bestNode = node;
                 bestCost = cost;
