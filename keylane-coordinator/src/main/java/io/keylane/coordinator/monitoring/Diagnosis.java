@@ -1,5 +1,6 @@
 package io.keylane.coordinator.monitoring;
 
+import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.KeyStatus;
 import io.keylane.coordinator.admin.StatusResponse;
@@ -32,6 +33,7 @@ record Diagnosis(
     private static final Duration MAX_OUTPUT_DELAY = Duration.ofSeconds(3);
     private static final Duration MAX_WATERMARK_DELAY = Duration.ofSeconds(30);
     private static final double MAX_READ_LATENCY_MILLIS = 100;
+    private static final long MAX_CHECKPOINT_MILLIS = 1000;
     private static final double MAX_BUSY_FRACTION = 0.85;
     private static final long MAX_LAG_SECONDS = 2;
     private static final long MIN_LAG = 1000;
@@ -43,6 +45,7 @@ record Diagnosis(
                         this::findDelayedOutput,
                         this::findSlowStorage,
                         this::findBacklog,
+                        this::findSlowCalls,
                         this::findStuckWatermark)
                 .map(Supplier::get)
                 .filter(Objects::nonNull)
@@ -74,7 +77,7 @@ record Diagnosis(
             case STOPPING -> "Stopping: " + status.reason();
             case STOPPED -> "Stopped: " + status.reason();
             case FAILED -> "Failed: " + status.reason();
-            case STALLED -> "Stuck: " + status.reason();
+            case STALLED -> "Stuck: " + status.reason() + (isWaitingForCalls() ? "; " + describeCalls() : "");
             case STARTING, RESTARTING ->
                 failure == null
                         ? "Starting: " + status.reason()
@@ -132,8 +135,8 @@ record Diagnosis(
                     + formatText(
                             "a task is busy %.0f%% of the time at %,d records/s; add workers",
                             100 * figures.busyFraction(), figures.recordsPerSecond());
-        } else if (figures.callsInFlight() > figures.readsInFlight()) {
-            return prefix + formatText("the tasks wait for %,d external calls", figures.callsInFlight());
+        } else if (isWaitingForCalls()) {
+            return prefix + describeCalls();
         } else if (figures.readsInFlight() > 0) {
             return prefix
                     + formatText(
@@ -141,6 +144,15 @@ record Diagnosis(
                             figures.readsInFlight(), figures.readLatencyMillis());
         }
         return prefix + "the tasks wait for their source or for checkpoints";
+    }
+
+    /** A checkpoint waits for the calls of its records, so slow calls also show if the source reports no lag. */
+    private @Nullable String findSlowCalls() {
+        CheckpointSummary checkpoint = status.lastCheckpoint();
+        return (checkpoint == null || checkpoint.durationMillis() <= MAX_CHECKPOINT_MILLIS || !isWaitingForCalls())
+                ? null
+                : formatText(
+                        "Slow: a checkpoint takes %,d ms, because %s", checkpoint.durationMillis(), describeCalls());
     }
 
     private @Nullable String findStuckWatermark() {
@@ -152,12 +164,20 @@ record Diagnosis(
     }
 
     private String describeHealth() {
-        String activity = figures.recordsPerSecond() == 0
+        String activity = figures.recordsPerSecond() == 0 && figures.pendingRecordCount() == 0
                 ? "no new input"
                 : formatText("%,d records/s", figures.recordsPerSecond());
         return status.reason().isEmpty()
                 ? "Healthy: " + activity
                 : "Degraded: %s; %s".formatted(status.reason(), activity);
+    }
+
+    private boolean isWaitingForCalls() {
+        return figures.callsInFlight() > figures.readsInFlight();
+    }
+
+    private String describeCalls() {
+        return formatText("the tasks wait for %,d external calls", figures.callsInFlight());
     }
 
     private static String describeKey(KeyStatus key) {

@@ -3,6 +3,7 @@ package io.keylane.coordinator.monitoring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.KeyStatus;
 import io.keylane.coordinator.admin.StatusResponse;
@@ -26,6 +27,7 @@ class DiagnosisTest {
     private JobState state = JobState.RUNNING;
     private String reason = "";
     private Failure failure;
+    private CheckpointSummary lastCheckpoint;
     private Measurements figures = new Measurements(100_000, 5000, 6, 700, 0, 900, 10, 0.4);
     private List<KeyStatus> keys = List.of(HOT_KEY);
     private Duration outputDelay = Duration.ofMillis(50);
@@ -40,7 +42,7 @@ class DiagnosisTest {
                 1,
                 "leader",
                 1,
-                null,
+                lastCheckpoint,
                 9,
                 16,
                 1,
@@ -122,6 +124,25 @@ class DiagnosisTest {
         figures = new Measurements(100_000, 900_000, 6, readCount, callCount, 900, 10, busyFraction);
         keys = hasHotKey ? keys : List.of();
         assertThat(describeCondition()).isEqualTo("Slow: 900,000 records behind, because " + expectedCause);
+    }
+
+    @Test
+    void blamesExternalCallsForSlowCheckpointsIfSourceReportsNoLag() {
+        figures = new Measurements(0, -1, 0, 0, 16, 620, 530, 0.02);
+        lastCheckpoint = createCheckpoint(40);
+        assertThat(describeCondition()).isEqualTo("Healthy: 0 records/s");
+        lastCheckpoint = createCheckpoint(4115);
+        assertThat(describeCondition())
+                .isEqualTo("Slow: a checkpoint takes 4,115 ms, because the tasks wait for 16 external calls");
+        state = JobState.STALLED;
+        reason = "No checkpoint completes";
+        assertThat(describeCondition())
+                .isEqualTo("Stuck: No checkpoint completes; the tasks wait for 16 external calls");
+    }
+
+    private static CheckpointSummary createCheckpoint(long durationMillis) {
+        return new CheckpointSummary(
+                "1-9", 1, 9, CheckpointSummary.Outcome.COMPLETED, durationMillis, 0, durationMillis, List.of(), "");
     }
 
     @Test
