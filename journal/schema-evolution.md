@@ -37,3 +37,9 @@ are never null: a new field of a strict record would otherwise have passed the c
 A renamed field first counted as a removed and an added one, so an IDE's rename silently reset it in every stored value.
 A new name at the index of a removed field of the same type is now refused. Only the previous version is compared, so a
 deliberate replacement takes two upgrades. A rename that also moves the field is not detected.
+
+**JSON and Avro state.** At first only `forRecord` could change: a new optional field in an Avro schema was refused, with
+both schemas quoted and no field named. The coordinator has neither the job's classes nor Avro, so such a format now
+describes its structure in the grammar of record formats (`ResolvingFormat`), and the library converts the values. Letting
+the worker check alone was not built, because it would fail only after its admission. Avro's bytes have no header to
+reuse, so each stored Avro value pays one byte for its schema's index.

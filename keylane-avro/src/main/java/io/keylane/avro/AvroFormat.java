@@ -4,10 +4,12 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.JsonMapping;
 import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.serialization.ResolvingFormat;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.Function;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaCompatibility;
@@ -26,6 +28,8 @@ import org.apache.avro.specific.SpecificRecord;
 
 /** Converts records to Avro's binary encoding, without a schema or other framing, and back. Keep one in a constant. */
 public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
+    static final String ENCODING = "avro";
+
     private final GenericData model;
     private final Schema schema;
     private final DatumWriter<T> datumWriter;
@@ -122,10 +126,17 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
         }
     }
 
-    /** Holds the schema in Parsing Canonical Form, so a change of documentation or defaults is no new format. */
+    /** Holds the schema in Parsing Canonical Form, so a change of documentation or of a default's value is no new format. */
     @Override
     public String getFormat() {
-        return "avro:" + SchemaNormalization.toParsingForm(schema);
+        return new ResolvingFormat(
+                        ENCODING, AvroStructure.describeSchema(schema), SchemaNormalization.toParsingForm(schema))
+                .toFormat();
+    }
+
+    @Override
+    public Serializer<T> withFormatHistory(List<String> formats) {
+        return new AvroStateSerializer<>(this, formats);
     }
 
     private MalformedBytesException createReadError(Exception cause) {

@@ -16,10 +16,12 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.JsonMapping;
 import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.serialization.ResolvingFormat;
 import io.keylane.api.serialization.Serializer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /** Converts values to one line of UTF-8 JSON and back, with Jackson. Creating one is slow: keep it in a constant. */
 public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
@@ -94,10 +96,18 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         }
     }
 
-    /** Names the properties and their types, so that state or keys of another shape are refused at start. */
+    /** Names the properties and their types, so that other keys, or state that cannot be read, are refused at start. */
     @Override
     public String getFormat() {
-        return "json:" + JsonShape.describeType(mapper, valueClass);
+        return new ResolvingFormat("json", JsonShape.describeType(mapper, valueClass), "").toFormat();
+    }
+
+    /** Stored values may have fields that were removed since, whatever the mapper's configuration. */
+    @Override
+    public Serializer<T> withFormatHistory(List<String> formats) {
+        return mapper.isEnabled(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                ? forClass(valueClass, mapper.copy().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES))
+                : this;
     }
 
     @Override

@@ -1,13 +1,16 @@
 package io.keylane.json;
 
 import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import io.keylane.api.serialization.ResolvingFormat;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Describes the JSON structure of a type. It names no application class, so such classes may be renamed or moved. */
+/** Describes a type as the structure of a {@link ResolvingFormat}. It names no application class, so such classes may be renamed or moved. */
 final class JsonShape {
     private final ObjectMapper mapper;
     private final List<JavaType> enclosingTypes = new ArrayList<>();
@@ -22,13 +25,15 @@ final class JsonShape {
 
     private String describeShape(JavaType type) {
         if (type.isMapLikeType()) {
-            return "{%s=%s}".formatted(describeShape(type.getKeyType()), describeShape(type.getContentType()));
+            return "Map<%s,%s>".formatted(describeShape(type.getKeyType()), describeShape(type.getContentType()));
         } else if (type.isContainerType()) {
-            return "[" + describeShape(type.getContentType()) + "]";
+            return "List<" + describeShape(type.getContentType()) + ">";
         } else if (type.isReferenceType()) {
             return describeShape(type.getContentType());
         } else if (type.isEnumType()) {
-            return "enum";
+            return Arrays.stream(type.getRawClass().getEnumConstants())
+                    .map(this::describeConstant)
+                    .collect(Collectors.joining(",", "enum(", ")"));
         } else if (type.isPrimitive() || isLibraryClass(type.getRawClass())) {
             return type.getRawClass().getSimpleName();
         } else if (enclosingTypes.contains(type)) {
@@ -37,10 +42,20 @@ final class JsonShape {
         enclosingTypes.add(type);
         String properties = mapper.getSerializationConfig().introspect(type).findProperties().stream()
                 .filter(BeanPropertyDefinition::couldSerialize)
-                .map(property -> property.getName() + ":" + describeShape(property.getPrimaryType()))
-                .collect(Collectors.joining(",", "{", "}"));
+                .map(this::describeProperty)
+                .collect(Collectors.joining(",", "record(", ")"));
         enclosingTypes.remove(type);
         return properties;
+    }
+
+    private String describeProperty(BeanPropertyDefinition property) {
+        return ResolvingFormat.escapeName(property.getName()) + ":" + describeShape(property.getPrimaryType())
+                + (property.isRequired() ? "!" : "");
+    }
+
+    private String describeConstant(Object constant) {
+        JsonNode json = mapper.valueToTree(constant);
+        return ResolvingFormat.escapeName(json.isTextual() ? json.textValue() : json.toString());
     }
 
     private static boolean isLibraryClass(Class<?> type) {

@@ -3,8 +3,12 @@ package io.keylane.json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.keylane.api.serialization.FormatEvolution;
 import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.serialization.Serializers;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,8 +82,53 @@ class JsonFormatTest {
     @Test
     void namesTheStructureInItsFormat() {
         assertThat(FORMAT.getFormat())
-                .isEqualTo(
-                        "json:{customerName:String,time:Instant,status:enum,items:[{price:int}],totals:{String=Long}}");
-        assertThat(JsonFormat.forClass(Tree.class).getFormat()).isEqualTo("json:{label:String,children:[#0]}");
+                .isEqualTo("resolving:json record(customerName:String,time:Instant,status:enum(OPEN,PAID),"
+                        + "items:List<record(price:int)>,totals:Map<String,Long>)");
+        assertThat(JsonFormat.forClass(Tree.class).getFormat())
+                .isEqualTo("resolving:json record(label:String,children:List<#0>)");
+    }
+
+    @Test
+    void readsStateWithRemovedAndAddedFieldsEvenWithAStrictMapper() {
+        record DiscountedItem(
+                @JsonProperty("discount (EUR)") Long discount, int price) {}
+        record Changed(List<DiscountedItem> items, String note) {}
+        var declared = JsonFormat.forClass(
+                Changed.class,
+                JsonFormat.createMapperBuilder()
+                        .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                        .build());
+        byte[] stored = FORMAT.toBytes(new Order("Zoë", Instant.EPOCH, Status.PAID, List.of(new Item(3)), Map.of()));
+
+        assertThat(findConflict(declared.getFormat())).isNull();
+        assertThat(declared.withFormatHistory(List.of(FORMAT.getFormat(), declared.getFormat()))
+                        .fromBytes(stored))
+                .isEqualTo(new Changed(List.of(new DiscountedItem(null, 3)), null));
+    }
+
+    @Test
+    void namesTheFieldOfAnIncompatibleChange() {
+        enum OnlyOpen {
+            OPEN
+        }
+        record TextItem(String price) {}
+        record Retyped(List<TextItem> items) {}
+        record WithPrimitive(long count) {}
+        record WithRequired(@JsonProperty(required = true) String note) {}
+        record WithoutConstant(OnlyOpen status) {}
+
+        assertThat(findConflict(JsonFormat.forClass(Retyped.class).getFormat()))
+                .isEqualTo("field='items.price' is stored as int, but declared as String");
+        assertThat(findConflict(JsonFormat.forClass(WithPrimitive.class).getFormat()))
+                .startsWith("field='count' is absent from stored values");
+        assertThat(findConflict(JsonFormat.forClass(WithRequired.class).getFormat()))
+                .startsWith("field='note' is absent from stored values");
+        assertThat(findConflict(JsonFormat.forClass(WithoutConstant.class).getFormat()))
+                .isEqualTo("field='status' lacks the stored enum constant PAID");
+        assertThat(findConflict(Serializers.forRecord(Item.class).getFormat())).contains("stored with format=");
+    }
+
+    private static String findConflict(String declaredFormat) {
+        return FormatEvolution.findConflict(FORMAT.getFormat(), declaredFormat);
     }
 }

@@ -59,10 +59,22 @@ interface Conversion {
         };
     }
 
-    private static Conversion compileType(Layout stored, Layout declared, String path) {
+    static void checkKind(Layout stored, Layout declared, String path) {
         if (!stored.kind().equals(declared.kind())) {
             throw createConflict(path, "is stored as %s, but declared as %s".formatted(stored.kind(), declared.kind()));
         }
+    }
+
+    static void checkEnumConstants(Layout stored, Layout declared, String path) {
+        for (String constant : stored.names()) {
+            if (!declared.names().contains(constant)) {
+                throw createConflict(path, "lacks the stored enum constant " + constant);
+            }
+        }
+    }
+
+    private static Conversion compileType(Layout stored, Layout declared, String path) {
+        checkKind(stored, declared, path);
         if (stored.isNullable() && !declared.isNullable()) {
             throw createConflict(path, "may be null in stored values, so it must stay @Nullable");
         }
@@ -112,11 +124,7 @@ interface Conversion {
     }
 
     private static BodyConversion compileEnum(Layout stored, Layout declared, String path) {
-        for (String constant : stored.names()) {
-            if (!declared.names().contains(constant)) {
-                throw createConflict(path, "lacks the stored enum constant " + constant);
-            }
-        }
+        checkEnumConstants(stored, declared, path);
         Object[] ordinals =
                 stored.names().stream().map(declared.names()::indexOf).toArray();
         return (ordinal, reader, writer) ->
@@ -169,7 +177,7 @@ interface Conversion {
         };
     }
 
-    private static IllegalArgumentException createConflict(String path, String description) {
-        return new IllegalArgumentException("field='%s' %s".formatted(path, description));
+    static IllegalArgumentException createConflict(String path, String description) {
+        return new IllegalArgumentException((path.isEmpty() ? "the value " : "field='" + path + "' ") + description);
     }
 }

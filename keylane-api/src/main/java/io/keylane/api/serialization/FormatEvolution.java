@@ -2,7 +2,7 @@ package io.keylane.api.serialization;
 
 import org.jspecify.annotations.Nullable;
 
-/** Decides from two format names alone whether a job can read stored values. Only record formats can change. */
+/** Decides from two format names alone whether a job can read stored values. Only the format of a record serializer and a {@link ResolvingFormat} can change. */
 public final class FormatEvolution {
     private FormatEvolution() {}
 
@@ -12,7 +12,13 @@ public final class FormatEvolution {
             return null;
         }
         try {
-            compileConversion(storedFormat, declaredFormat);
+            ResolvingFormat stored = ResolvingFormat.parseFormat(storedFormat);
+            ResolvingFormat declared = ResolvingFormat.parseFormat(declaredFormat);
+            if (stored != null && declared != null && stored.encoding().equals(declared.encoding())) {
+                declared.checkReadable(stored);
+            } else {
+                compileConversion(storedFormat, declaredFormat);
+            }
             return null;
         } catch (IllegalArgumentException exception) {
             return exception.getMessage();

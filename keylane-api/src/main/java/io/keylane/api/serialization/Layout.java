@@ -23,9 +23,11 @@ record Layout(String kind, boolean isNullable, List<String> names, List<Layout> 
 
     /** Returns null unless {@code format} is that of a record serializer. */
     static @Nullable Layout parseRecordFormat(String format) {
-        if (!format.startsWith("record(")) {
-            return null;
-        }
+        return format.startsWith("record(") ? parseFormat(format) : null;
+    }
+
+    /** Returns null unless {@code format} is a {@code type}. */
+    static @Nullable Layout parseFormat(String format) {
         Parser parser = new Parser(format);
         Layout layout = parser.parseType();
         return parser.isValid && parser.position == format.length() ? layout : null;

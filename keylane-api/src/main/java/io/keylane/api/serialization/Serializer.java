@@ -15,7 +15,7 @@ public interface Serializer<T> {
 
     /**
      * Returns the serializer for a state whose values may have any of {@code formats}. The engine calls it; only record
-     * serializers support more than their own format.
+     * serializers and those with a {@link ResolvingFormat} support more than their own format.
      *
      * @param formats all that the state has had, in the order of their first use, including {@link #getFormat}
      */

@@ -1,0 +1,88 @@
+package io.keylane.api.serialization;
+
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The format name of a serializer that matches stored fields by name itself, as JSON and Avro do. It describes the
+ * values' structure, so that a coordinator can refuse an incompatible change without the serializer's library.
+ *
+ * <pre>
+ * type: record(NAME:field,...) | enum(NAME,...) | NAME&lt;type,...&gt; | NAME
+ * field: type, followed by ! if it has no default. A Java primitive never has one.
+ * </pre>
+ *
+ * <p>Fields may be removed, reordered, or added with a default. Enum constants may be added or reordered.
+ *
+ * @param encoding formats of different encodings are incompatible
+ * @param structure a {@code type}
+ * @param detail any text that the serializer needs to read values of this format later, such as their schema
+ */
+public record ResolvingFormat(String encoding, String structure, String detail) {
+    private static final String PREFIX = "resolving:";
+    private static final Pattern RESERVED_CHARACTER = Pattern.compile("[(),:<>!% ]");
+
+    /** Returns null unless {@code format} is a result of {@link #toFormat}. */
+    public static @Nullable ResolvingFormat parseFormat(String format) {
+        String[] parts = format.split(" ", 3);
+        return (parts.length >= 2 && parts[0].startsWith(PREFIX) && Layout.parseFormat(parts[1]) != null)
+                ? new ResolvingFormat(parts[0].substring(PREFIX.length()), parts[1], parts.length == 3 ? parts[2] : "")
+                : null;
+    }
+
+    /** Returns {@code name} as a {@code NAME} of a structure. */
+    public static String escapeName(String name) {
+        return RESERVED_CHARACTER.matcher(name).replaceAll(match -> "%%%02X"
+                .formatted((int) match.group().charAt(0)));
+    }
+
+    /** Returns the result for {@link Serializer#getFormat}. */
+    public String toFormat() {
+        return PREFIX + encoding + " " + structure + (detail.isEmpty() ? "" : " " + detail);
+    }
+
+    /** Throws {@link IllegalArgumentException} naming the first field of {@code stored} that this format cannot read. */
+    void checkReadable(ResolvingFormat stored) {
+        checkType(stored.parseStructure(), parseStructure(), "");
+    }
+
+    private Layout parseStructure() {
+        return Objects.requireNonNull(Layout.parseFormat(structure));
+    }
+
+    private static void checkType(Layout stored, Layout declared, String path) {
+        Conversion.checkKind(stored, declared, path);
+        if (stored.kind().equals("record")) {
+            checkFields(stored, declared, path.isEmpty() ? "" : path + ".");
+        } else if (stored.kind().equals("enum")) {
+            Conversion.checkEnumConstants(stored, declared, path);
+        } else if (stored.children().size() != declared.children().size()) {
+            throw Conversion.createConflict(
+                    path,
+                    "is stored as %s of %d types, but declared with %d"
+                            .formatted(
+                                    stored.kind(),
+                                    stored.children().size(),
+                                    declared.children().size()));
+        } else {
+            for (int index = 0; index < stored.children().size(); index++) {
+                checkType(stored.children().get(index), declared.children().get(index), path);
+            }
+        }
+    }
+
+    private static void checkFields(Layout stored, Layout declared, String prefix) {
+        for (int index = 0; index < declared.names().size(); index++) {
+            String name = declared.names().get(index);
+            Layout field = declared.children().get(index);
+            int storedIndex = stored.names().indexOf(name);
+            if (storedIndex >= 0) {
+                checkType(stored.children().get(storedIndex), field, prefix + name);
+            } else if (!field.isNullable()) {
+                throw Conversion.createConflict(
+                        prefix + name, "is absent from stored values, so it must be optional or have a default");
+            }
+        }
+    }
+}

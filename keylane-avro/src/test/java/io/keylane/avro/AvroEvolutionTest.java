@@ -1,0 +1,85 @@
+package io.keylane.avro;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.serialization.FormatEvolution;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.serialization.Serializer;
+import io.keylane.avro.generated.Item;
+import io.keylane.avro.generated.Order;
+import io.keylane.avro.generated.Status;
+import java.time.Instant;
+import java.util.List;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AvroEvolutionTest {
+    private static final AvroFormat<GenericRecord> FIRST = createFormat("""
+            {'name': 'count', 'type': 'long'},
+            {'name': 'time', 'type': {'type': 'long', 'logicalType': 'timestamp-millis'}},
+            {'name': 'tier', 'type': {'type': 'enum', 'name': 'Tier', 'symbols': ['BASIC', 'GOLD']}},
+            {'name': 'parent', 'type': ['null', 'User']}""");
+    private static final AvroFormat<GenericRecord> SECOND = createFormat("""
+            {'name': 'age', 'type': 'int', 'default': 3},
+            {'name': 'tier', 'type': {'type': 'enum', 'name': 'Tier', 'symbols': ['GOLD', 'NEW', 'BASIC']}},
+            {'name': 'count', 'type': 'long'},
+            {'name': 'parent', 'type': ['null', 'User']}""");
+
+    @Test
+    void readsStoredValuesOfEachSchemaInTheHistory() {
+        Serializer<GenericRecord> first = FIRST.withFormatHistory(List.of(FIRST.getFormat()));
+        Serializer<GenericRecord> second = SECOND.withFormatHistory(List.of(FIRST.getFormat(), SECOND.getFormat()));
+        byte[] stored = first.toBytes(FIRST.fromJson("{\"count\":7,\"time\":5,\"tier\":\"GOLD\",\"parent\":null}"));
+
+        assertThat(FormatEvolution.findConflict(FIRST.getFormat(), SECOND.getFormat()))
+                .isNull();
+        GenericRecord converted = second.fromBytes(stored);
+        assertThat(SECOND.toJson(converted)).isEqualTo("{\"age\":3,\"tier\":\"GOLD\",\"count\":7,\"parent\":null}");
+        converted.put("age", 40);
+        assertThat(second.fromBytes(second.toBytes(converted))).isEqualTo(converted);
+        assertThatThrownBy(() -> first.fromBytes(second.toBytes(converted)))
+                .isInstanceOf(MalformedBytesException.class)
+                .hasMessageContaining("index=1");
+    }
+
+    @Test
+    void convertsOldValuesToAGeneratedClassWithLogicalTypes() {
+        AvroFormat<Order> declared = AvroFormat.forClass(Order.class);
+        Schema olderSchema = new Schema.Parser()
+                .parse(Order.getClassSchema()
+                        .toString()
+                        .replaceFirst("\"fields\":\\[", "$0{\"name\":\"removed\",\"type\":\"int\"},"));
+        AvroFormat<GenericRecord> older = AvroFormat.forSchema(olderSchema);
+        Order order = new Order("Zoë", Instant.ofEpochMilli(5), Status.PAID, List.of(new Item(7L)));
+        List<String> formats = List.of(older.getFormat(), declared.getFormat());
+        byte[] stored = older.withFormatHistory(formats.subList(0, 1))
+                .toBytes(older.fromJson(
+                        "{\"removed\":9," + declared.toJson(order).substring(1)));
+
+        assertThat(FormatEvolution.findConflict(formats.get(0), formats.get(1))).isNull();
+        assertThat(declared.withFormatHistory(formats).fromBytes(stored)).isEqualTo(order);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'name': 'count', 'type': 'string'} | field='count' is stored as LONG, but declared as STRING
+            {'name': 'age', 'type': 'int'} | field='age' is absent from stored values
+            {'name': 'parent', 'type': ['null']} | field='parent' is stored as UNION of 2 types
+            {'name': 'time', 'type': {'type': 'long', 'logicalType': 'timestamp-micros'}} | field='time' is stored as
+            {'name': 'tier', 'type': {'type': 'enum', 'name': 'Tier', 'symbols': ['GOLD']}} | field='tier' lacks
+            """)
+    void namesTheFieldOfAnIncompatibleChange(String field, String expectedConflict) {
+        assertThat(FormatEvolution.findConflict(
+                        FIRST.getFormat(), createFormat(field).getFormat()))
+                .startsWith(expectedConflict);
+    }
+
+    private static AvroFormat<GenericRecord> createFormat(String fields) {
+        String schema = "{'type': 'record', 'name': 'User', 'fields': [" + fields + "]}";
+        return AvroFormat.forSchema(new Schema.Parser().parse(schema.replace('\'', '"')));
+    }
+}
