@@ -118,7 +118,11 @@ public final class ClusterMaintenance {
             }
             ClusterManifest manifest = directory.readManifest();
             directory.writeManifest(new ClusterManifest(
-                    manifest.formatVersion(), manifest.basePort(), version.classPath(), manifest.nodes()));
+                    manifest.formatVersion(),
+                    manifest.basePort(),
+                    manifest.workingDirectory(),
+                    version.classPath(),
+                    manifest.nodes()));
             return manifest;
         });
         launchWorkers(jobName);

@@ -5,8 +5,13 @@ import io.keylane.node.StartupException;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The content of {@code cluster.json}. */
-public record ClusterManifest(int formatVersion, int basePort, List<String> jobClassPath, List<LocalNode> nodes) {
+/**
+ * The content of {@code cluster.json}.
+ *
+ * @param workingDirectory that of the last start, against which all workers resolve relative paths in job arguments
+ */
+public record ClusterManifest(
+        int formatVersion, int basePort, String workingDirectory, List<String> jobClassPath, List<LocalNode> nodes) {
     static final int FORMAT_VERSION = 1;
 
     public List<LocalNode> findNodes(Role role) {
@@ -29,6 +34,7 @@ public record ClusterManifest(int formatVersion, int basePort, List<String> jobC
         return new ClusterManifest(
                 formatVersion,
                 basePort,
+                workingDirectory,
                 Stream.concat(jobClassPath.stream(), addedClassPath.stream())
                         .distinct()
                         .toList(),
@@ -39,6 +45,6 @@ public record ClusterManifest(int formatVersion, int basePort, List<String> jobC
         List<LocalNode> newNodes = nodes.stream()
                 .map(node -> node.name().equals(replacement.name()) ? replacement : node)
                 .toList();
-        return new ClusterManifest(formatVersion, basePort, jobClassPath, newNodes);
+        return new ClusterManifest(formatVersion, basePort, workingDirectory, jobClassPath, newNodes);
     }
 }

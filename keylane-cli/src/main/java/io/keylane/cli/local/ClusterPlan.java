@@ -35,7 +35,8 @@ final class ClusterPlan {
                 .forEach(index -> nodes.add(createNode(Role.COORDINATOR, index, basePort)));
         selectStorageIndexes(previous).forEach(index -> nodes.add(createNode(Role.STORAGE, index, basePort)));
         IntStream.range(0, spec.workerCount()).forEach(index -> nodes.add(createNode(Role.WORKER, index, basePort)));
-        manifest = new ClusterManifest(ClusterManifest.FORMAT_VERSION, basePort, spec.jobClassPath(), nodes);
+        manifest = new ClusterManifest(
+                ClusterManifest.FORMAT_VERSION, basePort, System.getProperty("user.dir"), spec.jobClassPath(), nodes);
     }
 
     ClusterManifest getManifest() {

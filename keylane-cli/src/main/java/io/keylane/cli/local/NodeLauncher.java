@@ -10,6 +10,7 @@ import io.keylane.cli.process.ProcessIdentity;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,7 +102,10 @@ final class NodeLauncher {
         ClusterManifest manifest = directory.readManifest();
         List<String> command = installation.createNodeCommand(
                 directory.describeNode(node), manifest.nodes().size(), jvmOptions, manifest.jobClassPath());
-        Process process = DetachedProcess.startProcess(command, logFile);
+        // A deleted working directory holds no file of the job, so it need not prevent the start.
+        Path workingDirectory = Path.of(manifest.workingDirectory());
+        Process process = DetachedProcess.startProcess(
+                command, Files.isDirectory(workingDirectory) ? workingDirectory : directory.getRoot(), logFile);
         LocalNode launchedNode = node.withProcess(ProcessIdentity.identifyProcess(process.pid()));
         try {
             directory.writeManifest(manifest.withNode(launchedNode));

@@ -21,13 +21,19 @@ public final class DetachedProcess {
 
     private DetachedProcess() {}
 
-    /** Appends both output streams to {@code logFile}. */
+    /** Starts {@code command} in the working directory of this process. */
     public static Process startProcess(List<String> command, Path logFile) {
+        return startProcess(command, Path.of("").toAbsolutePath(), logFile);
+    }
+
+    /** Appends both output streams to {@code logFile}. */
+    public static Process startProcess(List<String> command, Path workingDirectory, Path logFile) {
         // A child of the JVM leads no process group, so setsid executes the command under the same pid.
         List<String> sessionCommand =
                 Stream.concat(Stream.of("setsid"), command.stream()).toList();
         try {
             return new ProcessBuilder(sessionCommand)
+                    .directory(workingDirectory.toFile())
                     .redirectInput(new File("/dev/null"))
                     .redirectOutput(Redirect.appendTo(logFile.toFile()))
                     .redirectErrorStream(true)
