@@ -64,3 +64,10 @@ cores that the three replicas shared with other heavy work.
 Parsing alone, on 8 reserved cores, took 2.1, 1.0 and 0.8 s in three passes of one JVM, which is 1.5 us of CPU per line once
 compiled. Nothing was measured beyond 545 MB. One process does all of an import, so 30 TB takes days; importers on
 several machines would need one writer per range of shards.
+
+## Restore with a file sink
+
+Restore was first tested with Kafka only. With a file sink, it retired the original job's streams and then the restored job
+failed, because the sink took the original's files for those of an unrelated run. Giving the restored job the original's
+instance id would have lost the fencing between the two. Instead, the restore announces the new instance to the destination
+once its check for repeated output has passed (`Destination.acceptExistingOutput`).

@@ -16,16 +16,19 @@ import java.util.UUID;
 /** An output directory. Its subdirectory {@code .keylane} holds the progress of each output stream. */
 record FileDestination(Path directory) implements Destination {
     private static final String PART_PREFIX = "part-";
+    private static final String PROGRESS_DIRECTORY = ".keylane";
     private static final int JOB_TAG_LENGTH = 8;
 
     @Override
     public StreamWriter openStream(String jobInstanceId, int streamIndex) {
-        String jobTag =
-                UUID.nameUUIDFromBytes(jobInstanceId.getBytes(UTF_8)).toString().substring(0, JOB_TAG_LENGTH);
+        String jobTag = createJobTag(jobInstanceId);
         String jobPrefix = PART_PREFIX + jobTag + "-";
         try {
-            requireNoOtherOutput(jobPrefix);
-            Path streamDirectory = directory.resolve(".keylane").resolve(jobTag + "-" + streamIndex);
+            if (!Files.isDirectory(getAdmissionMarker(jobTag))) {
+                requireNoOtherOutput(jobPrefix);
+                DurableFiles.createDirectories(getAdmissionMarker(jobTag));
+            }
+            Path streamDirectory = directory.resolve(PROGRESS_DIRECTORY).resolve(jobTag + "-" + streamIndex);
             return new FileStreamWriter(
                     directory,
                     "%s%03d-".formatted(jobPrefix, streamIndex),
@@ -36,8 +39,26 @@ record FileDestination(Path directory) implements Destination {
     }
 
     @Override
+    public void acceptExistingOutput(String jobInstanceId) {
+        try {
+            DurableFiles.createDirectories(getAdmissionMarker(createJobTag(jobInstanceId)));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    @Override
     public String toString() {
         return "the directory " + directory;
+    }
+
+    private static String createJobTag(String jobInstanceId) {
+        return UUID.nameUUIDFromBytes(jobInstanceId.getBytes(UTF_8)).toString().substring(0, JOB_TAG_LENGTH);
+    }
+
+    /** Returns the empty directory that exists once a job may write here, whatever output other jobs have or add. */
+    private Path getAdmissionMarker(String jobTag) {
+        return directory.resolve(PROGRESS_DIRECTORY).resolve(jobTag + "-admitted");
     }
 
     /** A job that starts anew on the output of an earlier run would show each record twice. */

@@ -129,6 +129,21 @@ class JsonLinesSinkTest {
                 .hasMessageContaining("corrupt");
     }
 
+    @Test
+    void letsOnlyAnAcceptedSuccessorAddToTheOutput() throws IOException {
+        FileDestination destination = new FileDestination(directory);
+        publishNumber(openWriter(), 0);
+
+        destination.acceptExistingOutput("successor");
+        StreamWriter successor = destination.openStream("successor", 0);
+        assertThat(successor.readProgress()).isNull();
+        publishNumber(successor, 1);
+
+        assertThat(DurableFiles.listDirectory(directory.resolve("first"))).hasSize(2);
+        assertThat(readNextNumber(openWriter())).isEqualTo(1);
+        assertThatThrownBy(() -> destination.openStream("other", 0)).isInstanceOf(ConnectorException.class);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", "..", "a/b", ".keylane"})
     void refusesASubdirectoryThatIsNoPlainName(String name) {

@@ -12,4 +12,10 @@ public interface Destination {
      * @param jobInstanceId differs between jobs, and between two creations of a job with the same name
      */
     StreamWriter openStream(String jobInstanceId, int streamIndex);
+
+    /**
+     * Declares that a restored or imported job continues the output that is already here. Only a destination that would
+     * refuse such output in {@link #openStream} needs this. It may be called repeatedly before the job starts.
+     */
+    default void acceptExistingOutput(String jobInstanceId) {}
 }

@@ -22,6 +22,10 @@ record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean 
         try (var source = new ExportFiles(paths, graph)) {
             OutputGuard guard =
                     repeatsOutput ? OutputGuard.NONE : OutputGuard.forbidRewind(client, graph, source.getPositions());
+            // Otherwise nothing says that output in the destination ends at the imported offsets.
+            if (replacesJob || repeatsOutput) {
+                guard = guard.withExistingOutput(graph);
+            }
             new StateImporter(client, jobName, graph, source, replacesJob, guard).importState();
             System.out.printf("Imported %s into job %s.%n", source.describeCounts(), jobName);
         }

@@ -17,6 +17,17 @@ public interface OutputGuard {
     /** Is called before the load, and with {@code isFinal} directly before the imported job can start. */
     void checkOutput(String instanceId, boolean isFinal);
 
+    /** Returns a guard that, once this one has finally passed, lets the job add to the output in its destination. */
+    default OutputGuard withExistingOutput(JobGraph graph) {
+        return (instanceId, isFinal) -> {
+            checkOutput(instanceId, isFinal);
+            Destination destination = graph.getDestination();
+            if (isFinal && destination != null) {
+                destination.acceptExistingOutput(instanceId);
+            }
+        };
+    }
+
     /** Refuses to replace a job that has processed input beyond {@code positions}. */
     static OutputGuard forbidRewind(ClusterClient client, JobGraph graph, List<SourcePosition> positions) {
         return (instanceId, isFinal) -> {

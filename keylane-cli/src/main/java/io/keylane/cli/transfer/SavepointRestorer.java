@@ -33,7 +33,8 @@ public final class SavepointRestorer {
                         .formatted(manifest.job(), jobName));
             }
             OutputGuard guard = repeatsOutput ? OutputGuard.NONE : OutputGuard.continueOutput(client, graph, manifest);
-            new StateImporter(client, jobName, graph, source, replacesJob, guard).importState();
+            new StateImporter(client, jobName, graph, source, replacesJob, guard.withExistingOutput(graph))
+                    .importState();
             return manifest;
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
