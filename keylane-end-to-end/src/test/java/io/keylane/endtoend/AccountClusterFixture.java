@@ -2,14 +2,13 @@ package io.keylane.endtoend;
 
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.process.Installation;
-import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A local cluster that runs {@link AccountJob} on one worker. */
+/** A local cluster that runs a job without Kafka, by default {@link AccountJob}, on one worker. */
 abstract class AccountClusterFixture {
     Path directory;
     LocalCluster cluster;
@@ -25,18 +24,17 @@ abstract class AccountClusterFixture {
         cluster.killCluster();
     }
 
-    void startCluster(long recordCount) throws URISyntaxException {
-        Path classes = Path.of(AccountJob.class
-                .getProtectionDomain()
-                .getCodeSource()
-                .getLocation()
-                .toURI());
-        runCommand(
+    void startCluster(long recordCount) {
+        startCluster(AccountJob.NAME, getTestClasses().toString(), "original", recordCount);
+    }
+
+    void startCluster(String jobName, String classPath, Object... jobArguments) {
+        runInStartDirectory(
                         "cluster start",
                         "--job",
-                        AccountJob.NAME,
+                        jobName,
                         "--class-path",
-                        classes,
+                        classPath,
                         "--base-port",
                         Keylane.findFreePorts(),
                         "--workers",
@@ -44,12 +42,25 @@ abstract class AccountClusterFixture {
                         "--set",
                         "job.key-groups=16",
                         "--",
-                        "original",
-                        recordCount)
+                        List.of(jobArguments))
                 .requireSuccess();
     }
 
+    static Path getTestClasses() {
+        return Path.of(System.getProperty("keylane.test-classes"));
+    }
+
     Keylane.Result runCommand(String command, Object... arguments) {
-        return Keylane.runCommand(List.of(command.split(" ", -1)), "--dir", directory, List.of(arguments));
+        return Keylane.runProcess(prepareCommand(command, arguments));
+    }
+
+    /** Runs a command in the working directory of {@code cluster start}, the parent of the cluster's directory. */
+    Keylane.Result runInStartDirectory(String command, Object... arguments) {
+        return Keylane.runProcess(prepareCommand(command, arguments)
+                .directory(directory.getParent().toFile()));
+    }
+
+    private ProcessBuilder prepareCommand(String command, Object... arguments) {
+        return Keylane.prepareCommand(List.of(command.split(" ", -1)), "--dir", directory, List.of(arguments));
     }
 }

@@ -2,10 +2,6 @@ package io.keylane.endtoend;
 
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
-import io.keylane.api.connector.PartitionOffset;
-import io.keylane.api.connector.Source;
-import io.keylane.api.connector.SourceOutput;
-import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
@@ -18,12 +14,7 @@ import io.keylane.api.state.ValueState;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 
 /**
  * A job without Kafka that has each kind of state. Its arguments are the version of its state's record and the number of
@@ -35,8 +26,6 @@ public final class AccountJob implements Job {
     static final String HOT_KEY = "<b>4111111111114242</b>";
 
     private static final int KEY_COUNT = 50;
-    private static final int RECORDS_PER_TICK = 200;
-    private static final long TICK_MILLIS = 10;
     private static final long FAR_FUTURE_MILLIS = 4_000_000_000_000L;
 
     private static final MapState<Long, String> NOTES = MapState.declare("notes", Serializers.LONG, Serializers.STRING);
@@ -99,41 +88,6 @@ public final class AccountJob implements Job {
                     context.append(FIRST_OFFSETS, offset);
                     context.setTimer(FAR_FUTURE_MILLIS, "review");
                     context.setProcessingTimer(FAR_FUTURE_MILLIS, "audit");
-                }
-            };
-        }
-    }
-
-    private record OffsetSource(long endOffset) implements Source<Long> {
-        @Override
-        public List<PartitionOffset> discoverPartitions() {
-            return List.of(new PartitionOffset(0, "offsets", 0));
-        }
-
-        @Override
-        public SourceReader<Long> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
-            ScheduledExecutorService clock = Executors.newSingleThreadScheduledExecutor();
-            AtomicLong availableOffset = new AtomicLong(partitions.get(0).offset());
-            Runnable tick = () -> {
-                availableOffset.updateAndGet(offset -> Math.min(endOffset, offset + RECORDS_PER_TICK));
-                wakeUp.run();
-            };
-            var unused = clock.scheduleAtFixedRate(tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
-            return new SourceReader<>() {
-                private long nextOffset = partitions.get(0).offset();
-
-                @Override
-                public int pollRecords(SourceOutput<Long> output, int maxRecordCount) {
-                    int recordCount = (int) Math.max(0, Math.min(maxRecordCount, availableOffset.get() - nextOffset));
-                    LongStream.range(nextOffset, nextOffset + recordCount)
-                            .forEach(offset -> output.emitRecord(0, offset, offset));
-                    nextOffset += recordCount;
-                    return recordCount;
-                }
-
-                @Override
-                public void close() {
-                    clock.shutdownNow();
                 }
             };
         }

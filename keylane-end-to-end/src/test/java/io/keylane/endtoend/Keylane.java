@@ -64,25 +64,34 @@ final class Keylane {
         List<String> command = new ArrayList<>();
         command.add(
                 Installation.getCurrent().homeDirectory().resolve("bin/keylane").toString());
-        for (Object argument : arguments) {
-            (argument instanceof List<?> list ? list : List.of(argument)).forEach(word -> command.add(word.toString()));
-        }
+        addWords(List.of(arguments), command);
         ProcessBuilder builder = new ProcessBuilder(command);
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         return builder;
     }
 
+    private static void addWords(Object argument, List<String> command) {
+        if (argument instanceof List<?> list) {
+            list.forEach(element -> addWords(element, command));
+        } else {
+            command.add(argument.toString());
+        }
+    }
+
     static Result runCommand(Object... arguments) {
+        return runProcess(prepareCommand(arguments));
+    }
+
+    static Result runProcess(ProcessBuilder command) {
         try {
             Path outputFile = Files.createTempFile("keylane-", ".out");
             Path errorFile = Files.createTempFile("keylane-", ".err");
-            Process process = prepareCommand(arguments)
-                    .redirectOutput(outputFile.toFile())
+            Process process = command.redirectOutput(outputFile.toFile())
                     .redirectError(errorFile.toFile())
                     .start();
             try {
                 assertThat(process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
-                        .as("ends: %s", List.of(arguments))
+                        .as("ends: %s", command.command())
                         .isTrue();
                 return new Result(process.exitValue(), Files.readString(outputFile), Files.readString(errorFile));
             } finally {

@@ -1,0 +1,51 @@
+package io.keylane.endtoend;
+
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceOutput;
+import io.keylane.api.connector.SourceReader;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+
+/** Emits the offsets below {@code endOffset} from one partition that never ends, at 20,000 per second. */
+record OffsetSource(long endOffset) implements Source<Long> {
+    private static final int RECORDS_PER_TICK = 200;
+    private static final long TICK_MILLIS = 10;
+
+    @Override
+    public List<PartitionOffset> discoverPartitions() {
+        return List.of(new PartitionOffset(0, "offsets", 0));
+    }
+
+    @Override
+    public SourceReader<Long> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+        ScheduledExecutorService clock = Executors.newSingleThreadScheduledExecutor();
+        AtomicLong availableOffset = new AtomicLong(partitions.get(0).offset());
+        Runnable tick = () -> {
+            availableOffset.updateAndGet(offset -> Math.min(endOffset, offset + RECORDS_PER_TICK));
+            wakeUp.run();
+        };
+        var unused = clock.scheduleAtFixedRate(tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        return new SourceReader<>() {
+            private long nextOffset = partitions.get(0).offset();
+
+            @Override
+            public int pollRecords(SourceOutput<Long> output, int maxRecordCount) {
+                int recordCount = (int) Math.max(0, Math.min(maxRecordCount, availableOffset.get() - nextOffset));
+                LongStream.range(nextOffset, nextOffset + recordCount)
+                        .forEach(offset -> output.emitRecord(0, offset, offset));
+                nextOffset += recordCount;
+                return recordCount;
+            }
+
+            @Override
+            public void close() {
+                clock.shutdownNow();
+            }
+        };
+    }
+}

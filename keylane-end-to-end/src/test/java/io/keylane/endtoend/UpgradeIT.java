@@ -1,0 +1,141 @@
+package io.keylane.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.cli.local.LocalNode;
+import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.json.JsonFormat;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.spi.ToolProvider;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Upgrades a job under load to other jars, whose classes have the same names but declare other state, and then restores
+ * it. Its output directory must hold each result once.
+ */
+class UpgradeIT extends AccountClusterFixture {
+    static final int KEY_COUNT = 50;
+
+    /** The output for the record at {@code index}, with the two states as that record read them. */
+    record Result(
+            long index,
+            String version,
+            String tally,
+            @Nullable Long lastIndex) {}
+
+    @Test
+    void refusesAnIncompatibleJarAndKeepsFileOutputExactThroughUpgradeAndRestore() throws IOException {
+        String original = buildVersion("original", "long count", "count", "last-index");
+        String retyped = buildVersion("retyped", "String count", "\"\"", "last-index");
+        String extended = buildVersion("extended", "String label, long count", "\"new\", count", "newest-index");
+        // The upgrade runs in another working directory than the start, which the relative path must survive.
+        startCluster("tally", original, "output");
+        waitForEachKey();
+
+        int attempt = getStatus().attempt();
+        List<LocalNode> nodes = cluster.readManifest().nodes();
+        runCommand("cluster upgrade", "--class-path", retyped)
+                .requireFailure("state='tally'", "operator='counter'", "field='count'");
+        waitForEachKey();
+        assertThat(getStatus().attempt()).isEqualTo(attempt);
+        assertThat(cluster.readManifest().findLiveNodes()).isEqualTo(nodes);
+
+        runCommand("cluster upgrade", "--class-path", extended).requireSuccess();
+        waitForEachKey();
+        assertThat(runCommand("state get", "counter", 0).parseJson().path("entries"))
+                .extracting(entry -> entry.path("state").asText() + " is_removed="
+                        + entry.path("is_removed").asBoolean())
+                .containsExactlyInAnyOrder(
+                        "tally is_removed=false", "newest-index is_removed=false", "last-index is_removed=true");
+
+        Path savepoint = directory.resolveSibling("savepoint");
+        runCommand("savepoint create", "--stop", savepoint).requireSuccess();
+        runInStartDirectory("savepoint restore", "--replace", savepoint).requireSuccess();
+        waitForEachKey();
+        runCommand("cluster stop").requireSuccess();
+
+        List<Result> results = readResults(directory.resolveSibling("output"));
+        long upgradeIndex = results.stream()
+                .filter(result -> result.version().equals("original"))
+                .count();
+        assertThat(upgradeIndex).isBetween((long) KEY_COUNT, results.size() - 2L * KEY_COUNT);
+        assertThat(results)
+                .containsExactlyElementsOf(LongStream.range(0, results.size())
+                        .mapToObj(index -> createExpectedResult(index, upgradeIndex))
+                        .toList());
+    }
+
+    /** A key's first record after the upgrade reads the added field as null, and finds the added state empty. */
+    private static Result createExpectedResult(long index, long upgradeIndex) {
+        long count = index / KEY_COUNT;
+        long previousIndex = index - KEY_COUNT;
+        if (previousIndex < 0) {
+            return new Result(index, "original", "null", null);
+        } else if (index < upgradeIndex) {
+            return new Result(index, "original", "Tally[count=%d]".formatted(count), previousIndex);
+        } else if (previousIndex < upgradeIndex) {
+            return new Result(index, "extended", "Tally[label=null, count=%d]".formatted(count), null);
+        }
+        return new Result(index, "extended", "Tally[label=new, count=%d]".formatted(count), previousIndex);
+    }
+
+    /** Compiles the job's template into a jar, and returns the class path that runs it. */
+    private String buildVersion(String version, String fields, String values, String secondState) throws IOException {
+        Path classes = directory.resolveSibling(version);
+        Path services = Files.createDirectories(classes.resolve("META-INF/services"));
+        Files.writeString(services.resolve("io.keylane.api.Job"), "io.keylane.endtoend.TallyJob");
+        Path source = Files.writeString(
+                directory.resolveSibling("TallyJob.java"),
+                Files.readString(getTestClasses().resolve("upgrade/TallyJob.java.template"))
+                        .replace("${VERSION}", version)
+                        .replace("${FIELDS}", fields)
+                        .replace("${VALUES}", values)
+                        .replace("${SECOND_STATE}", secondState));
+        String jar = classes + ".jar";
+        runTool("javac", "-proc:none", "-d", classes.toString(), source.toString());
+        runTool("jar", "--create", "--file", jar, "-C", classes.toString(), ".");
+        return jar + File.pathSeparator + getTestClasses();
+    }
+
+    private static void runTool(String name, String... arguments) {
+        assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+                .as("exit code of %s", name)
+                .isZero();
+    }
+
+    /** Waits until further checkpoints cover at least three more records of each key. */
+    private void waitForEachKey() {
+        long expectedOffset = getCommittedOffset() + 20 * 3 * KEY_COUNT;
+        Keylane.waitUntil("input is committed", () -> getCommittedOffset() >= expectedOffset);
+    }
+
+    private long getCommittedOffset() {
+        var checkpoint = getStatus().lastCheckpoint();
+        return checkpoint == null ? 0 : checkpoint.sourceOffsets().get(0).offset();
+    }
+
+    private StatusResponse getStatus() {
+        return cluster.createClient(null).getStatus();
+    }
+
+    private static List<Result> readResults(Path outputDirectory) throws IOException {
+        JsonFormat<Result> format = JsonFormat.forClass(Result.class);
+        List<Result> results = new ArrayList<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(outputDirectory, "*.jsonl")) {
+            for (Path file : files) {
+                Files.readAllLines(file).forEach(line -> results.add(format.fromJson(line)));
+            }
+        }
+        results.sort(Comparator.comparingLong(Result::index));
+        return results;
+    }
+}
