@@ -78,6 +78,17 @@ class AvroEvolutionTest {
                 .startsWith(expectedConflict);
     }
 
+    @Test
+    void detectsARenamedField() {
+        String renamed =
+                createFormat("{'name': 'total', 'type': 'long', 'default': 0}").getFormat();
+
+        assertThat(FormatEvolution.findRenamedField(FIRST.getFormat(), renamed))
+                .startsWith("field='count' seems to be renamed to 'total'");
+        assertThat(FormatEvolution.findRenamedField(FIRST.getFormat(), SECOND.getFormat()))
+                .isNull();
+    }
+
     private static AvroFormat<GenericRecord> createFormat(String fields) {
         String schema = "{'type': 'record', 'name': 'User', 'fields': [" + fields + "]}";
         return AvroFormat.forSchema(new Schema.Parser().parse(schema.replace('\'', '"')));

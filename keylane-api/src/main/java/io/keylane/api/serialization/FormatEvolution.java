@@ -2,7 +2,10 @@ package io.keylane.api.serialization;
 
 import org.jspecify.annotations.Nullable;
 
-/** Decides from two format names alone whether a job can read stored values. Only the format of a record serializer and a {@link ResolvingFormat} can change. */
+/**
+ * Decides from two format names alone whether a job can read stored values. Only the format of a record serializer and a
+ * {@link ResolvingFormat} can change.
+ */
 public final class FormatEvolution {
     private FormatEvolution() {}
 
@@ -30,16 +33,23 @@ public final class FormatEvolution {
      * the index and type of one that disappears from {@code previousFormat}, whose values would be lost.
      */
     public static @Nullable String findRenamedField(String previousFormat, String declaredFormat) {
-        Layout previous = Layout.parseRecordFormat(previousFormat);
-        Layout declared = Layout.parseRecordFormat(declaredFormat);
+        Layout previous = parseStructure(previousFormat);
+        Layout declared = parseStructure(declaredFormat);
         return previous == null || declared == null ? null : findRenamedField(previous, declared, "");
     }
 
+    private static @Nullable Layout parseStructure(String format) {
+        ResolvingFormat resolving = ResolvingFormat.parseFormat(format);
+        return resolving == null ? Layout.parseRecordFormat(format) : resolving.parseStructure();
+    }
+
     private static @Nullable String findRenamedField(Layout previous, Layout declared, String prefix) {
-        if (!previous.kind().equals(declared.kind())) {
+        boolean isRecord = previous.kind().equals("record");
+        if (!previous.kind().equals(declared.kind())
+                || (!isRecord
+                        && previous.children().size() != declared.children().size())) {
             return null;
         }
-        boolean isRecord = previous.kind().equals("record");
         for (int index = 0; index < previous.children().size(); index++) {
             Layout child = previous.children().get(index);
             String name = isRecord ? previous.names().get(index) : "";

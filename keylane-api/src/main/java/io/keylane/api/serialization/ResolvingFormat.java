@@ -47,7 +47,7 @@ public record ResolvingFormat(String encoding, String structure, String detail) 
         checkType(stored.parseStructure(), parseStructure(), "");
     }
 
-    private Layout parseStructure() {
+    Layout parseStructure() {
         return Objects.requireNonNull(Layout.parseFormat(structure));
     }
 
