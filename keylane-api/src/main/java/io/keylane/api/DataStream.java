@@ -82,7 +82,7 @@ public final class DataStream<T> {
      */
     public <K> KeyedStream<K, T> keyBy(
             Function<? super T, ? extends K> keySelector, Serializer<K> keySerializer, Serializer<T> recordSerializer) {
-
+        keySerializer.checkUsableForKeys();
         return new KeyedStream<>(this, keySelector, keySerializer, recordSerializer, null);
     }
 

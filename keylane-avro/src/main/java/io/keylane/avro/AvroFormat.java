@@ -139,6 +139,16 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
         return new AvroStateSerializer<>(this, formats);
     }
 
+    @Override
+    public void checkUsableForKeys() {
+        // Parsing Canonical Form has no whitespace, and a name cannot contain a quote.
+        if (SchemaNormalization.toParsingForm(schema).contains("{\"type\":\"map\"")) {
+            throw new IllegalArgumentException(
+                    "schema=%s cannot be a key: it contains a map, whose order would change the key's bytes"
+                            .formatted(schema.getFullName()));
+        }
+    }
+
     private MalformedBytesException createReadError(Exception cause) {
         return new MalformedBytesException("not a valid %s record: %s".formatted(schema.getFullName(), cause), cause);
     }

@@ -34,6 +34,21 @@ class AvroFormatTest {
     }
 
     @Test
+    void refusesKeyThatContainsMap() {
+        Schema tagsSchema = SchemaBuilder.array().items().map().values().stringType();
+        Schema keySchema = SchemaBuilder.record("Key")
+                .fields()
+                .name("tags")
+                .type(tagsSchema)
+                .noDefault()
+                .endRecord();
+
+        NAME_FORMAT.checkUsableForKeys();
+        assertThatThrownBy(AvroFormat.forSchema(keySchema)::checkUsableForKeys)
+                .hasMessageContaining("schema=Key cannot be a key");
+    }
+
+    @Test
     void roundTripsGeneratedClassesWithNestedAndLogicalTypes() {
         AvroFormat<Order> format = AvroFormat.forClass(Order.class);
         Order order = new Order("Zoë", Instant.ofEpochMilli(5), Status.PAID, List.of(new Item(7L)));

@@ -111,6 +111,15 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
     }
 
     @Override
+    public void checkUsableForKeys() {
+        if (JsonShape.containsSet(mapper, valueClass)) {
+            throw new IllegalArgumentException(
+                    "valueClass=%s cannot be a key: it contains a Set, whose order would change the key's bytes"
+                            .formatted(valueClass.getName()));
+        }
+    }
+
+    @Override
     public String toJson(T value) {
         return new String(toBytes(value), StandardCharsets.UTF_8);
     }

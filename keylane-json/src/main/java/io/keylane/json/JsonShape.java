@@ -8,12 +8,14 @@ import io.keylane.api.serialization.ResolvingFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Describes a type as the structure of a {@link ResolvingFormat}. It names no application class, so such classes may be renamed or moved. */
 final class JsonShape {
     private final ObjectMapper mapper;
     private final List<JavaType> enclosingTypes = new ArrayList<>();
+    private boolean hasSet;
 
     private JsonShape(ObjectMapper mapper) {
         this.mapper = mapper;
@@ -23,7 +25,14 @@ final class JsonShape {
         return new JsonShape(mapper).describeShape(mapper.constructType(valueClass));
     }
 
+    static boolean containsSet(ObjectMapper mapper, Class<?> valueClass) {
+        JsonShape shape = new JsonShape(mapper);
+        shape.describeShape(mapper.constructType(valueClass));
+        return shape.hasSet;
+    }
+
     private String describeShape(JavaType type) {
+        hasSet |= type.isTypeOrSubTypeOf(Set.class);
         if (type.isMapLikeType()) {
             return "Map<%s,%s>".formatted(describeShape(type.getKeyType()), describeShape(type.getContentType()));
         } else if (type.isContainerType()) {

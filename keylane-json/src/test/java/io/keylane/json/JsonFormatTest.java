@@ -9,10 +9,12 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.keylane.api.serialization.FormatEvolution;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.MapState;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +28,8 @@ class JsonFormatTest {
     record Item(int price) {}
 
     record Order(String customerName, Instant time, Status status, List<Item> items, Map<String, Long> totals) {}
+
+    record Tagged(List<Set<String>> tags) {}
 
     record Tree(String label, List<Tree> children) {}
 
@@ -42,6 +46,13 @@ class JsonFormatTest {
                 .isEqualTo("{\"customerName\":\"Zoë\\n😀\",\"time\":\"1970-01-01T00:00:00Z\",\"status\":\"PAID\","
                         + "\"items\":[{\"price\":3}],\"totals\":{\"a\":1,\"b\":2}}");
         assertThat(FORMAT.fromBytes(FORMAT.toBytes(order))).isEqualTo(order);
+    }
+
+    @Test
+    void refusesKeyThatContainsSet() {
+        FORMAT.checkUsableForKeys();
+        assertThatThrownBy(() -> MapState.declare("counts", JsonFormat.forClass(Tagged.class), Serializers.LONG))
+                .hasMessageContaining("Tagged cannot be a key");
     }
 
     @Test

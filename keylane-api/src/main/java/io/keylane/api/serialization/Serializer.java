@@ -37,6 +37,13 @@ public interface Serializer<T> {
         return false;
     }
 
+    /**
+     * Is called when a job declares this serializer for keys or map keys.
+     *
+     * @throws IllegalArgumentException if equal values may give different bytes, which would split a key's state
+     */
+    default void checkUsableForKeys() {}
+
     default byte[] toBytes(T value) {
         ByteWriter writer = new ByteWriter();
         write(value, writer);

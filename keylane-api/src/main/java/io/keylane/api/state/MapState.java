@@ -21,6 +21,7 @@ public final class MapState<M, V> extends CollectionState<V, Map.Entry<M, V>> {
 
     public static <M, V> MapState<M, V> declare(
             String name, Serializer<M> keySerializer, Serializer<V> valueSerializer) {
+        keySerializer.checkUsableForKeys();
         return new MapState<>(name, keySerializer, valueSerializer, value -> NO_EXPIRY);
     }
 
