@@ -55,3 +55,10 @@ that a quota of 10,000 would use up the headline's margin in p99.
 Two more defects of the CPU estimate. A task that finishes no records accumulated time only, fell to 8 records and throttled
 every sender. And the average decayed with busy time, so a limit that a cold JVM had lowered kept the task too idle to
 forget it; it now decays with elapsed time.
+
+## Queued external calls
+
+The limit first ignored calls that wait for their concurrency limit, since they cost no CPU time and belong to no slow key.
+A job with 16 concurrent calls of 10 ms read 32,000 lines of a file into one checkpoint, which took over 20 s. The limit now
+also falls to the calls that can end within the drain time, but only while more than that wait, so that a job whose records
+rarely call keeps its reads in flight.

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class CallScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(CallScheduler.class);
+    private static final double DURATION_WEIGHT = 0.05;
 
     /** Receives either a response or a failure. */
     public interface ResultListener<R> {
@@ -35,6 +36,14 @@ public final class CallScheduler {
     private static final class CallQueue {
         final Set<Call<?, ?>> runningCalls = new LinkedHashSet<>();
         final ArrayDeque<Call<?, ?>> waitingCalls = new ArrayDeque<>();
+
+        /** An exponential moving average; 0 until the first call has ended. */
+        double meanDurationNanos;
+
+        void recordDuration(long durationNanos) {
+            double weight = meanDurationNanos == 0 ? 1 : DURATION_WEIGHT;
+            meanDurationNanos += weight * (Math.max(1, durationNanos) - meanDurationNanos);
+        }
     }
 
     private final EventLoop loop;
@@ -57,6 +66,24 @@ public final class CallScheduler {
         CallQueue queue = queuesByName.computeIfAbsent(declaration.name(), unused -> new CallQueue());
         queue.waitingCalls.addLast(new Call<>(queue, declaration, request, listener));
         startWaitingCalls(queue);
+    }
+
+    /**
+     * Returns how many records the task should hold if more calls wait than can end within {@code drainTimeNanos}, and
+     * otherwise {@code Long.MAX_VALUE}. The limit always leaves one waiting call per running one.
+     */
+    public long computeRecordLimit(long drainTimeNanos) {
+        long recordLimit = Long.MAX_VALUE;
+        if (runningCount > 0) {
+            for (CallQueue queue : queuesByName.values()) {
+                double callsPerSlot = queue.meanDurationNanos == 0 ? 1 : drainTimeNanos / queue.meanDurationNanos;
+                long maxWaitingCount = (long) (queue.runningCalls.size() * Math.max(1, callsPerSlot));
+                if (queue.waitingCalls.size() > maxWaitingCount) {
+                    recordLimit = Math.min(recordLimit, queue.runningCalls.size() + maxWaitingCount);
+                }
+            }
+        }
+        return recordLimit;
     }
 
     public long getRunningCount() {
@@ -91,6 +118,7 @@ public final class CallScheduler {
         private final ResultListener<R> listener;
         private @Nullable CompletionStage<R> result;
         private EventLoop.@Nullable ScheduledAction timeout;
+        private long startNanos;
 
         Call(CallQueue queue, AsyncCall<Q, R> declaration, Q request, ResultListener<R> listener) {
             this.queue = queue;
@@ -103,6 +131,7 @@ public final class CallScheduler {
         void startCall() {
             queue.runningCalls.add(this);
             runningCount++;
+            startNanos = loop.getNanos();
             timeout = loop.schedule(declaration.timeout().toNanos(), this::handleTimeout);
             try {
                 result = Objects.requireNonNull(
@@ -136,6 +165,7 @@ public final class CallScheduler {
         private void finishCall(@Nullable R response, @Nullable Throwable failure) {
             if (queue.runningCalls.remove(this)) {
                 runningCount--;
+                queue.recordDuration(loop.getNanos() - startNanos);
                 Objects.requireNonNull(timeout).cancel();
                 boolean isWrapped = failure instanceof CompletionException && failure.getCause() != null;
                 listener.handleResult(

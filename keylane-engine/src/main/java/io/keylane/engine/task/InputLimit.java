@@ -4,8 +4,8 @@ import io.keylane.engine.keyed.KeyedExecutor;
 
 /**
  * Limits a task's unfinished records to those that it can finish within {@link TaskLimits#drainTimeNanos}, because a
- * barrier waits for all of them. The limit follows the CPU time per record and the queues of slow keys. It ignores the
- * latency of storage, which more reads in flight overcome.
+ * barrier waits for all of them. The limit follows the CPU time per record and the queues of slow keys and of external
+ * calls. It ignores the latency of storage, which more reads in flight overcome.
  *
  * <p>Thread ownership: the task's loop.
  *
@@ -47,8 +47,8 @@ final class InputLimit {
         finishedCount += count;
     }
 
-    /** {@code slowKeyLimit} is the longest queue that the slowest key can finish in time. */
-    void updateLimit(long slowKeyLimit, long nowNanos) {
+    /** {@code queueLimit} is the longest queue that the slowest key or external call can finish in time. */
+    void updateLimit(long queueLimit, long nowNanos) {
         long limit = recordCount;
         if (nowNanos - nextStepNanos >= 0) {
             nextStepNanos = nowNanos + drainTimeNanos / STEPS_PER_DRAIN_TIME;
@@ -59,6 +59,6 @@ final class InputLimit {
         if (busyNanos > drainTimeNanos) {
             limit = Math.min(limit, (long) (finishedCount * drainTimeNanos / busyNanos));
         }
-        recordCount = Math.min(maxRecordCount, Math.max(MIN_RECORD_COUNT, Math.min(limit, slowKeyLimit)));
+        recordCount = Math.min(maxRecordCount, Math.max(MIN_RECORD_COUNT, Math.min(limit, queueLimit)));
     }
 }

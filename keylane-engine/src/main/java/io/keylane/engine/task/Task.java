@@ -342,7 +342,8 @@ public final class Task implements TaskInput, ExchangeReceiver {
         long nowNanos = loop.getNanos();
         long oldLimit = inputLimit.getRecordCount();
         inputLimit.recordRound(nowNanos - startNanos, finishedCount);
-        inputLimit.updateLimit(keyMonitor.computeRecordLimit(), nowNanos);
+        long callLimit = services.getCalls().computeRecordLimit(limits.drainTimeNanos());
+        inputLimit.updateLimit(Math.min(keyMonitor.computeRecordLimit(), callLimit), nowNanos);
         inputCredits.updateWindow(inputLimit.getRecordCount());
         keyMonitor.updateReports(executor);
         watermarkLatency.recordProgress(timers.getCursor().watermark(), nowNanos);

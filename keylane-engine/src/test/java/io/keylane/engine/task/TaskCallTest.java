@@ -73,6 +73,23 @@ class TaskCallTest {
     }
 
     @Test
+    void keepsCompletingCheckpointsBehindSlowService() {
+        IntStream.range(0, 20_000).forEach(index -> scenario.sendEvent("key " + index, 0, "request " + index));
+
+        // Two calls end every 10 ms, so a checkpoint that covered the whole input would take 100 s.
+        for (int second = 0; second < 10; second++) {
+            int oldOutputCount = scenario.outputs.size();
+            for (int step = 0; step < 100; step++) {
+                List.copyOf(responses.values()).forEach(response -> response.complete("scored"));
+                scenario.cluster.simulation.runFor(Duration.ofMillis(10));
+            }
+            if (second >= 2) {
+                assertThat(scenario.outputs.size() - oldOutputCount).isGreaterThan(100);
+            }
+        }
+    }
+
+    @Test
     void failsTaskAndCancelsOtherCallsIfFailureIsNotCaught() {
         scenario.sendEvent("strict", 0, "failing");
         scenario.sendEvent("other", 0, "pending");
