@@ -10,6 +10,7 @@ import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 
 /**
  * Finds the partitions in which a fenced stream's last transaction is still open. Kafka 4.4.0 ends a transaction without
@@ -17,6 +18,10 @@ import org.apache.kafka.common.TopicPartition;
  * read, and the stream's next transaction would decide the outcome of the old records.
  */
 final class HangingTransactions {
+    private static final long RECHECK_DELAY_MILLIS = 1000;
+    private static final int MAX_FAILED_CHECK_COUNT = 30;
+    private static final int CONFIRMING_CHECK_COUNT = 3;
+
     private HangingTransactions() {}
 
     /**
@@ -26,6 +31,39 @@ final class HangingTransactions {
      * @throws ConnectorException if the stream's last transaction lacks a marker
      */
     static void checkLastTransaction(AdminSession session, String transactionalId, Collection<String> topics) {
+        repeatUntilStable(() -> checkOnce(session, transactionalId, topics), RECHECK_DELAY_MILLIS);
+    }
+
+    /**
+     * After a network partition, a former leader can briefly describe a transaction whose marker it has not yet replicated. So
+     * a failed check is repeated, until it has passed several times in a row or has failed too often.
+     */
+    static void repeatUntilStable(Runnable check, long delayMillis) {
+        int failedCount = 0;
+        for (int requiredCount = 1; ; pauseThread(delayMillis)) {
+            try {
+                check.run();
+                if (--requiredCount == 0) {
+                    return;
+                }
+            } catch (ConnectorException exception) {
+                if (++failedCount == MAX_FAILED_CHECK_COUNT) {
+                    throw exception;
+                }
+                requiredCount = CONFIRMING_CHECK_COUNT;
+            }
+        }
+    }
+
+    private static void pauseThread(long delayMillis) {
+        try {
+            Thread.sleep(delayMillis);
+        } catch (InterruptedException exception) {
+            throw new InterruptException(exception);
+        }
+    }
+
+    private static void checkOnce(AdminSession session, String transactionalId, Collection<String> topics) {
         TransactionDescription owner = session.sendRequest(
                 admin -> admin.describeTransactions(List.of(transactionalId)).description(transactionalId));
         // In any other state, a later producer has fenced the caller, and its open transaction is legitimate.

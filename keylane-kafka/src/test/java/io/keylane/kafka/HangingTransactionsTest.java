@@ -1,14 +1,18 @@
 package io.keylane.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,5 +46,27 @@ class HangingTransactionsTest {
     private static ProducerState createState(int epoch, boolean isOpen) {
         return new ProducerState(
                 PRODUCER_ID, epoch, 0, 0, OptionalInt.of(2), isOpen ? OptionalLong.of(100) : OptionalLong.empty());
+    }
+
+    @Test
+    void acceptsTransientFindingOnlyAfterThreeCleanChecks() {
+        Iterator<Boolean> findings =
+                List.of(true, false, false, true, false, false, false).iterator();
+
+        HangingTransactions.repeatUntilStable(() -> throwIf(findings.next()), 0);
+
+        assertThat(findings).isExhausted();
+    }
+
+    @Test
+    void reportsPersistentFinding() {
+        assertThatThrownBy(() -> HangingTransactions.repeatUntilStable(() -> throwIf(true), 0))
+                .hasMessage("open");
+    }
+
+    private static void throwIf(boolean isOpen) {
+        if (isOpen) {
+            throw new ConnectorException("open");
+        }
     }
 }
