@@ -99,8 +99,9 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     @Override
     public void setProcessingTimer(long timeMillis, String tag) {
-        // Otherwise a periodic timer would keep bounded input from ending.
-        if (!services.isInputEnded() || getWatermark() < FunctionServices.FINAL_WATERMARK) {
+        // Otherwise a periodic timer would keep bounded input from ending. A restored task has this watermark before
+        // its sources report their end again.
+        if (getWatermark() < FunctionServices.FINAL_WATERMARK) {
             writeTimerKey(timeMillis, tag, TimeDomain.PROCESSING_TIME);
             Entries.writeCell(beginEntry(), valueWriter.getArray(), 0, 0, State.NO_EXPIRY);
             services.countOtherTimer();

@@ -8,6 +8,7 @@ import io.keylane.api.function.Timer;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.exchange.Exchange;
+import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.protocol.SourcePosition;
@@ -43,10 +44,10 @@ public final class SourceDriver {
             return activity != null && activity.isIdle() && !isWatermarkHeld && watermark != Timer.END_OF_INPUT_MILLIS;
         }
 
-        /** Only the end of the partition gives it the watermark that stands for that end. */
+        /** Only the end of the partition leads to the final watermark, or to a higher one. */
         void raiseWatermark(long newWatermark) {
             if (!isWatermarkHeld) {
-                watermark = Math.max(watermark, Math.min(newWatermark, Timer.END_OF_INPUT_MILLIS - 1));
+                watermark = Math.max(watermark, Math.min(newWatermark, FunctionServices.FINAL_WATERMARK - 1));
             }
         }
     }

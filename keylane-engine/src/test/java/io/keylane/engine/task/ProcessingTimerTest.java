@@ -3,6 +3,7 @@ package io.keylane.engine.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.function.Timer;
+import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
 import io.keylane.protocol.testing.SimulatedNode;
 import java.time.Duration;
@@ -12,19 +13,18 @@ import org.junit.jupiter.api.Test;
 
 class ProcessingTimerTest {
     /** An event's time is its timer's delay. A timer with the tag "periodic" sets its successor. */
-    private final TaskScenario scenario = new TaskScenario(
-            new LambdaFunction<>(
-                    List.of(),
-                    (event, reader) -> context -> context.setProcessingTimer(
-                            SimulatedNode.START_EPOCH_MILLIS + event.timeMillis(), event.text()),
-                    (timer, reader) -> context -> {
-                        context.emit(timer.tag() + " " + (timer.timeMillis() - SimulatedNode.START_EPOCH_MILLIS));
-                        if (timer.tag().equals("periodic")) {
-                            context.setProcessingTimer(timer.timeMillis() + 10_000, timer.tag());
-                        }
-                    }),
-            TaskLimits.createDefault(20_000),
-            TaskTiming.DEFAULT);
+    private static final LambdaFunction<String> FUNCTION = new LambdaFunction<>(
+            List.of(),
+            (event, reader) -> context ->
+                    context.setProcessingTimer(SimulatedNode.START_EPOCH_MILLIS + event.timeMillis(), event.text()),
+            (timer, reader) -> context -> {
+                context.emit(timer.tag() + " " + (timer.timeMillis() - SimulatedNode.START_EPOCH_MILLIS));
+                if (timer.tag().equals("periodic")) {
+                    context.setProcessingTimer(timer.timeMillis() + 10_000, timer.tag());
+                }
+            });
+
+    private TaskScenario scenario = new TaskScenario(FUNCTION, TaskLimits.createDefault(20_000), TaskTiming.DEFAULT);
 
     @Test
     void firesOnceAtItsTimeAfterRecovery() {
@@ -60,5 +60,27 @@ class ProcessingTimerTest {
                 .allMatch(shard -> scenario.cluster.storage.getWatermark(shard) == Timer.END_OF_INPUT_MILLIS));
 
         assertThat(scenario.outputs).containsExactly("periodic 1000000000");
+    }
+
+    @Test
+    void setsNoTimerAfterRecoveryAtEndOfBoundedInput() {
+        // The slow exchange reports the end of the input only after the restored timers have started to fire.
+        long millisecond = 1_000_000;
+        var timing =
+                new TaskTiming(millisecond, 5 * millisecond, 2000 * millisecond, millisecond, 20 * millisecond, 3, 1);
+        scenario = new TaskScenario(FUNCTION, TaskLimits.createDefault(20_000), timing);
+        List<Integer> delays = IntStream.range(600_000, 603_000).boxed().toList();
+        delays.forEach(delay -> scenario.sendEvent("key", delay, "periodic"));
+        scenario.input.endPartition(0);
+        scenario.runUntil(() -> scenario.cluster.storage.getWatermark(0) == FunctionServices.FINAL_WATERMARK);
+        assertThat(scenario.outputs).hasSizeLessThan(delays.size());
+
+        scenario.cluster.simulation.findRunningNode("worker").setPaused(true);
+        scenario.cluster.simulation.runFor(Duration.ofMinutes(20));
+        scenario.cluster.startAttempt(1);
+        scenario.runUntil(() -> scenario.cluster.storage.getWatermark(0) == Timer.END_OF_INPUT_MILLIS);
+
+        assertThat(scenario.outputs)
+                .isEqualTo(delays.stream().map(delay -> "periodic " + delay).toList());
     }
 }
