@@ -2,6 +2,7 @@ package io.keylane.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.keylane.cli.demo.Checker;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.local.LocalNode;
@@ -9,6 +10,7 @@ import io.keylane.cli.process.Installation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Operates the fraud job on real processes under load. The checker then verifies that each result appeared once. */
@@ -48,6 +50,32 @@ class OperationsIT extends FraudClusterFixture {
         startCluster(workload, "--restore", stopped.toString()).requireSuccess();
         producer.waitForReport();
         verifyOutput(workload);
+        stopCluster();
+    }
+
+    @Test
+    void replacesWorkerThatIsStartedDuringUpgrade() throws Exception {
+        startCluster(createTopics("smoke"), SMALL_CLUSTER).requireSuccess();
+        LocalNode first = cluster.readManifest().findNode("worker-0");
+        long pausedPid = cluster.readManifest().findNode("worker-1").pid();
+        // The upgrade waits for the exit of a paused worker.
+        assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + pausedPid)
+                        .start()
+                        .waitFor())
+                .isZero();
+        Keylane.waitUntil("the job runs without the paused worker", () -> {
+            JsonNode status = getStatus();
+            return status.path("attempt").asInt() > 1
+                    && status.path("job_state").asText().equals("RUNNING");
+        });
+        var upgrade = CompletableFuture.supplyAsync(() -> Keylane.runCommand("cluster", "upgrade", getTarget()));
+        Keylane.waitUntil("worker-0 has exited", () -> !first.toProcess().isAlive());
+
+        LocalNode restarted = cluster.startNode("worker-0");
+        cluster.killNode("worker-1");
+
+        upgrade.get().requireSuccess();
+        assertThat(restarted.toProcess().isAlive()).isFalse();
         stopCluster();
     }
 

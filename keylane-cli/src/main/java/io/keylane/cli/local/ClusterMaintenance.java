@@ -128,9 +128,10 @@ public final class ClusterMaintenance {
         launchWorkers(jobName);
     }
 
+    /** A worker that {@code cluster start-node} has started meanwhile is killed, or its pid would be overwritten. */
     private List<LocalNode> launchWorkers(String jobName) {
         return launcher.launchNodes(
-                () -> listWorkers(jobName),
+                () -> NodeLauncher.killNodes(listWorkers(jobName)),
                 workers -> new StartupMonitor(cluster.createClient(jobName), workers).waitForJob());
     }
 
