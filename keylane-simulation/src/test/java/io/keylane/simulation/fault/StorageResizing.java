@@ -17,6 +17,7 @@ final class StorageResizing {
     StorageResizing(TestCluster cluster) {
         this.cluster = cluster;
         cluster.getLog().addCommitObserver(command -> retireIfEmpty());
+        cluster.getLog().addCommitObserver(command -> addNodeForNewJob());
     }
 
     void addNode() {
@@ -50,6 +51,16 @@ final class StorageResizing {
             if (cluster.getStorageNodes().size() < Placement.REPLICA_COUNT) {
                 addNode();
             }
+        }
+    }
+
+    /** A new job needs three nodes that accept shards. A node loss during a decommissioning can leave only two. */
+    private void addNodeForNewJob() {
+        var membership = cluster.getLog().getCommittedState().getStorageMembership();
+        if (cluster.getJobs().stream().anyMatch(job -> job.getChecker().findJob() == null)
+                && cluster.getStorageNodes().size() == Placement.REPLICA_COUNT
+                && cluster.getStorageNodes().stream().anyMatch(host -> membership.isDecommissioned(host.getName()))) {
+            addNode();
         }
     }
 
