@@ -60,5 +60,6 @@ forget it; it now decays with elapsed time.
 
 The limit first ignored calls that wait for their concurrency limit, since they cost no CPU time and belong to no slow key.
 A job with 16 concurrent calls of 10 ms read 32,000 lines of a file into one checkpoint, which took over 20 s. The limit now
-also falls to the calls that can end within the drain time, but only while more than that wait, so that a job whose records
-rarely call keeps its reads in flight.
+also falls, while any call waits, to the calls that can end within the drain time, times the recent records per call.
+Comparing only the number of waiting calls still admitted 13,000 lines: a record that is blocked behind its key has made no
+call yet.

@@ -40,9 +40,23 @@ public final class CallScheduler {
         /** An exponential moving average; 0 until the first call has ended. */
         double meanDurationNanos;
 
+        /** The finished records and ended calls, which both decay with each call. */
+        double recentRecordCount;
+
+        double recentCallCount;
+
         void recordDuration(long durationNanos) {
             double weight = meanDurationNanos == 0 ? 1 : DURATION_WEIGHT;
             meanDurationNanos += weight * (Math.max(1, durationNanos) - meanDurationNanos);
+            recentRecordCount *= 1 - DURATION_WEIGHT;
+            recentCallCount = recentCallCount * (1 - DURATION_WEIGHT) + 1;
+        }
+
+        /** The limit leaves at least one waiting call per running one, so that it does not lower the throughput. */
+        long computeRecordLimit(long drainTimeNanos) {
+            double callsPerSlot = meanDurationNanos == 0 ? 2 : Math.max(2, drainTimeNanos / meanDurationNanos);
+            double recordsPerCall = Math.max(1, recentRecordCount / Math.max(1, recentCallCount));
+            return (long) (runningCalls.size() * callsPerSlot * recordsPerCall);
         }
     }
 
@@ -69,17 +83,16 @@ public final class CallScheduler {
     }
 
     /**
-     * Returns how many records the task should hold if more calls wait than can end within {@code drainTimeNanos}, and
-     * otherwise {@code Long.MAX_VALUE}. The limit always leaves one waiting call per running one.
+     * Counts {@code finishedCount} more finished records. While calls wait for their concurrency limit, returns how many
+     * records can finish within {@code drainTimeNanos}, and otherwise {@code Long.MAX_VALUE}.
      */
-    public long computeRecordLimit(long drainTimeNanos) {
+    public long updateRecordLimit(long finishedCount, long drainTimeNanos) {
         long recordLimit = Long.MAX_VALUE;
-        if (runningCount > 0) {
+        if (!queuesByName.isEmpty()) {
             for (CallQueue queue : queuesByName.values()) {
-                double callsPerSlot = queue.meanDurationNanos == 0 ? 1 : drainTimeNanos / queue.meanDurationNanos;
-                long maxWaitingCount = (long) (queue.runningCalls.size() * Math.max(1, callsPerSlot));
-                if (queue.waitingCalls.size() > maxWaitingCount) {
-                    recordLimit = Math.min(recordLimit, queue.runningCalls.size() + maxWaitingCount);
+                queue.recentRecordCount += finishedCount;
+                if (!queue.waitingCalls.isEmpty()) {
+                    recordLimit = Math.min(recordLimit, queue.computeRecordLimit(drainTimeNanos));
                 }
             }
         }

@@ -342,7 +342,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
         long nowNanos = loop.getNanos();
         long oldLimit = inputLimit.getRecordCount();
         inputLimit.recordRound(nowNanos - startNanos, finishedCount);
-        long callLimit = services.getCalls().computeRecordLimit(limits.drainTimeNanos());
+        long callLimit = services.getCalls().updateRecordLimit(finishedCount, limits.drainTimeNanos());
         inputLimit.updateLimit(Math.min(keyMonitor.computeRecordLimit(), callLimit), nowNanos);
         inputCredits.updateWindow(inputLimit.getRecordCount());
         keyMonitor.updateReports(executor);
