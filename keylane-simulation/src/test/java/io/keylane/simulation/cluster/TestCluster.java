@@ -178,6 +178,7 @@ public final class TestCluster {
     /** Ends all partitions, and runs until the leader reports that the job has finished. */
     public void finishInput() {
         IntStream.range(0, getInput().getPartitionCount()).forEach(getInput()::endPartition);
+        waitUntil(() -> getChecker().findJob() != null, "the job exists");
         waitUntil(
                 () -> findLeader()
                         .filter(leader -> leader.getStatus().jobState() == JobState.FINISHED)
