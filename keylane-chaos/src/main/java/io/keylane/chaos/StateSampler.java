@@ -31,8 +31,9 @@ final class StateSampler {
                 installation.homeDirectory().resolve("bin/keylane").toString(),
                 "state",
                 "export",
-                "--dir",
-                directory.getCluster().toString());
+                // With --dir, an export during a crash of all nodes would start them, as for a stopped cluster.
+                "--config",
+                directory.getCluster().resolve("config/worker-0.properties").toString());
         this.exportFile = directory.root().resolve("export.jsonl");
         this.errorFile = directory.root().resolve("export.log");
         this.check = check;
