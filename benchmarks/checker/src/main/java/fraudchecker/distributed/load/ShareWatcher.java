@@ -21,6 +21,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 
@@ -58,17 +59,27 @@ public record ShareWatcher(Topics topics, Workload workload, Share share, double
         try (var consumer = Clients.createConsumer(topics, Clients.FAST_FAILOVER)) {
             consumer.assign(partitions);
             partitions.forEach(partition -> consumer.seek(partition, 0));
+            // A score that is read before its stage has no scheduled time, and would be missing from the latencies.
+            consumer.pause(partitions.subList(1, partitions.size()));
+            pollToEnd(consumer, partitions.subList(0, 1), polls);
+            consumer.resume(partitions);
             while (!isFinished.getAsBoolean()) {
                 polls.put(Optional.of(new Poll(consumer.poll(POLL_TIMEOUT), Clocks.getEpochMicros())));
             }
-            for (var end : consumer.endOffsets(partitions).entrySet()) {
-                while (consumer.position(end.getKey()) < end.getValue()) {
-                    polls.put(Optional.of(new Poll(consumer.poll(POLL_TIMEOUT), Clocks.getEpochMicros())));
-                }
-            }
+            pollToEnd(consumer, partitions, polls);
         }
         polls.put(Optional.empty());
         return null;
+    }
+
+    private static void pollToEnd(
+            Consumer<byte[], byte[]> consumer, List<TopicPartition> partitions, BlockingQueue<Optional<Poll>> polls)
+            throws InterruptedException {
+        for (var end : consumer.endOffsets(partitions).entrySet()) {
+            while (consumer.position(end.getKey()) < end.getValue()) {
+                polls.put(Optional.of(new Poll(consumer.poll(POLL_TIMEOUT), Clocks.getEpochMicros())));
+            }
+        }
     }
 
     private static Void recordPolls(BlockingQueue<Optional<Poll>> polls, WatchRecorder recorder)
