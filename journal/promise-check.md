@@ -61,6 +61,7 @@ ran the commands. Each pause or downtime lasted 1 to 4 s.
 | `cluster start-node` during `cluster upgrade` left an unrecorded worker. Neither version could start, and the job stayed down. | Operations run | `3abefaa` |
 | `cluster add-node storage` returned 0 with 32 of 768 shards moved, because no move is planned while a replica is down. | Resizing run | `14a6151` |
 | With `client.rack`, the source stayed on a follower that had stopped replicating. `KafkaConsumer` leaves it after `metadata.max.age.ms`. | Reading | `10ea9cf` |
+| A restarted worker's warm-up took a scan page that was meant for its earlier process, which had the same client id, and the worker failed. No real attempt shares an id with another process. | Simulation seed 308182, the only failure of 300,000 to 309,999 | A warm-up accepts only read responses from the network |
 | Seed 201303 destroyed two replicas of a shard, of a job that had started on an already lost node. The guarantees exclude that, so the fault injector was wrong. | Simulation | `0cff035` |
 | In seed 226688 a new job waited, as it should, for a third node that accepts shards. The simulated operator now adds one. | Simulation | `d9b69a8` |
 | In seed 227372 the test asked for the status of a job that did not exist yet. | Simulation | `f7d1976` |

@@ -133,7 +133,8 @@ public final class Worker implements MessageHandler {
         }
         if (message instanceof StorageMessage response && attempt != null) {
             attempt.handleStorageResponse(senderName, response);
-        } else if (message instanceof StorageMessage response && warmUp != null) {
+        } else if (message instanceof StorageMessage.ReadResponse response && warmUp != null) {
+            // A warm-up sends only reads. Other responses are for an earlier process that had the same client id.
             warmUp.handleStorageResponse(senderName, response);
         } else if (message instanceof ExchangeMessage exchangeMessage) {
             handleExchangeMessage(exchangeMessage);
