@@ -9,31 +9,31 @@
   <description>A stream processor with asynchronous access to remote, replicated per-key state.</description>
 
   <modules>
-    <module>keylane-api</module>
-    <module>keylane-protocol</module>
-    <module>keylane-engine</module>
-    <module>keylane-node</module>
-    <module>keylane-store</module>
-    <module>keylane-storage</module>
-    <module>keylane-coordinator</module>
-    <module>keylane-worker</module>
-    <module>keylane-kafka</module>
-    <module>keylane-json</module>
-    <module>keylane-avro</module>
-    <module>keylane-protobuf</module>
-    <module>keylane-files</module>
-    <module>keylane-testing</module>
-    <module>keylane-cli</module>
-    <module>keylane-simulation</module>
+    <module>libraries/keylane-api</module>
+    <module>runtime/keylane-protocol</module>
+    <module>runtime/keylane-engine</module>
+    <module>runtime/keylane-node</module>
+    <module>runtime/keylane-store</module>
+    <module>runtime/keylane-storage</module>
+    <module>runtime/keylane-coordinator</module>
+    <module>runtime/keylane-worker</module>
+    <module>libraries/keylane-kafka</module>
+    <module>libraries/keylane-json</module>
+    <module>libraries/keylane-avro</module>
+    <module>libraries/keylane-protobuf</module>
+    <module>libraries/keylane-files</module>
+    <module>libraries/keylane-testing</module>
+    <module>tools/keylane-cli</module>
+    <module>tests/keylane-simulation</module>
     <module>examples/fraud</module>
     <module>examples/merchants</module>
     <module>examples/tutorial</module>
     <module>examples/nexmark</module>
     <module>benchmarks/checker</module>
-    <module>keylane-chaos</module>
+    <module>tools/keylane-chaos</module>
     <module>benchmarks/runner</module>
-    <module>keylane-distribution</module>
-    <module>keylane-end-to-end</module>
+    <module>tools/keylane-distribution</module>
+    <module>tests/keylane-end-to-end</module>
     <module>benchmarks/micro</module>
   </modules>
 

@@ -91,7 +91,7 @@ bound, the trigger time of the last completed checkpoint. The check is unchanged
 
 ## Gaps on dedicated machines
 
-Three runs on 8-core virtual machines of their own met every target in 98 of 99 faults; `docs/guarantees.md` has the table.
+Three runs on 8-core virtual machines of their own met every target in 98 of 99 faults; `docs/reference/guarantees.md` has the table.
 So the misses above came from the saturated cores. The exception was a rewind with 723 ms, of which only 160 ms fell in the
 5 s before the old directory was restored. Contention for the shared disk is the likely cause; it was not confirmed.
 

@@ -1,6 +1,6 @@
 # File connectors
 
-None of these choices was decided by a measurement. The figures of the result are in docs/connectors.md.
+None of these choices was decided by a measurement. The figures of the result are in docs/guide/connectors.md.
 
 ## Source
 

@@ -8,7 +8,7 @@ store, Ratis and the file system. Nothing had run on separate machines with mutu
 ## Method
 
 Three separate virtual machines with 4 cores each ran one coordinator, one storage node and one worker, each machine in its
-own zone, set up as `docs/deployment.md` says. A fourth ran Kafka and the checker, and never lost power. The load was
+own zone, set up as `docs/operations/deployment.md` says. A fourth ran Kafka and the checker, and never lost power. The load was
 `faults.properties` at 20,000 events/s. A power loss kills a machine's processes without closing their connections, and
 drops their unsynced writes. The nodes were started again within about 2 s, except once after 10 s.
 

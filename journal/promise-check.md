@@ -10,12 +10,12 @@ nor the on-disk store. This check was made separately from the work on that code
 
 | Promise | Source | Evidence |
 |---|---|---|
-| P1 to P5 | [Guarantees](../docs/guarantees.md) | `keylane chaos`, the reference checker, the simulation |
+| P1 to P5 | [Guarantees](../docs/reference/guarantees.md) | `keylane chaos`, the reference checker, the simulation |
 | A wiped, old or corrupt replica catches up, and the shards of a dead node move | Guarantees | `keylane chaos` |
-| A change of workers or storage nodes loses and repeats nothing, and its command returns when it is done | [Scaling](../docs/scaling.md) | The reference checker with faults during each command |
-| A savepoint does not pause the job, and a restore after `--stop` continues the output exactly once | [Backup](../docs/backup.md) | The same |
-| Upgrades and rolling restarts keep the output exactly once, and a failed upgrade resumes the previous version | [Upgrades](../docs/upgrades.md) | The same |
-| The source returns what a `read_committed` consumer does, and the sink publishes once | [Kafka](../docs/kafka.md) | Comparison with Kafka 4.4.0's source, and tests against a broker |
+| A change of workers or storage nodes loses and repeats nothing, and its command returns when it is done | [Scaling](../docs/operations/adding-nodes.md) | The reference checker with faults during each command |
+| A savepoint does not pause the job, and a restore after `--stop` continues the output exactly once | [Backup](../docs/operations/backup.md) | The same |
+| Upgrades and rolling restarts keep the output exactly once, and a failed upgrade resumes the previous version | [Upgrades](../docs/operations/upgrades.md) | The same |
+| The source returns what a `read_committed` consumer does, and the sink publishes once | [Kafka](../docs/guide/kafka.md) | Comparison with Kafka 4.4.0's source, and tests against a broker |
 
 Imports from files and erasure were not run under faults on real processes. The simulation covers erasure and restores.
 
@@ -82,7 +82,7 @@ found it; it needs large shards. The small store tests frequency, not size.
 | Compression, legacy formats | Already compared with the standard clients. |
 | Sequence numbers and retries | One unchanged batch is in flight per partition. A batch that is split after an unanswered attempt gets `OUT_OF_ORDER_SEQUENCE_NUMBER`, which ends the writer and repeats nothing. |
 | Epoch overflow | The producer id changes after 32,766 commits, or 55 minutes at 100 ms, which no soak had reached. Three streams committed 32,790 transactions each, two with a takeover before every commit near the limit. All 98,370 values arrived once and in order. The test takes minutes, so it was not kept. |
-| Leader changes, truncation | Fetches carry the leader epoch and the last fetched epoch. The latter is not in checkpoints, as [Kafka](../docs/kafka.md) says. |
+| Leader changes, truncation | Fetches carry the leader epoch and the last fetched epoch. The latter is not in checkpoints, as [Kafka](../docs/guide/kafka.md) says. |
 
 ## Changed tests
 

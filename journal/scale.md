@@ -2,7 +2,7 @@
 
 ## Problem
 
-Nothing had run with more than three machines or a replicated Kafka cluster under load. [Scale](../docs/scale.md) describes the virtual
+Nothing had run with more than three machines or a replicated Kafka cluster under load. [Scale](../docs/reference/scale.md) describes the virtual
 machines and has the final figures. Their network decided most of what follows: a round trip takes 1.1 to 2.4 ms, a lone small
 message costs each side 100 to 400 us of CPU time, and a kilobyte about 10 us over both sides. Unless stated, each figure
 here is from one run.

@@ -9,7 +9,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          runbook: docs/runbook.md#a-node-is-down
+          runbook: docs/operations/runbook.md#a-node-is-down
       - alert: KeylaneNoLeader
         expr: (max(keylane_coordinator_leader) or vector(0)) == 0
         for: 1m
@@ -17,7 +17,7 @@ groups:
           severity: critical
         annotations:
           summary: "No coordinator leads, so no checkpoint completes"
-          runbook: docs/runbook.md#no-coordinator-leads
+          runbook: docs/operations/runbook.md#no-coordinator-leads
       - alert: KeylaneCoordinatorUnverified
         expr: keylane_coordinator_verified == 0
         for: 5m
@@ -25,7 +25,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} cannot vote"
-          runbook: docs/runbook.md#no-coordinator-leads
+          runbook: docs/operations/runbook.md#no-coordinator-leads
       - alert: KeylaneJobNotRunning
         expr: max by (job_name) (keylane_job_state{state=~"RUNNING|FINISHED|STOPPED"}) == 0
         for: 1m
@@ -33,14 +33,14 @@ groups:
           severity: critical
         annotations:
           summary: "{{ $labels.job_name }} produces no output"
-          runbook: docs/runbook.md#the-job-is-not-running
+          runbook: docs/operations/runbook.md#the-job-is-not-running
       - alert: KeylaneJobRestarting
         expr: max by (job_name) (delta(keylane_job_attempt[15m])) > 20
         labels:
           severity: warning
         annotations:
           summary: "{{ $labels.job_name }} restarts repeatedly"
-          runbook: docs/runbook.md#the-job-is-not-running
+          runbook: docs/operations/runbook.md#the-job-is-not-running
       - alert: KeylaneOutputDelayed
         expr: keylane_job_unpublished_epochs > 100
         for: 1m
@@ -48,7 +48,7 @@ groups:
           severity: critical
         annotations:
           summary: "The output of {{ $labels.job_name }} is not being published"
-          runbook: docs/runbook.md#output-is-delayed
+          runbook: docs/operations/runbook.md#output-is-delayed
       - alert: KeylaneCheckpointsSlow
         expr: keylane_job_checkpoint_duration_seconds > 1
         for: 5m
@@ -56,7 +56,7 @@ groups:
           severity: warning
         annotations:
           summary: "Checkpoints of {{ $labels.job_name }} take over 1 s"
-          runbook: docs/runbook.md#the-job-is-slow
+          runbook: docs/operations/runbook.md#the-job-is-slow
       - alert: KeylaneSourceLag
         expr: keylane_task_source_lag > 100000
         for: 5m
@@ -64,7 +64,7 @@ groups:
           severity: warning
         annotations:
           summary: "Task {{ $labels.task }} on {{ $labels.instance }} is far behind its input"
-          runbook: docs/runbook.md#the-job-is-slow
+          runbook: docs/operations/runbook.md#the-job-is-slow
       - alert: KeylaneSlowKey
         expr: keylane_job_slow_keys > 0
         for: 5m
@@ -72,7 +72,7 @@ groups:
           severity: warning
         annotations:
           summary: "A key throttles {{ $labels.job_name }}"
-          runbook: docs/runbook.md#the-job-is-slow
+          runbook: docs/operations/runbook.md#the-job-is-slow
       - alert: KeylaneWatermarkStuck
         expr: delta(keylane_job_watermark_seconds[10m]) == 0
         for: 10m
@@ -80,7 +80,7 @@ groups:
           severity: warning
         annotations:
           summary: "Timers of {{ $labels.job_name }} do not fire"
-          runbook: docs/runbook.md#the-watermark-is-stuck
+          runbook: docs/operations/runbook.md#the-watermark-is-stuck
       - alert: KeylaneUnderReplicated
         expr: keylane_job_under_replicated_shards > 0
         for: 10m
@@ -88,11 +88,11 @@ groups:
           severity: warning
         annotations:
           summary: "Shards of {{ $labels.job_name }} lack a replica"
-          runbook: docs/runbook.md#shards-are-under-replicated
+          runbook: docs/operations/runbook.md#shards-are-under-replicated
       - alert: KeylaneCorruption
         expr: increase(keylane_storage_corruptions_total[1h]) > 0
         labels:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} has found damaged data"
-          runbook: docs/runbook.md#shards-are-under-replicated
+          runbook: docs/operations/runbook.md#shards-are-under-replicated

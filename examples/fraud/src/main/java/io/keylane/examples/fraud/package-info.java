@@ -1,4 +1,4 @@
-/** The fraud scoring job of docs/FRAUD_JOB.md: its graph, options and output formats. */
+/** The fraud scoring job of docs/reference/fraud-job.md: its graph, options and output formats. */
 @NullMarked
 package io.keylane.examples.fraud;
 

@@ -1,0 +1,89 @@
+package io.keylane.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/operations/deployment.md on one machine, with TLS and a job from outside the distribution. */
+class DeploymentIT {
+    private final List<Process> nodes = new ArrayList<>();
+    private final int basePort = Keylane.findFreePorts();
+    private final List<String> classPath = List.of("--class-path", System.getProperty("keylane.test-classes"));
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void killNodes() throws InterruptedException {
+        for (Process node : nodes) {
+            node.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void runsOwnJobOnNodesStartedFromOneConfigurationFile() throws IOException {
+        Keylane.runCommand("init", "--dir", directory.resolve("authority")).requireSuccess();
+        Keylane.runCommand("init", "--dir", directory.resolve("authority")).requireFailure("already exists");
+        Keylane.runCommand("init", "--dir", directory, "--from", directory.resolve("authority"), "--host", "localhost")
+                .requireSuccess();
+        Path file = directory.resolve("keylane.properties");
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replace(":7000", ":" + basePort)
+                        .replace(":7002", ":" + (basePort + 2))
+                        .replace(":7004", ":" + (basePort + 4))
+                        .replace("#cluster.tls=auto", "cluster.tls=true")
+                        .replace("worker.job=fraud", "worker.job=counting"));
+        List<?> target = List.of("--config", file);
+        Keylane.runCommand("storage", target, "--set", "node.prot=1").requireFailure("node.prot", "node.port");
+        for (String role : List.of("coordinator", "storage")) {
+            for (int index = 0; index < 3; index++) {
+                startNode(role, index, target);
+            }
+        }
+        startNode("worker", 0, List.of("--config", file, classPath.get(0), classPath.get(1)));
+        Keylane.waitUntil("the job runs", () -> {
+            assertThat(nodes).allMatch(Process::isAlive);
+            return Keylane.runCommand("status", target).output().contains("RUNNING");
+        });
+        Keylane.waitUntil("input is committed", () -> Keylane.getCommittedCount(target) == CountingJob.RECORD_COUNT);
+
+        assertThat(Keylane.runCommand("state", "export", target, classPath).parseJsonLines())
+                .hasSize((int) (1 + 2 * CountingJob.KEY_COUNT));
+        JsonNode state = Keylane.runCommand("state", "get", target, classPath, "counter", "42")
+                .parseJson();
+        assertThat(state.path("entries"))
+                .map(JsonNode::toString)
+                .containsExactlyInAnyOrder(
+                        "{\"operator\":\"counter\",\"key\":42,\"timer\":1000000,\"tag\":\"pending\"}",
+                        "{\"operator\":\"counter\",\"key\":42,\"state\":\"count\",\"value\":100}");
+        Keylane.runCommand("state", "get", target, classPath, "counter", "text").requireFailure("format='long'");
+        Keylane.runCommand("cluster", "stop", target).requireSuccess();
+        assertThat(Keylane.runCommand("status", target).output()).contains("STOPPED");
+    }
+
+    private void startNode(String role, int index, List<?> options) throws IOException {
+        String name = role + "-" + index;
+        int port = basePort + 2 * nodes.size();
+        nodes.add(Keylane.prepareCommand(
+                        role,
+                        options,
+                        "--set=node.name=" + name,
+                        "--set=node.data-directory=" + directory.resolve(name),
+                        "--set=node.port=" + port,
+                        "--set=node.admin-port=" + (port + 1),
+                        "--jvm-option=-Djava.io.tmpdir=" + directory)
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve(name + ".log").toFile())
+                .start());
+    }
+}

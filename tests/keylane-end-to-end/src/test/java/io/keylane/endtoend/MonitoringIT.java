@@ -1,0 +1,174 @@
+package io.keylane.endtoend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.keylane.cli.local.LocalNode;
+import io.keylane.cli.process.Polling;
+import io.keylane.coordinator.monitoring.DashboardAssets;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogType;
+
+/** Watches a running cluster as an operator does: in Chromium, and through its metrics and probes. */
+class MonitoringIT extends AccountClusterFixture {
+    private static final File BROWSER = new File("/usr/bin/chromium");
+    private static final File DRIVER = new File("/usr/bin/chromedriver");
+    private static final Pattern METRIC_NAME = Pattern.compile("keylane_[a-z_]+");
+
+    private final HttpClient httpClient = HttpClient.newHttpClient();
+
+    @Test
+    void showsJobInBrowserAndInDocumentedMetrics() throws Exception {
+        startCluster(Long.MAX_VALUE);
+        String token =
+                Files.readString(directory.resolve("security/monitor.token")).strip();
+        checkEndpoints(token);
+
+        assumeTrue(
+                System.getenv("KEYLANE_REQUIRE_TOOLS") != null || DRIVER.exists(), "chromium-driver is not installed");
+        ChromeDriver browser = new ChromeDriver(
+                new ChromeDriverService.Builder().usingDriverExecutable(DRIVER).build(),
+                new ChromeOptions()
+                        .setBinary(BROWSER)
+                        .addArguments(
+                                "--headless",
+                                "--no-sandbox",
+                                "--disable-dev-shm-usage",
+                                "--disable-background-networking"));
+        try {
+            checkCoordinatorPage(browser, token);
+            checkCommandPage(browser);
+        } finally {
+            browser.quit();
+        }
+    }
+
+    private void checkEndpoints(String token) throws IOException {
+        Set<String> exposedNames = new TreeSet<>();
+        Keylane.waitUntil(
+                "the leader has job metrics",
+                () -> sendRequest(findLeader(), "/metrics", token).body().contains("keylane_job_state{"));
+        for (LocalNode node : cluster.readManifest().nodes()) {
+            Keylane.waitUntil(
+                    node.name() + " is ready",
+                    () -> sendRequest(node, "/ready", token).statusCode() == 200);
+            assertThat(sendRequest(node, "/health", token).statusCode()).isEqualTo(200);
+            assertThat(sendRequest(node, "/ready", "wrong").statusCode()).isEqualTo(401);
+            sendRequest(node, "/metrics", token)
+                    .body()
+                    .lines()
+                    .filter(line -> line.startsWith("keylane_"))
+                    .forEach(line -> exposedNames.add(removeSummarySuffix(line.split("[{ ]", 2)[0])));
+        }
+        assertThat(sendRequest(findLeader(), DashboardAssets.UNMASKED_DATA_PATH, token)
+                        .statusCode())
+                .isEqualTo(401);
+
+        Set<String> documentedNames = findMetricNames(Files.readString(Path.of("../../docs/reference/metrics.md"))
+                .lines()
+                .filter(line -> line.startsWith("| `"))
+                .map(line -> line.split("\\|", 3)[1])
+                .collect(Collectors.joining()));
+        assertThat(documentedNames).as("docs/reference/metrics.md").containsExactlyInAnyOrderElementsOf(exposedNames);
+        assertThat(findMetricNames(Files.readString(Path.of("../../monitoring/alerts.yml"))))
+                .as("metrics of alerts")
+                .isSubsetOf(exposedNames);
+    }
+
+    private void checkCoordinatorPage(ChromeDriver browser, String token) {
+        browser.get(createUri(findLeader(), DashboardAssets.PAGE_PATH).toString());
+        waitForText(browser, "diagnosis", "token is missing or wrong");
+        assertThat(browser.getPageSource()).doesNotContain("accounts");
+        browser.findElement(By.id("token")).sendKeys(token + "\n");
+
+        waitForText(browser, "keys", "****</b>");
+        waitForText(browser, "graph", "keyed " + AccountJob.OPERATOR);
+        waitForText(browser, "replicas", "storage-2");
+        waitForText(browser, "checkpoints", "completed");
+        waitForText(browser, "jobs", AccountJob.NAME);
+        Keylane.waitUntil("throughput is plotted", () -> browser.executeScript(
+                        "return document.querySelector('.chart path').getBBox().width > 0")
+                .equals(true));
+        assertThat(browser.getPageSource()).doesNotContain("4242");
+        assertThat(browser.findElements(By.cssSelector("img, b"))).isEmpty();
+        assertThat(browser.manage().logs().get(LogType.BROWSER))
+                .allMatch(entry -> entry.getMessage().contains("401"));
+
+        cluster.killNode("storage-2");
+        waitForText(browser, "replicas", "unreachable");
+        cluster.killNode("storage-1");
+        waitForText(
+                browser, "diagnosis", "Stuck: No checkpoint completes: 16 shards have fewer than 2 available replicas");
+        assertThat(runCommand("status").output()).contains(readText(browser, "diagnosis"));
+    }
+
+    private void checkCommandPage(ChromeDriver browser) throws IOException {
+        cluster.startNode("storage-1");
+        Process command = Keylane.prepareCommand("dashboard", "--dir", directory, "--show-keys")
+                .start();
+        try {
+            browser.get(command.inputReader(UTF_8).readLine());
+            waitForText(browser, "keys", AccountJob.HOT_KEY);
+            assertThat(browser.getCurrentUrl()).doesNotContain("token");
+            assertThat(browser.findElements(By.cssSelector("img, b"))).isEmpty();
+        } finally {
+            command.destroy();
+        }
+    }
+
+    private static void waitForText(ChromeDriver browser, String id, String expectedText) {
+        Polling.waitUntil(Duration.ofMinutes(1), () -> readText(browser, id).contains(expectedText));
+        assertThat(readText(browser, id)).contains(expectedText);
+    }
+
+    private static String readText(ChromeDriver browser, String id) {
+        return browser.findElement(By.id(id)).getDomProperty("textContent");
+    }
+
+    private static Set<String> findMetricNames(String text) {
+        return METRIC_NAME.matcher(text).results().map(MatchResult::group).collect(Collectors.toSet());
+    }
+
+    /** A timer appears as several series. */
+    private static String removeSummarySuffix(String name) {
+        return name.replaceFirst("_seconds_(count|sum|max|bucket)$", "_seconds");
+    }
+
+    private LocalNode findLeader() {
+        return cluster.readManifest()
+                .findNode(cluster.createClient(null).getStatus().leader());
+    }
+
+    private static URI createUri(LocalNode node, String path) {
+        return URI.create("http://127.0.0.1:" + node.toAdminAddress().getPort() + path);
+    }
+
+    private HttpResponse<String> sendRequest(LocalNode node, String path, String token) {
+        HttpRequest request = HttpRequest.newBuilder(createUri(node, path))
+                .version(HttpClient.Version.HTTP_1_1)
+                .header("Authorization", "Bearer " + token)
+                .build();
+        return httpClient
+                .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .join();
+    }
+}
