@@ -14,6 +14,7 @@ tests:
       - {series: 'keylane_job_slow_keys{job_name="fraud"}', values: 0x30 1x30}
       - {series: 'keylane_job_watermark_seconds{job_name="fraud"}', values: 0+60x30 1800x30}
       - {series: 'keylane_job_under_replicated_shards{job_name="fraud"}', values: 0x30 7x30}
+      - {series: 'keylane_storage_scrub_divergences_total{instance="a"}', values: 0x30 1x30}
       - {series: 'keylane_storage_corruptions_total{instance="a"}', values: 0x30 1x30}
       - {series: 'keylane_task_source_lag{instance="a",task="0"}', values: 500x30 200000x30}
     promql_expr_test:
@@ -34,4 +35,5 @@ tests:
           - {labels: '{alertname="KeylaneWatermarkStuck"}', value: 1}
           - {labels: '{alertname="KeylaneUnderReplicated"}', value: 1}
           - {labels: '{alertname="KeylaneCorruption"}', value: 1}
+          - {labels: '{alertname="KeylaneReplicasDiffer"}', value: 1}
           - {labels: '{alertname="KeylaneSourceLag"}', value: 1}

@@ -96,3 +96,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found damaged data"
           runbook: docs/operations/runbook.md#shards-are-under-replicated
+      - alert: KeylaneReplicasDiffer
+        expr: increase(keylane_storage_scrub_divergences_total[1h]) > 0 or keylane_storage_scrub_unresolved_shards > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} has found replicas with different entries"
+          runbook: docs/operations/runbook.md#replicas-differ

@@ -14,6 +14,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.ControlMessage.Assignment;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
@@ -112,7 +113,8 @@ final class LeaderFaultTest {
         StorageJobReport ahead = new StorageJobReport(1, 1, 1, cluster.getJob().getCompleted(), new int[0]);
         staleLeader.handleMessage(
                 "storage-0",
-                new StorageReport(SimulatedNode.createEndpoint("storage-0"), "", 1, List.of(ahead), 0, ""));
+                new StorageReport(
+                        SimulatedNode.createEndpoint("storage-0"), "", 1, List.of(ahead), 0, "", ScrubReport.EMPTY));
         cluster.runUntil(() -> !proposals.isEmpty(), 1000);
 
         assertThat(proposals.get(0).change()).isInstanceOf(HaltJob.class);

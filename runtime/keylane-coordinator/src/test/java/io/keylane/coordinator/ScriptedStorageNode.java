@@ -2,6 +2,7 @@ package io.keylane.coordinator;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
@@ -67,7 +68,8 @@ final class ScriptedStorageNode implements MessageHandler {
                     job == null ? CheckpointId.INITIAL : job.completed(),
                     laggingShards));
         });
-        StorageReport report = new StorageReport(environment.getEndpoint(), "", 1, jobs, 0, diskFailure);
+        StorageReport report =
+                new StorageReport(environment.getEndpoint(), "", 1, jobs, 0, diskFailure, ScrubReport.EMPTY);
         coordinatorNames.forEach(name -> environment.getTransport().sendMessage(name, report));
         environment.getMainLoop().schedule(REPORT_INTERVAL_NANOS, this::sendReports);
     }

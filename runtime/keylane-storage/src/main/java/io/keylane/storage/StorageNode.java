@@ -2,6 +2,7 @@ package io.keylane.storage;
 
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
+import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
@@ -9,6 +10,7 @@ import io.keylane.protocol.message.EditMessage;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RepairMessage;
 import io.keylane.protocol.message.RunMessage;
+import io.keylane.protocol.message.ScrubMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.protocol.runtime.Environment;
@@ -124,6 +126,8 @@ public final class StorageNode implements MessageHandler {
             service.handleRepairMessage(senderName, repair);
         } else if (service != null && message instanceof EditMessage edit) {
             service.handleEditMessage(senderName, edit);
+        } else if (service != null && message instanceof ScrubMessage scrub) {
+            service.getScrubber().handleMessage(senderName, scrub);
         } else if (service != null && message instanceof RunMessage runMessage) {
             service.handleRunMessage(senderName, runMessage);
         } else if (service != null
@@ -219,7 +223,8 @@ public final class StorageNode implements MessageHandler {
                 incarnation,
                 jobs,
                 (long) metrics.repairedBytes.count(),
-                service == null ? storeFailure : service.getLogFailure());
+                service == null ? storeFailure : service.getLogFailure(),
+                service == null ? ScrubReport.EMPTY : service.getScrubber().createReport());
         coordinators.forEach(coordinator -> environment.getTransport().sendMessage(coordinator.name(), report));
     }
 }

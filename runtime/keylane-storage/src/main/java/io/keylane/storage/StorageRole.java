@@ -57,6 +57,16 @@ public final class StorageRole implements NodeRole {
             "Snapshot bytes per second that this node copies while checkpoints complete, and that moves take from one peer.",
             SettingParsers.createByteSizeParser("1MiB", "64GiB"));
 
+    public static final Setting<Long> SCRUB_RATE = new Setting<>(
+            "storage.scrub-rate",
+            "8MiB",
+            "Bytes per second that this node reads to verify checksums and compare replicas.",
+            SettingParsers.createByteSizeParser("64KiB", "64GiB"));
+    public static final Setting<Duration> SCRUB_INTERVAL = new Setting<>(
+            "storage.scrub-interval",
+            "10min",
+            "The shortest time between the starts of two scrub passes.",
+            SettingParsers.createDurationParser("1s", "30d"));
     public static final Setting<Boolean> COPY_RUNS = new Setting<>(
             "storage.copy-runs",
             "true",
@@ -80,6 +90,8 @@ public final class StorageRole implements NodeRole {
                 LOG_FLUSH_SIZE,
                 LOG_RETENTION_SIZE,
                 REPAIR_RATE,
+                SCRUB_RATE,
+                SCRUB_INTERVAL,
                 COPY_RUNS);
     }
 
@@ -133,6 +145,8 @@ public final class StorageRole implements NodeRole {
                         Math.min(defaults.log().fileBytes(), flushBytes / 4),
                         flushBytes,
                         configuration.get(LOG_RETENTION_SIZE)))
+                .withScrub(new StorageSettings.Scrub(
+                        configuration.get(SCRUB_INTERVAL).toNanos(), configuration.get(SCRUB_RATE)))
                 .withRunCopies(configuration.get(COPY_RUNS))
                 .withReads(new StorageSettings.Reads(
                         configuration.get(LATENCY_TICK).toNanos(),

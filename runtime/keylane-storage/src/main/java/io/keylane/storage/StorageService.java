@@ -19,6 +19,7 @@ import io.keylane.storage.latency.ResponseScheduler;
 import io.keylane.storage.repair.RepairThrottle;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.storage.scrub.Scrubber;
 import io.keylane.storage.sharing.RunSharing;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class StorageService {
     private final ResponseScheduler scheduler;
 
     private final RepairThrottle throttle;
+    private final Scrubber scrubber;
     private final Optional<RunSharing> sharing;
     private final Map<Integer, HostedJob> jobs = new TreeMap<>();
 
@@ -46,8 +48,15 @@ final class StorageService {
 
         this.throttle = new RepairThrottle(context.getSettings().repair().bytesPerSecond(), context.getNanos());
         this.sharing = context.getStore().getRunExchange().map(exchange -> new RunSharing(context, exchange));
+        this.scrubber = new Scrubber(context, () -> jobs.values().stream()
+                .map(job -> new Scrubber.Job(job.replica, job.control))
+                .toList());
         recoveredJobs.forEach(job -> jobs.put(job.getJobId(), new HostedJob(context, job, scheduler, throttle)));
         runMaintenance();
+    }
+
+    Scrubber getScrubber() {
+        return scrubber;
     }
 
     /** Returns false if the job is unknown. */
@@ -82,6 +91,7 @@ final class StorageService {
             job.control.deleteJob();
             sharing.ifPresent(runs -> runs.deleteJob(deletion.jobId()));
         } else if (message instanceof PurgeRequest request && jobs.containsKey(request.jobId())) {
+            scrubber.closeSnapshots();
             context.sendMessage(
                     senderName,
                     new PurgeResponse(

@@ -2,6 +2,7 @@ package io.keylane.coordinator.admin;
 
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.Measurements;
+import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -85,5 +86,6 @@ public record StatusResponse(
             int shardCount,
             int laggingShardCount,
             long repairedBytes,
-            String diskFailure) {}
+            String diskFailure,
+            ScrubReport scrub) {}
 }

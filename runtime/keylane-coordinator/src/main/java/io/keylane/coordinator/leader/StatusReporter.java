@@ -10,6 +10,7 @@ import io.keylane.protocol.Failure;
 import io.keylane.protocol.Measurements;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
+import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -224,7 +225,8 @@ final class StatusReporter {
                     shardCounts[index],
                     node.laggingShards().size(),
                     report == null ? 0 : report.repairedBytes(),
-                    report == null ? "" : report.diskFailure()));
+                    report == null ? "" : report.diskFailure(),
+                    report == null ? ScrubReport.EMPTY : report.scrub()));
         }
         return statuses;
     }

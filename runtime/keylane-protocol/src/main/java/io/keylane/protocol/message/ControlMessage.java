@@ -201,8 +201,26 @@ public sealed interface ControlMessage extends Message {
             long incarnation,
             List<StorageJobReport> jobs,
             long repairedBytes,
-            String diskFailure)
+            String diskFailure,
+            ScrubReport scrub)
             implements ControlMessage {}
+
+    /**
+     * The scrub of one storage node, since its process started.
+     *
+     * @param lastPassEndMillis the wall-clock time at which it had last compared all its shards, or 0
+     * @param remainingShardCount the shards that the current pass has yet to compare
+     * @param repairedShardCount the node's own replicas that were damaged or divergent
+     * @param divergentShards the shards of which no two replicas agree
+     */
+    record ScrubReport(
+            long lastPassEndMillis,
+            int remainingShardCount,
+            long comparedShardCount,
+            long repairedShardCount,
+            List<String> divergentShards) {
+        public static final ScrubReport EMPTY = new ScrubReport(0, 0, 0, 0, List.of());
+    }
 
     /**
      * The committed state of one job.

@@ -44,6 +44,7 @@ public final class SegmentApplier {
     private final StorageContext context;
     private final SegmentLog log;
     private final PinnedSnapshots pins;
+    private final EpochSnapshots epochSnapshots;
     private final Consumer<ShardReplica> damageHandler;
     private final AtomicLong nodeMemoryBytes;
     private final PriorityQueue<QueuedSegment> queue = new PriorityQueue<>();
@@ -57,8 +58,13 @@ public final class SegmentApplier {
         this.context = context;
         this.log = log;
         this.pins = pins;
+        this.epochSnapshots = new EpochSnapshots(context);
         this.damageHandler = damageHandler;
         this.nodeMemoryBytes = context.getMetrics().stagedMemoryBytes;
+    }
+
+    public EpochSnapshots getEpochSnapshots() {
+        return epochSnapshots;
     }
 
     public void start() {
@@ -176,6 +182,7 @@ public final class SegmentApplier {
         }
         try {
             context.getStore().applySegment(segment.shard().getStoreShard(), segment.position(), entries);
+            epochSnapshots.openDueSnapshots(segment.shard().getStoreShard());
             return true;
         } catch (StoreException exception) {
             context.recordCorruption(exception);

@@ -15,7 +15,12 @@ public final class StorageMetrics {
     public final Counter repairedBytes;
     public final Counter importedShards;
     public final Counter corruptions;
+    public final Counter scrubbedBytes;
+    public final Counter scrubbedShards;
+    public final Counter scrubRepairs;
+    public final Counter scrubDivergences;
     public final Timer logSyncs;
+    public final AtomicLong divergentShards = new AtomicLong();
     public final AtomicLong logBytes = new AtomicLong();
     public final AtomicLong laggingShards = new AtomicLong();
     public final AtomicLong stagedMemoryBytes = new AtomicLong();
@@ -29,6 +34,11 @@ public final class StorageMetrics {
         repairedBytes = registry.counter("keylane.storage.repaired.bytes");
         importedShards = registry.counter("keylane.storage.imported.shards");
         corruptions = registry.counter("keylane.storage.corruptions");
+        scrubbedBytes = registry.counter("keylane.storage.scrub.bytes");
+        scrubbedShards = registry.counter("keylane.storage.scrub.shards");
+        scrubRepairs = registry.counter("keylane.storage.scrub.repairs");
+        scrubDivergences = registry.counter("keylane.storage.scrub.divergences");
+        registry.gauge("keylane.storage.scrub.unresolved.shards", divergentShards);
         logSyncs = registry.timer("keylane.storage.log.fsync");
         registry.gauge("keylane.storage.log.bytes", logBytes);
         registry.gauge("keylane.storage.lagging.shards", laggingShards);

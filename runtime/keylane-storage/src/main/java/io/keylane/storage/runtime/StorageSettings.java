@@ -16,6 +16,7 @@ public record StorageSettings(
         Staging staging,
         Reads reads,
         Repair repair,
+        Scrub scrub,
         boolean copiesRuns) {
     public static final StorageSettings DEFAULT = new StorageSettings(
             MILLISECONDS.toNanos(100),
@@ -24,6 +25,7 @@ public record StorageSettings(
             new Staging(128L << 20, 64L << 20, 256L << 20, SECONDS.toNanos(1)),
             new Reads(MILLISECONDS.toNanos(2), MILLISECONDS.toNanos(50), 16, 64L << 20, 1 << 20),
             new Repair(MILLISECONDS.toNanos(100), MILLISECONDS.toNanos(500), SECONDS.toNanos(1), 4 << 20, 128L << 20),
+            new Scrub(SECONDS.toNanos(600), 8L << 20),
             true);
 
     /**
@@ -60,23 +62,38 @@ public record StorageSettings(
      */
     public record Repair(long delayNanos, long lagNanos, long timeoutNanos, int pageBytes, long bytesPerSecond) {}
 
+    /**
+     * @param intervalNanos the shortest time between the starts of two passes
+     * @param bytesPerSecond the rate at which this node reads for the scrub
+     */
+    public record Scrub(long intervalNanos, long bytesPerSecond) {}
+
+    public StorageSettings withScrub(Scrub newScrub) {
+        return new StorageSettings(
+                reportIntervalNanos, diskRetryNanos, log, staging, reads, repair, newScrub, copiesRuns);
+    }
+
     public StorageSettings withLog(Log newLog) {
-        return new StorageSettings(reportIntervalNanos, diskRetryNanos, newLog, staging, reads, repair, copiesRuns);
+        return new StorageSettings(
+                reportIntervalNanos, diskRetryNanos, newLog, staging, reads, repair, scrub, copiesRuns);
     }
 
     public StorageSettings withStaging(Staging newStaging) {
-        return new StorageSettings(reportIntervalNanos, diskRetryNanos, log, newStaging, reads, repair, copiesRuns);
+        return new StorageSettings(
+                reportIntervalNanos, diskRetryNanos, log, newStaging, reads, repair, scrub, copiesRuns);
     }
 
     public StorageSettings withReads(Reads newReads) {
-        return new StorageSettings(reportIntervalNanos, diskRetryNanos, log, staging, newReads, repair, copiesRuns);
+        return new StorageSettings(
+                reportIntervalNanos, diskRetryNanos, log, staging, newReads, repair, scrub, copiesRuns);
     }
 
     public StorageSettings withRepair(Repair newRepair) {
-        return new StorageSettings(reportIntervalNanos, diskRetryNanos, log, staging, reads, newRepair, copiesRuns);
+        return new StorageSettings(
+                reportIntervalNanos, diskRetryNanos, log, staging, reads, newRepair, scrub, copiesRuns);
     }
 
     public StorageSettings withRunCopies(boolean isEnabled) {
-        return new StorageSettings(reportIntervalNanos, diskRetryNanos, log, staging, reads, repair, isEnabled);
+        return new StorageSettings(reportIntervalNanos, diskRetryNanos, log, staging, reads, repair, scrub, isEnabled);
     }
 }

@@ -150,6 +150,7 @@ public record ClusterConfiguration(
                         chooseOne(random, 50, 300) * MILLISECOND,
                         pageBytes,
                         chooseOne(random, 100_000, LARGE_BYTES)),
+                new StorageSettings.Scrub(500 * MILLISECOND, 1 << 20),
                 true);
     }
 

@@ -12,7 +12,9 @@ import io.keylane.storage.testing.SimulatedDisk;
 import io.keylane.store.ScanRange;
 import io.keylane.store.StateStore;
 import io.keylane.store.StoreException;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -42,6 +44,7 @@ public final class StorageHost extends Host {
     private SimulatedDisk disk = new SimulatedDisk();
     private LatencyProfile latency;
     private int writesUntilCrash;
+    private @Nullable Counter divergences;
     private @Nullable StorageNode storageNode;
 
     StorageHost(TestCluster cluster, String name, String zone) {
@@ -76,6 +79,8 @@ public final class StorageHost extends Host {
 
     @Override
     void startProcess(SimulatedNode node) {
+        MeterRegistry meters = new SimpleMeterRegistry();
+        divergences = meters.counter("keylane.storage.scrub.divergences");
         storageNode = new StorageNode(
                 node,
                 TestCluster.COORDINATOR_ENDPOINTS,
@@ -83,7 +88,7 @@ public final class StorageHost extends Host {
                 cluster.getConfiguration().storage(),
                 observeCalls(Disk.class, disk, (methodName, arguments) -> handleDiskCall(methodName)),
                 new ObservedStoreProvider(),
-                new CompositeMeterRegistry());
+                meters);
         storageNode.setLatencyProfile(latency);
         node.getMainLoop().execute(storageNode::start);
     }
@@ -98,6 +103,9 @@ public final class StorageHost extends Host {
     }
 
     private void handleDiskCall(String methodName) {
+        if (divergences != null && divergences.count() > 0) {
+            throw new AssertionError("The scrub of " + getName() + " found replicas that differ");
+        }
         if (methodName.equals("syncFile") || methodName.equals("finishImport")) {
             cluster.getJobs().forEach(job -> job.getChecker().getStaging().recordSync(getName()));
         }

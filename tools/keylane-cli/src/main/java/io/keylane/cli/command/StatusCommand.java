@@ -4,8 +4,12 @@ import io.keylane.cli.admin.ClusterClient;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.KeyStatus;
 import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.coordinator.admin.StatusResponse.StorageNodeStatus;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,6 +46,12 @@ public final class StatusCommand implements Callable<Integer> {
                 "%d, %d under-replicated, %d moving"
                         .formatted(
                                 status.keyGroupCount(), status.underReplicatedShardCount(), status.movingShardCount()));
+        printField(
+                "Scrub",
+                formatScrub(status.storageNodes().stream()
+                        .filter(node -> node.shardCount() > 0)
+                        .map(StorageNodeStatus::scrub)
+                        .toList()));
         Failure failure = status.failure();
         if (failure != null) {
             printField("Failure", failure.message());
@@ -77,6 +87,28 @@ public final class StatusCommand implements Callable<Integer> {
                                     node.laggingShardCount(),
                                     node.diskFailure()));
         }
+    }
+
+    private static String formatScrub(List<ScrubReport> reports) {
+        long passEndMillis =
+                reports.stream().mapToLong(ScrubReport::lastPassEndMillis).min().orElse(0);
+        List<String> divergentShards = reports.stream()
+                .flatMap(report -> report.divergentShards().stream())
+                .toList();
+        return "%s, %d shards compared, %d replicas repaired%s"
+                .formatted(
+                        passEndMillis == 0
+                                ? "no complete pass yet"
+                                : "last complete pass " + Instant.ofEpochSecond(passEndMillis / 1000),
+                        reports.stream()
+                                .mapToLong(ScrubReport::comparedShardCount)
+                                .sum(),
+                        reports.stream()
+                                .mapToLong(ScrubReport::repairedShardCount)
+                                .sum(),
+                        divergentShards.isEmpty()
+                                ? ""
+                                : "; NO TWO REPLICAS AGREE on " + String.join(", ", divergentShards));
     }
 
     private static String formatLiveness(boolean isAlive) {

@@ -1,0 +1,25 @@
+# Scrub
+
+**Problem.** Two of three replicas rarely read their blocks, so damage would first show during a rebuild. Nothing compared
+replicas: the run copy bug that `a6d14a4` fixed was found only by reading the code.
+
+**Options** (reasoned; only the last was built)
+
+| Option | Verdict |
+|---|---|
+| A running hash per shard, updated with each segment | It hashes what was written, not what the store returns, so it misses exactly the bugs of merges and copies. |
+| The coordinator pins a checkpoint for a pass | A pin holds the runs of all shards. A pass over 2 TB takes days, so the disk would double. |
+| Compare run checksums | Replicas that merged on their own have different runs with equal entries. |
+| One replica per shard names an epoch, and each opens a snapshot of that shard only | Chosen. No Raft entry, and at most six snapshots per node. |
+
+The digest is a CRC32C with the entry count and size. It guards against accidents, and SHA-256 would cost more than the scan
+on processors without its instructions.
+
+A divergent replica is replaced only if two others agree. With two replicas there is no way to tell which is right, so the
+scrub waits for the third.
+
+The simulation runs the scrub every 500 ms and fails if it ever reports a difference. That checks the scrub for false alarms,
+and the store for real ones.
+
+**Open risks.** Progress is not stored: a node that restarts more often than a pass takes covers its shards only by chance, from a
+random start. With run copies, a wrong merge can reach two or three replicas, and then wins or goes unnoticed.

@@ -1,0 +1,16 @@
+package io.keylane.protocol.message;
+
+/** Messages with which one replica of a shard, the initiator, compares the contents of all three. */
+public sealed interface ScrubMessage extends Message {
+    /**
+     * Asks for the digest of {@code shard} at the committed checkpoint with {@code epoch}. The initiator repeats it
+     * until the comparison ends; a replica abandons a {@code comparisonId} that is no longer requested.
+     */
+    record DigestRequest(long comparisonId, int jobId, int shard, long epoch) implements ScrubMessage {}
+
+    /** {@code digest} is empty while it is being computed, and if the request {@code isRefused}. */
+    record DigestResponse(long comparisonId, boolean isRefused, String digest) implements ScrubMessage {}
+
+    /** The other two replicas agree on a digest that differs from the receiver's, so it replaces its replica. */
+    record DivergenceNotice(long comparisonId) implements ScrubMessage {}
+}

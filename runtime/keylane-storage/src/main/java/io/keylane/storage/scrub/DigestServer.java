@@ -1,0 +1,195 @@
+package io.keylane.storage.scrub;
+
+import io.keylane.protocol.message.ScrubMessage.DigestRequest;
+import io.keylane.protocol.message.ScrubMessage.DigestResponse;
+import io.keylane.storage.replica.EpochSnapshots;
+import io.keylane.storage.replica.JobReplica;
+import io.keylane.storage.replica.ShardReplica;
+import io.keylane.storage.runtime.StorageContext;
+import io.keylane.store.ShardSnapshot;
+import io.keylane.store.StoreException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Computes the digests of this node's replicas, at the scrub rate in total, and hands a damaged or divergent replica to
+ * repair.
+ *
+ * <p>Thread ownership: the main loop. Steps run on the copy loop, one at a time.
+ */
+final class DigestServer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DigestServer.class);
+
+    /** Bounds the disk space of the obsolete runs that the sessions' snapshots hold. */
+    private static final int MAX_SESSION_COUNT = 6;
+
+    private static final int STEP_BYTES = 256 << 10;
+
+    private final class Session {
+        final long comparisonId;
+        final JobReplica job;
+        final ShardReplica shard;
+        final long generation;
+        final EpochSnapshots.Request snapshotRequest;
+
+        @Nullable
+        ShardSnapshot snapshot;
+
+        @Nullable
+        SnapshotDigest computation;
+
+        String digest = "";
+        long lastRequestNanos;
+        boolean isClosed;
+
+        Session(DigestRequest request, JobReplica job, ShardReplica shard) {
+            this.comparisonId = request.comparisonId();
+            this.job = job;
+            this.shard = shard;
+            this.generation = shard.getGeneration();
+            this.snapshotRequest =
+                    new EpochSnapshots.Request(shard.getStoreShard(), request.epoch(), this::setSnapshot);
+        }
+
+        /** Returns whether the snapshot describes the replica that the node serves now. */
+        boolean isValid() {
+            return !isClosed && shard.getGeneration() == generation && shard.isOwned() && job.isServing(shard);
+        }
+
+        void setSnapshot(Optional<ShardSnapshot> result) {
+            snapshot = result.orElse(null);
+            if (snapshot == null || isClosed) {
+                close();
+            } else {
+                computation = new SnapshotDigest(snapshot);
+                startStep();
+            }
+        }
+
+        void replaceReplica() {
+            if (isValid()) {
+                context.getMetrics().scrubRepairs.increment();
+                job.markDamaged(shard);
+            }
+            close();
+        }
+
+        void closeSnapshot() {
+            if (snapshot != null) {
+                context.closeSnapshot(snapshot);
+            }
+            snapshot = null;
+            computation = null;
+        }
+
+        void close() {
+            isClosed = true;
+            job.getApplier().getEpochSnapshots().cancelRequest(snapshotRequest);
+            closeSnapshot();
+        }
+    }
+
+    private final StorageContext context;
+    private final Map<String, Session> sessionsByInitiator = new LinkedHashMap<>();
+    private boolean isStepPending;
+
+    DigestServer(StorageContext context) {
+        this.context = context;
+    }
+
+    /** A request for a new comparison ends the earlier one of {@code initiator}. */
+    DigestResponse answerRequest(String initiator, DigestRequest request, @Nullable JobReplica job) {
+        Session session = sessionsByInitiator.get(initiator);
+        if (session == null || session.comparisonId != request.comparisonId()) {
+            if (session != null) {
+                closeSessions(session::equals);
+            }
+            ShardReplica shard = job == null ? null : job.findShard(request.shard());
+            if (job == null || shard == null || !job.isServing(shard) || countActiveSessions() >= MAX_SESSION_COUNT) {
+                return new DigestResponse(request.comparisonId(), true, "");
+            }
+            session = new Session(request, job, shard);
+            sessionsByInitiator.put(initiator, session);
+            job.getApplier().getEpochSnapshots().addRequest(session.snapshotRequest);
+        }
+        session.lastRequestNanos = context.getNanos();
+        return new DigestResponse(request.comparisonId(), !session.isValid(), session.isValid() ? session.digest : "");
+    }
+
+    void handleDivergence(String initiator, long comparisonId) {
+        Session session = sessionsByInitiator.get(initiator);
+        if (session != null && session.comparisonId == comparisonId && session.isValid()) {
+            LOGGER.error(
+                    "Shard {} of job {} differs from its other two replicas, and will be copied from them",
+                    session.shard.getIndex(),
+                    session.job.getJobId());
+            context.getMetrics().scrubDivergences.increment();
+            session.replaceReplica();
+        }
+    }
+
+    /** Closes the sessions that have had no request for {@code timeoutNanos}. */
+    void closeIdleSessions(long timeoutNanos) {
+        closeSessions(session -> context.getNanos() - session.lastRequestNanos >= timeoutNanos);
+    }
+
+    private long countActiveSessions() {
+        return sessionsByInitiator.values().stream()
+                .filter(session -> !session.isClosed && session.digest.isEmpty())
+                .count();
+    }
+
+    private void closeSessions(Predicate<Session> condition) {
+        List<Session> sessions =
+                sessionsByInitiator.values().stream().filter(condition).toList();
+        sessions.forEach(Session::close);
+        sessionsByInitiator.values().removeAll(sessions);
+    }
+
+    /** Advances the oldest session, so that each snapshot is open for the shortest time. */
+    private void startStep() {
+        for (Session session : sessionsByInitiator.values()) {
+            SnapshotDigest computation = session.computation;
+            if (computation != null && !isStepPending) {
+                isStepPending = true;
+                context.computeResult(
+                        context.getCopyLoop(),
+                        () -> runStep(computation),
+                        byteCount -> completeStep(session, computation.getDigest(), byteCount));
+            }
+        }
+    }
+
+    /** Returns the bytes read, or nothing if the stored data is damaged. */
+    private OptionalLong runStep(SnapshotDigest computation) {
+        try {
+            return OptionalLong.of(computation.runStep(STEP_BYTES));
+        } catch (StoreException exception) {
+            context.recordCorruption(exception);
+            return OptionalLong.empty();
+        }
+    }
+
+    private void completeStep(Session session, String digest, OptionalLong byteCount) {
+        if (byteCount.isEmpty()) {
+            session.replaceReplica();
+        } else if (!digest.isEmpty()) {
+            session.digest = digest;
+            session.closeSnapshot();
+        }
+        double readBytes = (double) byteCount.orElse(0);
+        context.getMetrics().scrubbedBytes.increment(readBytes);
+        context.schedule(
+                (long) (readBytes * 1e9 / (double) context.getSettings().scrub().bytesPerSecond()), () -> {
+                    isStepPending = false;
+                    startStep();
+                });
+    }
+}

@@ -1,0 +1,212 @@
+package io.keylane.storage.scrub;
+
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.ControlMessage.ScrubReport;
+import io.keylane.protocol.message.ScrubMessage;
+import io.keylane.protocol.message.ScrubMessage.DigestRequest;
+import io.keylane.protocol.message.ScrubMessage.DigestResponse;
+import io.keylane.protocol.message.ScrubMessage.DivergenceNotice;
+import io.keylane.storage.replica.JobControl;
+import io.keylane.storage.replica.JobReplica;
+import io.keylane.storage.replica.ShardReplica;
+import io.keylane.storage.runtime.StorageContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares, in repeated passes, the replicas of the shards for which this node is the initiator: a third of those that
+ * it holds. A comparison needs all three replicas in service, so the scrub yields to repairs and moves. A pass starts at
+ * a random shard, so that frequent restarts starve none.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+public final class Scrubber {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long MAX_START_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    public record Job(JobReplica replica, JobControl control) {}
+
+    private record Target(Job job, ShardReplica shard) {
+        @Override
+        public String toString() {
+            return "shard " + shard.getIndex() + " of job " + job.replica.getJobId();
+        }
+    }
+
+    private final StorageContext context;
+    private final Supplier<List<Job>> jobSupplier;
+    private final String nodeName;
+    private final RandomGenerator random;
+    private final DigestServer server;
+
+    /** The rest of the pass. {@code comparison} belongs to the first target. */
+    private final ArrayDeque<Target> targets = new ArrayDeque<>();
+
+    private final Set<Target> targetsWithoutMajority = new LinkedHashSet<>();
+    private @Nullable ReplicaComparison comparison;
+    private long nextPassNanos;
+    private long lastPassEndMillis;
+
+    public Scrubber(StorageContext context, Supplier<List<Job>> jobSupplier) {
+        this.context = context;
+        this.jobSupplier = jobSupplier;
+        this.nodeName = context.getEnvironment().getEndpoint().name();
+        this.random = context.getEnvironment().createRandom();
+        this.server = new DigestServer(context);
+        this.nextPassNanos = context.getNanos()
+                + Math.min(MAX_START_DELAY_NANOS, context.getSettings().scrub().intervalNanos());
+        context.schedule(POLL_INTERVAL_NANOS, this::pollPeriodically);
+    }
+
+    public void handleMessage(String senderName, ScrubMessage message) {
+        if (message instanceof DigestRequest request) {
+            JobReplica job = jobSupplier.get().stream()
+                    .map(Job::replica)
+                    .filter(replica -> replica.getJobId() == request.jobId())
+                    .findFirst()
+                    .orElse(null);
+            sendMessage(senderName, server.answerRequest(senderName, request, job));
+        } else if (message instanceof DivergenceNotice notice) {
+            server.handleDivergence(senderName, notice.comparisonId());
+        } else if (message instanceof DigestResponse response && comparison != null) {
+            comparison.addResponse(senderName, response, context.getNanos());
+        }
+    }
+
+    /** Releases all snapshots, which would keep erased entries on disk. Their comparisons are repeated later. */
+    public void closeSnapshots() {
+        server.closeIdleSessions(0);
+    }
+
+    public ScrubReport createReport() {
+        return new ScrubReport(
+                lastPassEndMillis,
+                targets.size(),
+                (long) context.getMetrics().scrubbedShards.count(),
+                (long) context.getMetrics().scrubRepairs.count(),
+                targetsWithoutMajority.stream().map(Target::toString).toList());
+    }
+
+    private void pollPeriodically() {
+        server.closeIdleSessions(TIMEOUT_NANOS);
+        if (comparison != null) {
+            evaluateComparison(comparison, targets.getFirst());
+        }
+        if (targets.isEmpty() && context.getNanos() - nextPassNanos >= 0) {
+            startPass();
+        }
+        if (comparison == null && !targets.isEmpty()) {
+            startComparison(targets.getFirst());
+        }
+        ReplicaComparison current = comparison;
+        if (current != null) {
+            current.getNodeNames().forEach(name -> sendMessage(name, current.getRequest()));
+        }
+        context.getMetrics().divergentShards.set(targetsWithoutMajority.size());
+        context.schedule(POLL_INTERVAL_NANOS, this::pollPeriodically);
+    }
+
+    private void startPass() {
+        List<Target> passTargets = new ArrayList<>();
+        for (Job job : jobSupplier.get()) {
+            job.replica.getShards().stream()
+                    .filter(this::isInitiator)
+                    .forEach(shard -> passTargets.add(new Target(job, shard)));
+        }
+        targetsWithoutMajority.retainAll(passTargets);
+        if (passTargets.isEmpty()) {
+            lastPassEndMillis = context.getEnvironment().getEpochMillis();
+        } else {
+            Collections.rotate(passTargets, random.nextInt(passTargets.size()));
+            targets.addAll(passTargets);
+            nextPassNanos = context.getNanos() + context.getSettings().scrub().intervalNanos();
+        }
+    }
+
+    private void startComparison(Target target) {
+        List<String> holders = listHolders(target.shard);
+        if (!isInitiator(target.shard)) {
+            finishTarget();
+        } else if (holders.size() != Placement.REPLICA_COUNT || !target.job.replica.isServing(target.shard)) {
+            postponeTarget();
+        } else {
+            // The request must reach each replica before that one applies the epoch. A stopped job has no lead.
+            JobControl.CommitRate rate = target.job.control.getCommitRate();
+            long epoch = rate.epoch() + rate.recentEpochCount();
+            DigestRequest request = new DigestRequest(random.nextLong(), rate.jobId(), target.shard.getIndex(), epoch);
+            comparison = new ReplicaComparison(request, holders, context.getNanos());
+        }
+    }
+
+    private void evaluateComparison(ReplicaComparison current, Target target) {
+        List<String> divergentNodes = current.findDivergentNodes();
+        JobControl control = target.job.control;
+        if (current.hasAllDigests() && divergentNodes.size() != 1) {
+            if (divergentNodes.isEmpty()) {
+                targetsWithoutMajority.remove(target);
+            } else {
+                LOGGER.error("All replicas of {} differ, so none is replaced: {}", target, current.getDigests());
+                targetsWithoutMajority.add(target);
+                context.getMetrics().scrubDivergences.increment();
+            }
+            context.getMetrics().scrubbedShards.increment();
+            finishTarget();
+        } else if (current.isAbandoned(context.getNanos(), TIMEOUT_NANOS)
+                || (control.isStalled()
+                        && control.getCommitRate().epoch()
+                                < current.getRequest().epoch())) {
+            postponeTarget();
+        } else if (current.hasAllDigests()) {
+            // Repeated until the node refuses the request. The shard is then compared again, after its repair.
+            LOGGER.error("The replica of {} on {} differs: {}", target, divergentNodes.get(0), current.getDigests());
+            sendMessage(
+                    divergentNodes.get(0),
+                    new DivergenceNotice(current.getRequest().comparisonId()));
+        }
+    }
+
+    private void finishTarget() {
+        comparison = null;
+        targets.removeFirst();
+        if (targets.isEmpty()) {
+            lastPassEndMillis = context.getEnvironment().getEpochMillis();
+        }
+    }
+
+    private void postponeTarget() {
+        comparison = null;
+        targets.addLast(targets.removeFirst());
+    }
+
+    private boolean isInitiator(ShardReplica shard) {
+        List<String> holders = listHolders(shard);
+        return shard.isOwned() && holders.get(shard.getIndex() % holders.size()).equals(nodeName);
+    }
+
+    private List<String> listHolders(ShardReplica shard) {
+        return Stream.concat(Stream.of(nodeName), shard.getPeers().stream())
+                .sorted()
+                .toList();
+    }
+
+    private void sendMessage(String receiverName, ScrubMessage message) {
+        if (receiverName.equals(nodeName)) {
+            handleMessage(nodeName, message);
+        } else {
+            context.sendMessage(receiverName, message);
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package io.keylane.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.state.State;
+import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.message.ControlMessage.ScrubReport;
+import io.keylane.storage.replica.ShardReplica;
+import io.keylane.storage.runtime.StorageSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ScrubTest {
+    private static final int SHARD_COUNT = 6;
+    private static final long STORE_SHARD = ShardReplica.toStoreShard(1, 0);
+
+    private StorageCluster cluster;
+    private ModelJob job;
+
+    private void startJob(long bytesPerSecond) {
+        var scrub = new StorageSettings.Scrub(SECONDS.toNanos(5), bytesPerSecond);
+        cluster = new StorageCluster(7, StorageCluster.SMALL_SETTINGS.withScrub(scrub));
+        job = new ModelJob(cluster, 1, SHARD_COUNT);
+        job.runEpochs(50);
+        cluster.runFor(200);
+    }
+
+    /** Changes shard 0 in one store without the node's knowledge. A null value deletes the key. */
+    private void plantEntry(String nodeName, String key, String value, boolean isExpired) {
+        var store = cluster.disks.get(nodeName).getStore();
+        var position = store.getPosition(STORE_SHARD);
+        var entries = new ByteWriter();
+        Entries.writeKey(entries, key.getBytes(UTF_8), 0, key.length());
+        if (value == null) {
+            Entries.writeAbsentCell(entries);
+        } else {
+            Entries.writeCell(
+                    entries,
+                    value.getBytes(UTF_8),
+                    0,
+                    value.length(),
+                    isExpired ? position.watermark() : State.NO_EXPIRY);
+        }
+        store.applySegment(STORE_SHARD, position, entries.toByteArray());
+    }
+
+    private List<ScrubReport> getReports() {
+        return StorageCluster.REPLICAS.stream()
+                .map(name -> cluster.reports.get(name).scrub())
+                .toList();
+    }
+
+    private void verifyOnlyRepairedNode(String repairedName) {
+        for (String name : StorageCluster.REPLICAS) {
+            assertThat(cluster.reports.get(name).scrub().repairedShardCount())
+                    .as(name)
+                    .isEqualTo(name.equals(repairedName) ? 1 : 0);
+            job.verifyNode(name);
+        }
+    }
+
+    @Test
+    void comparesEachShardOncePerPassUnderLoad() {
+        startJob(1 << 20);
+        while (getReports().stream().anyMatch(report -> report.lastPassEndMillis() == 0)) {
+            job.runEpochs(1);
+            assertThat(job.state.completed.epoch()).isLessThan(1000);
+        }
+
+        assertThat(getReports()).allMatch(report -> report.comparedShardCount() == SHARD_COUNT / 3);
+        verifyOnlyRepairedNode("none");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, changed", "b, changed", "c, changed", "b,"})
+    void repairsChangedOrLostEntryOfStoppedJob(String nodeName, String value) {
+        startJob(1 << 20);
+        plantEntry(nodeName, job.copyEntries(0).lastKey(), value, false);
+        cluster.runFor(15_000);
+
+        verifyOnlyRepairedNode(nodeName);
+        assertThat(cluster.getCount(nodeName, "scrub.divergences")).isOne();
+    }
+
+    @Test
+    void repairsAdditionalEntryUnderLoad() {
+        startJob(1 << 20);
+        plantEntry("c", "restored-key", "value", false);
+        job.runEpochs(600);
+        cluster.restartNode("a");
+        cluster.waitUntilHealthy();
+
+        verifyOnlyRepairedNode("c");
+    }
+
+    @Test
+    void ignoresExpiredEntries() {
+        startJob(1 << 20);
+        plantEntry("c", "expired-key", "value", true);
+        cluster.runFor(15_000);
+
+        assertThat(getReports())
+                .allMatch(report -> report.comparedShardCount() > 2 && report.repairedShardCount() == 0);
+    }
+
+    @Test
+    void repairsDamageThatNoReadHasFound() {
+        startJob(1 << 20);
+        cluster.disks.get("b").getStore().corruptShard(STORE_SHARD);
+        cluster.runFor(15_000);
+
+        verifyOnlyRepairedNode("b");
+    }
+
+    @Test
+    void reportsShardAndReplacesNothingWithoutMajority() {
+        startJob(1 << 20);
+        plantEntry("a", "key", "first", false);
+        plantEntry("b", "key", "second", false);
+        cluster.runFor(15_000);
+
+        assertThat(getReports()).flatMap(ScrubReport::divergentShards).containsExactly("shard 0 of job 1");
+        assertThat(getReports()).allMatch(report -> report.repairedShardCount() == 0);
+    }
+
+    @Test
+    void replacesNothingUntilAllReplicasAreBack() {
+        startJob(1 << 20);
+        plantEntry("b", "key", "value", false);
+        cluster.cutPower("c");
+        cluster.runFor(70_000);
+        assertThat(getReports()).allMatch(report -> report.repairedShardCount() == 0);
+
+        cluster.restartNode("c");
+        cluster.runFor(15_000);
+        verifyOnlyRepairedNode("b");
+    }
+
+    @Test
+    void readsAtConfiguredRate() {
+        startJob(50);
+        cluster.runFor(200_000);
+
+        // One step, which here is one shard of less than 1,000 bytes, precedes its delay.
+        assertThat(cluster.getCount("a", "scrub.bytes")).isBetween(50.0 * 150, 50.0 * 200 + 1000);
+    }
+}
