@@ -9,6 +9,7 @@ import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
     private final AtomicLong receivedMessageCount = new AtomicLong();
     private final AtomicLong sentMessageCount = new AtomicLong();
     private ClusterState state = new ClusterState();
+    /** Discards all values until {@link #registerMeters} replaces it. */
+    private MeterRegistry meterRegistry = new CompositeMeterRegistry();
+
     private @Nullable Leader leader;
 
     public Coordinator(Environment environment, CoordinatorSettings settings, ReplicatedLog log) {
@@ -47,8 +51,9 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
         return state;
     }
 
-    /** Counts the messages to and from workers and storage nodes, without those of Raft. */
+    /** Registers the checkpoint phases and the message counts, without those of Raft. Must precede {@link #start}. */
     public void registerMeters(MeterRegistry registry) {
+        meterRegistry = registry;
         Map.of("received", receivedMessageCount, "sent", sentMessageCount)
                 .forEach((direction, count) -> FunctionCounter.builder(
                                 "keylane.coordinator.control.messages", count, AtomicLong::get)
@@ -107,7 +112,7 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
     public void handleLeadership(long term) {
         handleLeadershipLoss();
         LOG.info("Leading in term={}", term);
-        leader = new Leader(environment, settings, state, log, term, sentMessageCount);
+        leader = new Leader(environment, settings, state, log, term, sentMessageCount, meterRegistry);
     }
 
     @Override

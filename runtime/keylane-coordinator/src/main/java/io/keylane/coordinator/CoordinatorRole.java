@@ -52,6 +52,7 @@ public final class CoordinatorRole implements NodeRole {
                 context::exitWithError);
         Coordinator coordinator =
                 new Coordinator(environment, CoordinatorConfiguration.createSettings(context.getConfiguration()), log);
+        coordinator.registerMeters(context.getMeterRegistry());
         environment.getMainLoop().execute(coordinator::start);
         environment.getTransport().setHandler(new MessageHandler() {
             @Override
@@ -68,7 +69,6 @@ public final class CoordinatorRole implements NodeRole {
                 coordinator.handleDisconnect(nodeName);
             }
         });
-        coordinator.registerMeters(context.getMeterRegistry());
         Gauge.builder("keylane.coordinator.verified", () -> log.isVerified() ? 1 : 0)
                 .description("1 once this coordinator has caught up after its start, so that its vote counts")
                 .register(context.getMeterRegistry());

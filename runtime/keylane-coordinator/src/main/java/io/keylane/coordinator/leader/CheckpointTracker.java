@@ -71,6 +71,15 @@ final class CheckpointTracker {
         return triggeredEpoch;
     }
 
+    long getOldestEpochInProgress() {
+        return triggers.isEmpty() ? triggeredEpoch : triggers.firstKey();
+    }
+
+    /** {@code epoch} must be in progress. */
+    long getTriggerNanos(long epoch) {
+        return getTrigger(epoch).loopNanos();
+    }
+
     List<WorkerProgress> getWorkers() {
         return workers;
     }

@@ -1,12 +1,19 @@
 package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.DashboardResponse;
+import io.keylane.coordinator.admin.PhaseDuration;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.monitoring.JobMonitor;
+import io.keylane.coordinator.monitoring.PhaseMonitor;
+import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.CheckpointId;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +25,11 @@ final class JobMonitors {
     private final LeaderContext context;
     private final StatusReporter reporter;
     private final Map<String, JobMonitor> monitors = new HashMap<>();
+    private final Map<String, PhaseMonitor> phaseMonitors = new HashMap<>();
+    private final MeterRegistry registry;
 
-    JobMonitors(LeaderContext context, StorageRegistry storage) {
+    JobMonitors(LeaderContext context, StorageRegistry storage, MeterRegistry registry) {
+        this.registry = registry;
         this.context = context;
         this.reporter = new StatusReporter(context, storage);
     }
@@ -30,6 +40,50 @@ final class JobMonitors {
 
     void removeMonitor(String jobName) {
         monitors.remove(jobName);
+        PhaseMonitor phases = phaseMonitors.remove(jobName);
+        if (phases != null) {
+            phases.removeMeters();
+        }
+    }
+
+    PhaseMonitor getPhases(String jobName) {
+        return phaseMonitors.computeIfAbsent(
+                jobName,
+                name -> new PhaseMonitor(
+                        name,
+                        context.environment.getEndpoint().name(),
+                        context.environment.getMainLoop()::getNanos,
+                        registry));
+    }
+
+    void close() {
+        phaseMonitors.values().forEach(PhaseMonitor::removeMeters);
+    }
+
+    /** Must precede {@link JobController#handleCommit}, which discards the time of the trigger. */
+    void handleCompletion(JobController controller, JobRecord job, Change.CompleteCheckpoint completion) {
+        getMonitor(job.name()).handleCompletion(completion);
+        CheckpointTracker tracker = controller.getTracker(job);
+        long oldestEpoch = tracker.getOldestEpochInProgress();
+        getPhases(job.name())
+                .handleCommit(
+                        completion.checkpoint(),
+                        oldestEpoch,
+                        tracker.getTriggerNanos(oldestEpoch),
+                        job.attempt().workers().size());
+    }
+
+    CheckpointsResponse listCheckpoints(String jobName, @Nullable CheckpointId after, int limit) {
+        List<CheckpointSummary> checkpoints = context.state.getHistory(jobName).listCheckpoints(after, limit);
+        Map<String, List<PhaseDuration>> phasesByIdentifier = new LinkedHashMap<>();
+        for (CheckpointSummary checkpoint : checkpoints) {
+            List<PhaseDuration> phases =
+                    getPhases(jobName).findPhases(new CheckpointId(checkpoint.attempt(), checkpoint.epoch()));
+            if (phases != null) {
+                phasesByIdentifier.put(checkpoint.identifier(), phases);
+            }
+        }
+        return new CheckpointsResponse(jobName, checkpoints, phasesByIdentifier);
     }
 
     void updateProgress(JobController controller) {

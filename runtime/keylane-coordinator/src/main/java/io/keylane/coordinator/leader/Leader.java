@@ -16,6 +16,7 @@ import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.message.ControlMessage.LoadReport;
+import io.keylane.protocol.message.ControlMessage.PhaseReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
@@ -26,6 +27,7 @@ import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.MessageHandler;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -53,11 +55,12 @@ public final class Leader implements MessageHandler {
             ClusterState state,
             ReplicatedLog log,
             long term,
-            AtomicLong sentMessageCount) {
+            AtomicLong sentMessageCount,
+            MeterRegistry registry) {
         this.context = new LeaderContext(environment, settings, state, log, term, sentMessageCount);
         this.storage = new StorageRegistry(context);
         this.storageAdmin = new StorageAdmin(context, storage);
-        this.monitors = new JobMonitors(context, storage);
+        this.monitors = new JobMonitors(context, storage, registry);
         this.controllers = new JobControllers(context, storage);
         this.tickAction =
                 environment.getMainLoop().schedule(settings.timeouts().tick().toNanos(), this::handleTick);
@@ -69,8 +72,12 @@ public final class Leader implements MessageHandler {
             storage.handleReport(report);
         } else if (message instanceof WorkerReport report) {
             JobController controller = controllers.claimWorker(senderName, report.jobName());
+            monitors.getPhases(report.jobName())
+                    .handleAcknowledgments(senderName, report.attempt(), report.acknowledgments());
             controller.handleReport(senderName, report);
             monitors.updateProgress(controller);
+        } else if (message instanceof PhaseReport report && controllers.hasController(report.jobName())) {
+            monitors.getPhases(report.jobName()).handleReport(senderName, report);
         } else if (message instanceof WorkerStatistics statistics && controllers.hasController(statistics.jobName())) {
             monitors.getMonitor(statistics.jobName()).handleStatistics(senderName, statistics);
         } else if (message instanceof WorkerRegistration registration) {
@@ -102,16 +109,17 @@ public final class Leader implements MessageHandler {
             }
             return;
         }
-        if (command.change() instanceof Change.CompleteCheckpoint completion) {
-            monitors.getMonitor(command.jobName()).handleCompletion(completion);
-        }
         JobController controller = controllers.getController(command.jobName());
+        if (command.change() instanceof Change.CompleteCheckpoint completion) {
+            monitors.handleCompletion(controller, getJob(controller), completion);
+        }
         controller.handleCommit(getJob(controller), command.change());
     }
 
     /** Cancels the timers and fails the waiting admin requests. */
     public void close() {
         tickAction.cancel();
+        monitors.close();
         RuntimeException cause =
                 new IllegalStateException("The leadership of term=%d has ended".formatted(context.term));
         controllers.forEachController(controller -> controller.close(cause));
@@ -155,7 +163,7 @@ public final class Leader implements MessageHandler {
     public CheckpointsResponse listCheckpoints(@Nullable String jobName, @Nullable CheckpointId after, int limit) {
         JobController controller = controllers.findController(jobName);
         String name = controller == null ? "" : controller.jobName;
-        return new CheckpointsResponse(name, context.state.getHistory(name).listCheckpoints(after, limit));
+        return monitors.listCheckpoints(name, after, limit);
     }
 
     /** Pauses the sources and takes a last checkpoint. Cancelling the result lets the job continue. */

@@ -6,6 +6,7 @@ import io.keylane.protocol.message.StorageMessage;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
 /** The {@link StateClient} of one task on the storage nodes. Thread ownership: the task's loop, unless stated. */
 public final class RemoteStateClient implements StateClient {
@@ -15,6 +16,7 @@ public final class RemoteStateClient implements StateClient {
     private final PageReader pageReader;
     private final SegmentStager stager;
     private volatile long stagedEpoch;
+    private LongConsumer stagingListener = epoch -> {};
     private boolean isClosed;
 
     /**
@@ -53,9 +55,15 @@ public final class RemoteStateClient implements StateClient {
         pageReader.scanEntries(shard, floor, false, fromKey, toKey, maxEntryCount, callback);
     }
 
+    /** {@code listener} receives each epoch when its staging starts. */
+    public void setStagingListener(LongConsumer listener) {
+        stagingListener = listener;
+    }
+
     @Override
     public void stageEpoch(long epoch, long watermark, List<StorageMessage.Segment> segments, IntConsumer onDurable) {
         if (!isClosed) {
+            stagingListener.accept(epoch);
             stager.stageEpoch(epoch, watermark, segments, onDurable);
             stagedEpoch = epoch;
         }

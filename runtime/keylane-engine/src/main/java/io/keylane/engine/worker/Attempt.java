@@ -46,6 +46,7 @@ final class Attempt {
     private final PageReader outboxReader;
     private final Publisher publisher;
     private final EpochCollector collector;
+    private final PhaseRecorder phases;
     private int placementVersion;
     private long triggeredEpoch;
     private long completedEpoch;
@@ -62,6 +63,7 @@ final class Attempt {
         this.environment = context.environment();
         this.assignment = assignment;
         this.onReportChanged = onReportChanged;
+        phases = new PhaseRecorder(environment.getMainLoop()::getNanos);
         WorkerSettings settings = context.settings();
         int exchangeCount = TaskFactory.countExchanges(context.job().graphs().get(0));
         for (int taskIndex : assignment.workers().get(workerIndex).tasks()) {
@@ -70,7 +72,7 @@ final class Attempt {
                     .mapToObj(exchangeIndex ->
                             new TaskEventRelay(environment.getMainLoop(), this, localIndex, exchangeIndex))
                     .toList();
-            var task = new TaskHandle(context, assignment, localIndex, taskIndex, listeners);
+            var task = new TaskHandle(context, assignment, localIndex, taskIndex, listeners, phases);
             tasks.add(task);
             tasksByIndex.put(taskIndex, task);
         }
@@ -126,11 +128,14 @@ final class Attempt {
         if (directive.completed().attempt() == assignment.attempt()
                 && directive.completed().epoch() > completedEpoch) {
             completedEpoch = directive.completed().epoch();
+            phases.recordStepThrough(PhaseRecorder.Step.COMPLETED, completedEpoch);
             collector.completeCheckpoint(completedEpoch);
             tasks.forEach(task -> task.completeCheckpoint(completedEpoch));
             publisher.completeCheckpoint(completedEpoch);
+            recordVisibleEpoch();
         }
         if (directive.triggeredEpoch() > triggeredEpoch) {
+            phases.recordTrigger(triggeredEpoch + 1, directive.triggeredEpoch());
             triggeredEpoch = directive.triggeredEpoch();
             tasks.forEach(task -> task.triggerCheckpoint(triggeredEpoch));
         }
@@ -201,6 +206,10 @@ final class Attempt {
         return exchanges.get(exchangeIndex);
     }
 
+    PhaseRecorder getPhases() {
+        return phases;
+    }
+
     boolean isClosed() {
         return isClosed;
     }
@@ -248,12 +257,17 @@ final class Attempt {
     void addTaskCheckpoint(int localIndex, TaskCheckpoint checkpoint) {
         List<TaskCheckpoint> checkpoints = collector.addCheckpoint(localIndex, checkpoint);
         if (!checkpoints.isEmpty()) {
+            phases.recordStep(PhaseRecorder.Step.DURABLE, checkpoint.epoch());
             publisher.addEpoch(
                     checkpoint.epoch(),
                     checkpoints.stream().map(TaskCheckpoint::outbox).toList());
             updatePause();
             onReportChanged.run();
         }
+    }
+
+    private void recordVisibleEpoch() {
+        phases.recordStepThrough(PhaseRecorder.Step.VISIBLE, publisher.getPublishedEpoch());
     }
 
     private void updatePause() {
@@ -288,6 +302,7 @@ final class Attempt {
 
         @Override
         public void handlePublisherProgress() {
+            recordVisibleEpoch();
             updatePause();
             // The published epoch otherwise travels with the next report.
             if (!isTakeoverReported || isStopping) {

@@ -24,6 +24,9 @@ final class TaskEventRelay implements TaskListener {
 
     @Override
     public void emitOutput(long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, boolean closesEpoch) {
+        if (closesEpoch && exchangeIndex == 0) {
+            attempt.getPhases().recordStep(PhaseRecorder.Step.BARRIER_EMITTED, epoch);
+        }
         List<ExchangeMessage.RecordChunk> ownedChunks = List.copyOf(chunks);
         executeUnlessClosed(() -> getExchange().emitOutput(localIndex, epoch, ownedChunks, watermark, closesEpoch));
     }

@@ -28,6 +28,7 @@ final class TaskHandle {
     private final int taskIndex;
     private final EventLoop loop;
     private final Mailbox mailbox;
+    private final PhaseRecorder phases;
 
     /** Written on the task's loop. Null before the task has started and after it has closed. */
     private volatile @Nullable RunningTask running;
@@ -37,7 +38,9 @@ final class TaskHandle {
             ControlMessage.Assignment assignment,
             int slotIndex,
             int taskIndex,
-            List<? extends TaskListener> listeners) {
+            List<? extends TaskListener> listeners,
+            PhaseRecorder phases) {
+        this.phases = phases;
         this.context = context;
         this.assignment = assignment;
         this.slotIndex = slotIndex;
@@ -67,7 +70,15 @@ final class TaskHandle {
 
             @Override
             public void receiveBarrier(long epoch) {
-                callTask(target -> target.task().getReceiver(exchangeIndex).receiveBarrier(epoch), true);
+                callTask(
+                        target -> {
+                            // The barriers between chained operators belong to the drain.
+                            if (exchangeIndex == 0) {
+                                phases.recordStep(PhaseRecorder.Step.ALIGNED, epoch);
+                            }
+                            target.task().getReceiver(exchangeIndex).receiveBarrier(epoch);
+                        },
+                        true);
             }
 
             @Override
@@ -161,6 +172,7 @@ final class TaskHandle {
                 context.settings().client());
         var client = new RemoteStateClient(
                 clientContext, shards, assignment.parent(), assignment.placement(), context.registry());
+        client.setStagingListener(epoch -> phases.recordStep(PhaseRecorder.Step.DRAINED, epoch));
         var environment = new TaskEnvironment(context.environment()::getEpochMillis, context.isWarmUp());
         var factory = new TaskFactory(
                 taskIndex,

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's own meters, and its periodic load reports and statistics for the leader. Thread ownership: the main loop. */
 final class WorkerTelemetry {
+    private static final long PHASE_REPORT_INTERVAL_NANOS = 500_000_000;
+
     private final WorkerContext context;
     private final CoordinatorLink link;
     private final long incarnation;
@@ -38,6 +40,7 @@ final class WorkerTelemetry {
 
     void start() {
         link.repeatAction(context.settings().membership().loadReportIntervalNanos(), this::sendLoadReport);
+        link.repeatAction(PHASE_REPORT_INTERVAL_NANOS, this::sendPhaseReport);
         StatisticsSampler sampler = new StatisticsSampler(context);
         link.repeatAction(StatisticsSampler.INTERVAL_NANOS, () -> sendStatistics(sampler));
     }
@@ -61,6 +64,17 @@ final class WorkerTelemetry {
                     context.environment().getMainLoop().getNanos(),
                     busyNanos,
                     attempt.getRecordCounts()));
+        }
+    }
+
+    private void sendPhaseReport() {
+        Attempt attempt = currentAttempt.get();
+        if (attempt == null) {
+            return;
+        }
+        List<ControlMessage.EpochTimes> epochs = attempt.getPhases().takeVisibleEpochs();
+        if (!epochs.isEmpty()) {
+            link.sendToLeader(new ControlMessage.PhaseReport(context.job().name(), attempt.getNumber(), epochs));
         }
     }
 

@@ -120,6 +120,27 @@ public sealed interface ControlMessage extends Message {
     record WorkerStatistics(String jobName, List<GraphVertex> graph, Measurements measurements, List<KeyReport> keys)
             implements ControlMessage {}
 
+    /**
+     * When one epoch finished each step on a worker, in microseconds since the worker received its trigger.
+     *
+     * @param barrierEmittedMicros all its tasks have emitted the barrier
+     * @param alignedMicros all have received the barriers of all workers
+     * @param drainedMicros all have finished the epoch's work
+     * @param durableMicros all segments have a quorum, and the worker sends its acknowledgment
+     * @param completedMicros it has learned of the commit
+     */
+    record EpochTimes(
+            long epoch,
+            long barrierEmittedMicros,
+            long alignedMicros,
+            long drainedMicros,
+            long durableMicros,
+            long completedMicros,
+            long visibleMicros) {}
+
+    /** The epochs whose output has become visible since the worker's previous report. A lost one is not repeated. */
+    record PhaseReport(String jobName, int attempt, List<EpochTimes> epochs) implements ControlMessage {}
+
     /** A worker of an attempt. Its index in the assignment is also the index of its output stream. */
     record AssignedWorker(NodeEndpoint endpoint, long incarnation, int[] tasks) {}
 

@@ -1,0 +1,110 @@
+package io.keylane.coordinator.monitoring;
+
+import io.keylane.coordinator.admin.CheckpointPhase;
+import io.keylane.coordinator.admin.PhaseDuration;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.ControlMessage.EpochTimes;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The times of one checkpoint on the leader and on each worker. No two clocks are compared: a worker's steps are counted
+ * back from the arrival of its acknowledgment at the leader.
+ */
+public final class CheckpointTimeline {
+    private final Map<String, Long> acknowledgmentNanosByWorker = new HashMap<>();
+    private final Map<String, EpochTimes> timesByWorker = new TreeMap<>();
+    private long triggerNanos;
+    private long commitNanos;
+    private int workerCount;
+    /** Null before the commit. */
+    private @Nullable CheckpointId checkpoint;
+
+    void recordAcknowledgment(String workerName, long nowNanos) {
+        acknowledgmentNanosByWorker.putIfAbsent(workerName, nowNanos);
+    }
+
+    void recordCommit(CheckpointId committed, long epochTriggerNanos, long nowNanos, int attemptWorkerCount) {
+        checkpoint = committed;
+        triggerNanos = epochTriggerNanos;
+        commitNanos = nowNanos;
+        workerCount = attemptWorkerCount;
+    }
+
+    /** Returns whether the times of all workers are now known. */
+    boolean addTimes(String workerName, EpochTimes times) {
+        if (checkpoint == null || !acknowledgmentNanosByWorker.containsKey(workerName)) {
+            return false;
+        }
+        timesByWorker.put(workerName, times);
+        return timesByWorker.size() == workerCount;
+    }
+
+    public CheckpointId getCheckpoint() {
+        return Objects.requireNonNull(checkpoint);
+    }
+
+    public Set<String> getWorkerNames() {
+        return Collections.unmodifiableSet(timesByWorker.keySet());
+    }
+
+    /** Returns the time that one worker spent in {@code phase}. For the barrier, it excludes the wait for other workers. */
+    public long getWorkerMicros(String workerName, CheckpointPhase phase) {
+        EpochTimes times = getTimes(workerName);
+        return switch (phase) {
+            case BARRIER -> getEndMicros(workerName, EpochTimes::barrierEmittedMicros);
+            case DRAIN -> Math.max(0, times.drainedMicros() - times.alignedMicros());
+            case STAGING -> times.durableMicros() - times.drainedMicros();
+            case COMMIT -> times.completedMicros() - times.durableMicros();
+            case PUBLICATION -> times.visibleMicros() - times.completedMicros();
+        };
+    }
+
+    List<PhaseDuration> computePhases(String leaderName) {
+        long alignedMicros = getEndMicros(findLastWorker(EpochTimes::alignedMicros), EpochTimes::alignedMicros);
+        String lastDrained = findLastWorker(EpochTimes::drainedMicros);
+        long drainedMicros = Math.max(alignedMicros, getEndMicros(lastDrained, EpochTimes::drainedMicros));
+        String lastDurable = findLastWorker(EpochTimes::durableMicros);
+        long durableMicros = Math.max(drainedMicros, getEndMicros(lastDurable, EpochTimes::durableMicros));
+        long committedMicros = Math.max(durableMicros, (commitNanos - triggerNanos) / 1000);
+        String lastPublisher = findMaxWorker(name -> getWorkerMicros(name, CheckpointPhase.PUBLICATION));
+        return List.of(
+                new PhaseDuration(
+                        CheckpointPhase.BARRIER, alignedMicros, findLastWorker(EpochTimes::barrierEmittedMicros)),
+                new PhaseDuration(CheckpointPhase.DRAIN, drainedMicros - alignedMicros, lastDrained),
+                new PhaseDuration(CheckpointPhase.STAGING, durableMicros - drainedMicros, lastDurable),
+                new PhaseDuration(CheckpointPhase.COMMIT, committedMicros - durableMicros, leaderName),
+                new PhaseDuration(
+                        CheckpointPhase.PUBLICATION,
+                        getWorkerMicros(lastPublisher, CheckpointPhase.PUBLICATION),
+                        lastPublisher));
+    }
+
+    private String findLastWorker(ToLongFunction<EpochTimes> step) {
+        return findMaxWorker(name -> getEndMicros(name, step));
+    }
+
+    private String findMaxWorker(ToLongFunction<String> getMicros) {
+        return Collections.max(timesByWorker.keySet(), Comparator.comparingLong(getMicros));
+    }
+
+    /** Returns the time from the leader's trigger until the worker finished {@code step}. */
+    private long getEndMicros(String workerName, ToLongFunction<EpochTimes> step) {
+        EpochTimes times = getTimes(workerName);
+        long acknowledgmentNanos = Objects.requireNonNull(acknowledgmentNanosByWorker.get(workerName));
+        return Math.max(
+                0, (acknowledgmentNanos - triggerNanos) / 1000 - times.durableMicros() + step.applyAsLong(times));
+    }
+
+    private EpochTimes getTimes(String workerName) {
+        return Objects.requireNonNull(timesByWorker.get(workerName));
+    }
+}
