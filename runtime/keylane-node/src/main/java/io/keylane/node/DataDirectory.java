@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 /** A data directory that this process has locked, and whose identity file names this cluster, role and node. */
 final class DataDirectory implements AutoCloseable {
     static final String IDENTITY_FILE = "node.identity";
+    static final List<String> IDENTITY_COPIES = List.of(IDENTITY_FILE, IDENTITY_FILE + ".copy");
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final String LOCK_FILE = "node.lock";
@@ -48,11 +50,7 @@ final class DataDirectory implements AutoCloseable {
                 if (!tryLock(channel)) {
                     throw new StartupException("Data directory %s is in use by another node".formatted(directory));
                 }
-                if (Files.exists(directory.resolve(IDENTITY_FILE))) {
-                    checkIdentity(directory, identity);
-                } else {
-                    writeIdentity(directory, identity);
-                }
+                checkIdentity(directory, identity);
                 return new DataDirectory(channel);
             } catch (IOException | RuntimeException exception) {
                 channel.close();
@@ -76,22 +74,37 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private static void writeIdentity(Path directory, Map<String, String> identity) throws IOException {
+    private static void writeIdentity(Path file, Map<String, String> identity) throws IOException {
         StringBuilder body = new StringBuilder();
         identity.forEach(
                 (name, value) -> body.append(name).append('=').append(value).append('\n'));
-        PrivateFiles.writeFile(directory.resolve(IDENTITY_FILE), appendChecksum(body.toString()));
+        PrivateFiles.writeFile(file, appendChecksum(body.toString()));
     }
 
+    /** One intact copy of the identity restores the other. */
     private static void checkIdentity(Path directory, Map<String, String> expectedIdentity) throws IOException {
-        Path file = directory.resolve(IDENTITY_FILE);
-        String text = Files.readString(file, StandardCharsets.ISO_8859_1);
-        String body = text.substring(0, Math.max(0, text.lastIndexOf(CHECKSUM_PREFIX)));
-        if (!text.equals(appendChecksum(body))) {
-            moveContentAside(directory);
-            writeIdentity(directory, expectedIdentity);
-            return;
+        List<Path> unusableCopies = new ArrayList<>();
+        for (String name : IDENTITY_COPIES) {
+            Path file = directory.resolve(name);
+            String text = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+            String body = text.substring(0, Math.max(0, text.lastIndexOf(CHECKSUM_PREFIX)));
+            if (text.equals(appendChecksum(body))) {
+                compareIdentity(directory, body, expectedIdentity);
+            } else {
+                unusableCopies.add(file);
+            }
         }
+        if (unusableCopies.size() == IDENTITY_COPIES.size()
+                && unusableCopies.stream().anyMatch(Files::exists)) {
+            moveContentAside(directory);
+        }
+        for (Path file : unusableCopies) {
+            writeIdentity(file, expectedIdentity);
+        }
+    }
+
+    private static void compareIdentity(Path directory, String body, Map<String, String> expectedIdentity)
+            throws IOException {
         Properties identity = new Properties();
         identity.load(new StringReader(body));
         expectedIdentity.forEach((name, expected) -> {
@@ -104,14 +117,21 @@ final class DataDirectory implements AutoCloseable {
     }
 
     /**
-     * Data of unknown ownership must not be used, and each role can start on an empty directory. The identity file moves
+     * Data of unknown ownership must not be used, and each role can start on an empty directory. The identity files move
      * last, so that a start after a crash moves the rest.
      */
     private static void moveContentAside(Path directory) throws IOException {
+        if (!Quarantine.hasSpaceFor(directory)) {
+            throw new StartupException(
+                    ("Data directory %s has no intact copy of %s, and no space to keep its content beside a replacement. "
+                                    + "Delete the files %s if the content belongs to this node, or else empty the directory")
+                            .formatted(directory, IDENTITY_FILE, IDENTITY_COPIES));
+        }
         List<Path> entries;
         try (Stream<Path> listing = Files.list(directory)) {
             entries = listing.filter(entry -> !entry.endsWith(LOCK_FILE))
-                    .sorted(Comparator.comparing(entry -> entry.endsWith(IDENTITY_FILE)))
+                    .sorted(Comparator.comparing(
+                            entry -> IDENTITY_COPIES.stream().anyMatch(entry::endsWith)))
                     .toList();
         }
         Path target = Files.createTempDirectory(directory, "corrupt-");

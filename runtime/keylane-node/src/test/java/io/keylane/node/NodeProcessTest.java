@@ -201,11 +201,17 @@ class NodeProcessTest {
     }
 
     @Test
-    void startsEmptyAndKeepsOldContentWhenIdentityIsCorrupt() throws IOException {
+    void startsEmptyAndKeepsOldContentOnlyWhenBothIdentityCopiesAreCorrupt() throws IOException {
         startNode().close();
         Path dataFile = Files.writeString(directory.resolve("data/log"), "old");
-        Path identityFile = directory.resolve("data").resolve(DataDirectory.IDENTITY_FILE);
-        Files.writeString(identityFile, Files.readString(identityFile).replace("echo-0", "echo-1"));
+        for (String name : DataDirectory.IDENTITY_COPIES) {
+            corruptIdentity(name);
+            startNode().close();
+            assertThat(dataFile).exists();
+        }
+        for (String name : DataDirectory.IDENTITY_COPIES) {
+            corruptIdentity(name);
+        }
         startNode().close();
 
         assertThat(dataFile).doesNotExist();
@@ -221,6 +227,11 @@ class NodeProcessTest {
             assertStartupError("Cannot listen on 127.0.0.1 with " + override, override);
         }
         startNode().close();
+    }
+
+    private void corruptIdentity(String name) throws IOException {
+        Path file = directory.resolve("data").resolve(name);
+        Files.writeString(file, Files.readString(file).replace("echo-0", "echo-1"));
     }
 
     private void assertStartupError(String expectedMessage, String... overrides) {

@@ -1,8 +1,10 @@
 package io.keylane.storage;
 
+import io.keylane.node.Quarantine;
 import io.keylane.storage.runtime.StoreProvider;
 import io.keylane.store.StateStore;
 import io.keylane.store.StateStores;
+import io.keylane.store.disk.FileStoreDisk;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +24,12 @@ record DirectoryStoreProvider(Path directory, long cacheBytes, long hashSeed, Me
 
     @Override
     public void quarantineStore() throws IOException {
+        if (!Quarantine.hasSpaceFor(directory)) {
+            // Without a manifest, which holds the locations and checksum salts, nothing can read the data file.
+            LOGGER.error(
+                    "Deleting the data file of the corrupt store in {}: its replacement needs the space", directory);
+            Files.deleteIfExists(directory.resolve(FileStoreDisk.DATA_FILE_NAME));
+        }
         Path parent = Files.createTempDirectory(directory.resolve("..").normalize(), "corrupt-");
         Path target = Files.move(directory, parent.resolve(directory.getFileName()));
         LOGGER.error("Moved the corrupt store to {}. Delete it when no shard is under-replicated", target);

@@ -39,8 +39,8 @@ import org.slf4j.LoggerFactory;
  * The state machine of a storage node.
  *
  * <p>When the store fails, the node drops all its state and opens the disk again, as a restart would. Meanwhile it
- * refuses requests and reports the failure. Corruption that cannot be confined to a shard, and that survives one
- * reopening, moves the store aside; the node then repairs all shards from its log and its peers.
+ * refuses requests and reports the failure. Only corruption that prevents two consecutive openings
+ * discards the store; the node then repairs all shards from its log and its peers.
  *
  * <p>Thread ownership: the main loop.
  */
@@ -158,6 +158,7 @@ public final class StorageNode implements MessageHandler {
         newContext.computeResult(newContext.getLogLoop(), () -> recoverJobs(newContext, quarantinesStore), jobs -> {
             LOGGER.info("Opened the store and the logs of {} jobs", jobs.size());
             storeFailure = "";
+            corruptionCount = 0;
             service = new StorageService(newContext, scheduler, jobs);
             sendReport();
         });
@@ -184,7 +185,7 @@ public final class StorageNode implements MessageHandler {
         storeFailure = failure;
         if (exception instanceof StoreException storeException && storeException.isCorruption()) {
             metrics.corruptions.increment();
-            corruptionCount++;
+            corruptionCount += service == null ? 1 : 0;
         }
         closeDisk();
         var unused = contextClosed.thenRun(

@@ -12,6 +12,14 @@ public interface ShardSnapshot extends AutoCloseable {
      */
     boolean scanEntries(ScanRange range, ByteWriter entries);
 
+    /**
+     * Reads about {@code maxBytes} of the snapshot's stored bytes from the device, after those of the previous call, and
+     * verifies their checksums. Damage throws a {@link StoreException} that reports corruption.
+     *
+     * @return the bytes that it has read, which is 0 once all are verified
+     */
+    long verifyChecksums(long maxBytes);
+
     @Override
     void close();
 }

@@ -25,6 +25,11 @@ public interface StateStore extends AutoCloseable {
 
     ShardPosition getDurablePosition(long shard);
 
+    /** Returns whether the store knows, without a read, that the shard is corrupt until it is deleted. */
+    default boolean isDamaged(long shard) {
+        return false;
+    }
+
     /**
      * Applies a segment and moves the shard to {@code position}. The store does not keep {@code entries}. From then on
      * it may delete the shard's entries that are expired at the position's watermark.

@@ -36,6 +36,9 @@ public final class JobRecovery {
             // Only now, because replay must not know more than the node knew when it wrote a record.
             job.getShards().stream().map(ShardReplica::getApplied).sorted().forEach(job::learnCommit);
             job.getShards().forEach(shard -> shard.getHistory().resetUnlessContained(shard.committed));
+            job.getShards().stream()
+                    .filter(shard -> store.isDamaged(shard.getStoreShard()))
+                    .forEach(job::markDamaged);
         }
         return List.copyOf(jobs.values());
     }

@@ -7,6 +7,6 @@ import java.io.IOException;
 public interface StoreProvider {
     StateStore openStore();
 
-    /** Moves the files of the closed, corrupt store aside without deleting them, so that the next store is empty. */
+    /** Removes the closed store, which cannot be opened, so that the next one is empty and has space to be rebuilt. */
     void quarantineStore() throws IOException;
 }

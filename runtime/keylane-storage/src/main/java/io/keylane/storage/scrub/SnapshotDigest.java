@@ -31,7 +31,11 @@ final class SnapshotDigest {
     /** Reads about {@code maxBytes} and returns the number read. Throws {@code StoreException} for damage. */
     long runStep(int maxBytes) {
         if (!isVerified) {
-            isVerified = true; // VERIFY
+            long verifiedBytes = snapshot.verifyChecksums(maxBytes);
+            if (verifiedBytes > 0) {
+                return verifiedBytes;
+            }
+            isVerified = true;
         }
         ByteWriter page = new ByteWriter();
         isComplete = snapshot.scanEntries(new ScanRange(fromKey, UNBOUNDED_KEY, Integer.MAX_VALUE, maxBytes), page);

@@ -4,6 +4,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.StoreException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +44,24 @@ public final class DataFile {
         return allocator.allocateExtent(length);
     }
 
-    /** Marks an extent that the manifest refers to as allocated. */
-    public synchronized void reserveExtent(long address, long length) {
-        allocator.reserveExtent(address, length);
+    /** Marks the extents of a stored run as allocated. If one is outside the file or not free, it marks none. */
+    public synchronized void reserveExtents(List<Extent> extents) {
+        checkRange(
+                0,
+                extents.stream()
+                        .mapToLong(extent -> extent.address + extent.byteCount)
+                        .max()
+                        .orElse(0));
+        int reservedCount = 0;
+        try {
+            for (Extent extent : extents) {
+                allocator.reserveExtent(extent.address, extent.byteCount);
+                reservedCount++;
+            }
+        } catch (StoreException e) {
+            extents.subList(0, reservedCount).forEach(extent -> freeExtent(extent.address, extent.byteCount));
+            throw e;
+        }
     }
 
     /** The caller guarantees that no reader and no durable manifest refers to the extent. */
@@ -89,11 +105,6 @@ public final class DataFile {
         return range;
     }
 
-    /** Reports corruption if the file ends before its last extent. */
-    public synchronized void checkLength() {
-        checkRange(0, allocator.getEndAddress());
-    }
-
     /** Reports corruption unless the range is within the file. */
     public void checkRange(long address, long length) {
         long dataBytes = disk.getDataBytes();
@@ -132,6 +143,13 @@ public final class DataFile {
         byte[] bytes = new byte[length];
         readBytes(new Extent(address, length), 0, bytes, length);
         Checksums.verifyChecksum(bytes, 0, length, salt, address);
+        return bytes;
+    }
+
+    /** Reads a range without the page cache, which could conceal damage on the device. */
+    public byte[] readFromDevice(long address, int length) {
+        byte[] bytes = new byte[length];
+        disk.readFromDevice(address, bytes);
         return bytes;
     }
 }

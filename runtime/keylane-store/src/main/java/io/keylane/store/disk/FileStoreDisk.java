@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,20 +20,23 @@ import org.jspecify.annotations.Nullable;
  * through a channel that is reopened. Only the store's own threads, which are never interrupted, write.
  */
 public final class FileStoreDisk implements StoreDisk {
+    public static final String DATA_FILE_NAME = "data";
     /** Bounds the direct buffer that the JDK keeps for each thread. */
     private static final int MAX_TRANSFER_BYTES = 512 << 10;
 
+    private static final List<String> MANIFEST_NAMES = List.of("manifest", "manifest.copy");
+
     private final Path directory;
     private final Path dataPath;
-    private final Path manifestPath;
+
     private final FileChannel writeChannel;
     private final @Nullable BatchedReads batchedReads;
     private volatile FileChannel readChannel;
 
     public FileStoreDisk(Path directory) {
         this.directory = directory.toAbsolutePath();
-        dataPath = directory.resolve("data");
-        manifestPath = directory.resolve("manifest");
+        dataPath = directory.resolve(DATA_FILE_NAME);
+
         try {
             Files.createDirectories(directory);
             writeChannel = FileChannel.open(dataPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -75,8 +80,11 @@ public final class FileStoreDisk implements StoreDisk {
                     reopenReadChannel(e);
                 }
             }
-        } catch (IOException e) {
+        } catch (ClosedChannelException e) {
             throw createFailure("read", e);
+        } catch (IOException e) {
+            // An unreadable sector damages one run. If the whole device has failed, the next write reports it.
+            throw new StoreException("Cannot read file=%s at address=%d: %s".formatted(dataPath, address, e), true, e);
         } finally {
             if (isInterrupted) {
                 Thread.currentThread().interrupt();
@@ -89,8 +97,34 @@ public final class FileStoreDisk implements StoreDisk {
             throw cause;
         }
         if (!readChannel.isOpen()) {
-            readChannel = FileChannel.open(dataPath);
+            try {
+                readChannel = FileChannel.open(dataPath);
+            } catch (IOException e) {
+                throw createFailure("reopen", e);
+            }
         }
+    }
+
+    @Override
+    public void readFromDevice(long address, byte[] target) {
+        Extent extent = new Extent(address, target.length);
+        RangeBatch batch = new RangeBatch(target.length / MAX_TRANSFER_BYTES + 1);
+        batch.bypassCache();
+        for (int offset = 0; offset < target.length; offset += MAX_TRANSFER_BYTES) {
+            batch.addRange(extent, offset, Math.min(MAX_TRANSFER_BYTES, target.length - offset));
+        }
+        byte[] buffer = batch.getRangeCount() > 1 ? new byte[MAX_TRANSFER_BYTES] : target;
+        readRanges(batch, new RangeBatch.Handler() {
+            @Override
+            public byte[] getTarget(int range, int length) {
+                return buffer;
+            }
+
+            @Override
+            public void handleRange(int range) {
+                System.arraycopy(buffer, 0, target, batch.getOffset(range), batch.getLength(range));
+            }
+        });
     }
 
     @Override
@@ -139,27 +173,39 @@ public final class FileStoreDisk implements StoreDisk {
     }
 
     @Override
-    public byte @Nullable [] readManifest() {
-        try {
-            return Files.notExists(manifestPath) ? null : Files.readAllBytes(manifestPath);
-        } catch (IOException e) {
-            throw createFailure("read the manifest of", e);
+    public List<byte[]> readManifests() {
+        List<byte[]> copies = new ArrayList<>();
+        IOException failure = null;
+        for (String name : MANIFEST_NAMES) {
+            try {
+                if (!Files.notExists(directory.resolve(name))) {
+                    copies.add(Files.readAllBytes(directory.resolve(name)));
+                }
+            } catch (IOException e) {
+                failure = e;
+            }
         }
+        if (copies.isEmpty() && failure != null) {
+            throw createFailure("read the manifest of", failure);
+        }
+        return copies;
     }
 
     @Override
     public void replaceManifest(byte[] manifest) {
-        Path temporaryPath = directory.resolve("manifest.tmp");
         try {
-            try (FileChannel channel = FileChannel.open(
-                    temporaryPath,
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.WRITE,
-                    StandardOpenOption.TRUNCATE_EXISTING)) {
-                writeFully(channel, 0, manifest, 0, manifest.length);
-                channel.force(true);
+            for (String name : MANIFEST_NAMES) {
+                Path temporaryPath = directory.resolve(name + ".tmp");
+                try (FileChannel channel = FileChannel.open(
+                        temporaryPath,
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.TRUNCATE_EXISTING)) {
+                    writeFully(channel, 0, manifest, 0, manifest.length);
+                    channel.force(true);
+                }
+                Files.move(temporaryPath, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
             }
-            Files.move(temporaryPath, manifestPath, StandardCopyOption.ATOMIC_MOVE);
             syncDirectory(directory);
         } catch (IOException e) {
             throw createFailure("replace the manifest of", e);

@@ -18,6 +18,7 @@ public final class RangeBatch {
     private final int[] lengths;
     private int rangeCount;
     private long byteCount;
+    private boolean bypassesCache;
 
     public RangeBatch(int maxRangeCount) {
         extents = new Extent[maxRangeCount];
@@ -32,6 +33,15 @@ public final class RangeBatch {
         lengths[rangeCount] = length;
         byteCount += length;
         return rangeCount++;
+    }
+
+    /** Has all ranges read from the device, and none loaded into the page cache. */
+    public void bypassCache() {
+        bypassesCache = true;
+    }
+
+    public boolean bypassesCache() {
+        return bypassesCache;
     }
 
     public int getRangeCount() {

@@ -1,13 +1,13 @@
 package io.keylane.store.disk;
 
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
- * One data file and one manifest. Tests replace it to simulate power loss. All methods are thread-safe, and throw
+ * One data file and two copies of a manifest. Tests replace it to simulate power loss. All methods are thread-safe, and throw
  * {@code StoreException} on failure.
  */
 public interface StoreDisk extends AutoCloseable {
-    /** Reads exactly {@code length} bytes. A range past the end of the file is reported as corruption. */
+    /** Reads exactly {@code length} bytes. An unreadable range, or one past the end of the file, is reported as corruption. */
     void readData(long address, byte[] target, int offset, int length);
 
     /**
@@ -22,6 +22,11 @@ public interface StoreDisk extends AutoCloseable {
         return 0;
     }
 
+    /** Fills {@code target} as {@link #readData} does, but bypasses the page cache if the system can. */
+    default void readFromDevice(long address, byte[] target) {
+        readData(address, target, 0, target.length);
+    }
+
     void writeData(long address, byte[] source, int offset, int length);
 
     /** Makes all completed writes durable. */
@@ -31,10 +36,10 @@ public interface StoreDisk extends AutoCloseable {
 
     void truncateData(long length);
 
-    /** Returns the durable manifest, or null if none was ever written. */
-    byte @Nullable [] readManifest();
+    /** Returns the copies of the manifest that exist and can be read. */
+    List<byte[]> readManifests();
 
-    /** Replaces the manifest atomically and durably. */
+    /** Replaces each copy of the manifest atomically, and returns when both are durable. */
     void replaceManifest(byte[] manifest);
 
     @Override

@@ -1,19 +1,19 @@
 package io.keylane.store.lsm;
 
+import io.keylane.protocol.CheckpointId;
+import io.keylane.store.BackgroundTask;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.run.Run;
+import io.keylane.store.run.RunReference;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
  * Makes flushes, compactions and deletions durable, in groups: it syncs the data file, replaces the manifest, and only
  * then frees the runs that the previous manifest needed. The {@link StoreLock} guards all fields.
  */
-final class Committer {
-    /** The data file is synced this often, because a large burst of writes would delay the node's log. */
-    private static final long SYNC_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+final class Committer implements BackgroundTask {
 
     /** A longer wait saves manifests, but holds more obsolete runs. */
     private static final int SYNC_INTERVALS_PER_COMMIT = 4;
@@ -28,6 +28,9 @@ final class Committer {
             for (Run run : shard.view.runs()) {
                 runs.add(new Manifest.RunEntry(run.getReference(), run.getEndCheckpoint()));
             }
+            if (shard.hasLostRun) {
+                runs.add(new Manifest.RunEntry(RunReference.LOST, CheckpointId.INITIAL));
+            }
             return runs;
         }
     }
@@ -39,6 +42,8 @@ final class Committer {
     private long changeCount;
     private long awaitedChangeCount;
     private long committedChangeCount;
+    private long nextSyncNanos = NEVER;
+    private int syncCount;
 
     Committer(StoreContext context) {
         this.context = context;
@@ -49,6 +54,9 @@ final class Committer {
     void recordChange(List<Run> removedRuns) {
         obsoleteRuns.addAll(removedRuns);
         changeCount++;
+        if (nextSyncNanos == NEVER) {
+            scheduleSync();
+        }
         for (Run run : removedRuns) {
             obsoleteMemoryBytes += run.getDirectoryMemoryBytes() + run.getFilterBytes();
         }
@@ -62,30 +70,48 @@ final class Committer {
         awaitedChangeCount = changeCount;
     }
 
-    /** The caller holds the lock. */
-    void waitForCommit() {
+    /** Returns a condition that is true once the recorded changes are durable. The caller holds the lock. */
+    BooleanSupplier startCommit() {
         requestCommit();
         long requiredCount = changeCount;
-        lock.waitUntil(() -> committedChangeCount >= requiredCount);
+        return () -> committedChangeCount >= requiredCount;
     }
 
-    /** Returns when the data file's changes are due to be committed. */
-    private void waitForDueChanges() {
-        lock.waitUntil(() -> changeCount > committedChangeCount);
-        BooleanSupplier isAwaited = () -> awaitedChangeCount > committedChangeCount;
-        for (int interval = 1;
-                !lock.waitUntil(isAwaited, SYNC_INTERVAL_NANOS) && interval < SYNC_INTERVALS_PER_COMMIT;
-                interval++) {
+    /** The caller holds the lock. */
+    void waitForCommit() {
+        lock.waitUntil(startCommit());
+    }
+
+    private void scheduleSync() {
+        nextSyncNanos = context.runtime().getNanos() + context.getSizes().syncIntervalNanos();
+    }
+
+    @Override
+    public long getDueNanos() {
+        return awaitedChangeCount > committedChangeCount ? NOW : nextSyncNanos;
+    }
+
+    /** The data file is also synced between commits, because a large burst of writes would delay the node's log. */
+    @Override
+    public void runStep() {
+        boolean isCommitDue;
+        try (var unused = lock.acquire()) {
+            isCommitDue = awaitedChangeCount > committedChangeCount || ++syncCount >= SYNC_INTERVALS_PER_COMMIT;
+            scheduleSync();
+        }
+        if (isCommitDue) {
+            commitChanges();
+        } else {
             context.disk().syncData();
         }
     }
 
-    /** Waits for changes and commits them. Only the commit thread calls this. */
-    void commitNextChanges() {
+    /** Only this task calls it, and the thread that opens the store. */
+    void commitChanges() {
         List<ShardState> states;
         List<Run> releasedRuns;
         long capturedChangeCount;
-        waitForDueChanges();
+
         try (var unused = lock.acquire()) {
             // The runs of an unfinished import stay out of the manifest, so a restart discards them.
             states = context.shards().listShards().stream()
@@ -96,6 +122,8 @@ final class Committer {
             obsoleteRuns.clear();
             obsoleteMemoryBytes = 0;
             capturedChangeCount = changeCount;
+            syncCount = 0;
+            nextSyncNanos = NEVER;
         }
         Manifest manifest = new Manifest(
                 context.hasher().seed(), states.stream().map(ShardState::entry).toList());

@@ -16,9 +16,6 @@ final class CompactionPolicy {
     private static final int MIN_SIZE_RATIO = 6;
     private static final int SIZE_RATIO_COUNT = 5;
 
-    /** Smaller runs count as this large, because their cost is mostly fixed. */
-    private static final long MIN_RUN_BYTES = 16 << 10;
-
     /** From this many runs on, the newer half is merged whatever their sizes. */
     private static final int FORCED_MERGE_RUN_COUNT = 32;
 
@@ -48,15 +45,16 @@ final class CompactionPolicy {
      *
      * @param idleCount how many of the newest runs are not inputs of another merge
      */
-    static int chooseRunCount(List<RunStatistics> runs, int idleCount, long watermark, int sizeRatio) {
+    static int chooseRunCount(
+            List<RunStatistics> runs, int idleCount, long watermark, int sizeRatio, long minRunBytes) {
         if (idleCount == runs.size() && (hasExcessGarbage(runs, watermark) || hasExcessOverwrites(runs))) {
             return idleCount;
         }
         int chosenCount = 0;
         long totalBytes = 0;
-        long largestBytes = MIN_RUN_BYTES;
+        long largestBytes = minRunBytes;
         for (int index = 0; index < idleCount; index++) {
-            totalBytes += Math.max(MIN_RUN_BYTES, runs.get(index).dataBytes());
+            totalBytes += Math.max(minRunBytes, runs.get(index).dataBytes());
             largestBytes = Math.max(largestBytes, runs.get(index).dataBytes());
             if (totalBytes >= sizeRatio * largestBytes) {
                 chosenCount = index + 1;

@@ -2,9 +2,6 @@ package io.keylane.store.lsm;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.store.RunExchange.Role;
-import io.keylane.store.StoreException;
-import io.keylane.store.key.Keys;
-import io.keylane.store.key.SortedCursor;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunStatistics;
 import java.util.Arrays;
@@ -13,11 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Merges adjacent runs of one shard at a time, on several threads. One thread is kept free of large merges, so that the
+ * Chooses the adjacent runs that each {@link MergeTask} merges next. One thread is kept free of large merges, so that the
  * run counts stay low while a merge of gigabytes proceeds. The {@link StoreLock} guards all fields.
  *
  * <p>Shards grow at the same rate, so many merges become due together. Small merges therefore run one at a time, which
@@ -25,11 +20,10 @@ import org.slf4j.LoggerFactory;
  * waits for the producer's merged run.
  */
 final class Compactor {
-    private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
-    private static final long LARGE_MERGE_BYTES = 256 << 20;
+
     private static final int URGENT_RUN_COUNT = CompactionPolicy.MAX_RUN_COUNT / 2;
 
-    private record Merge(Shard shard, List<Run> inputs, Run[] olderRuns, long watermark, boolean isLarge) {}
+    record Merge(Shard shard, List<Run> inputs, Run[] olderRuns, long watermark, boolean isLarge, boolean isPurge) {}
 
     private final StoreContext context;
     private final StoreLock lock;
@@ -41,15 +35,19 @@ final class Compactor {
     private int smallMergeCount;
     private int largeMergeCount;
 
-    Compactor(StoreContext context, Committer committer, int threadCount) {
+    Compactor(StoreContext context, Committer committer) {
         this.context = context;
         this.committer = committer;
-        this.threadCount = threadCount;
+        threadCount = context.getSizes().mergeThreadCount();
         lock = context.lock();
     }
 
     /** Queues the shard if the policy would merge some of its runs. The caller holds the lock. */
     void addCandidate(Shard shard) {
+        if (shard.isFullMergeRequested && shard.view.runs().length == 0) {
+            shard.isFullMergeRequested = false;
+            shard.purgeCount++;
+        }
         if (waitsForCopy(shard) && chooseInputCount(shard, false) > 0) {
             waitingShards.add(shard);
             return;
@@ -66,6 +64,7 @@ final class Compactor {
     private boolean waitsForCopy(Shard shard) {
         return context.getRole(shard) == Role.CONSUMER
                 && !shard.isMergeLocal
+                && !shard.isFullMergeRequested
                 && shard.view.runs().length < URGENT_RUN_COUNT;
     }
 
@@ -89,49 +88,31 @@ final class Compactor {
         return candidates.contains(shard) || !shard.compactingRuns.isEmpty();
     }
 
-    /** Waits for a candidate shard and compacts it if the policy says so. */
-    void compactNextShard(RunMerger merger) {
-        Merge merge;
+    /** The caller holds the lock. */
+    boolean canBeginMerge() {
+        return !urgentCandidates.isEmpty() || (smallMergeCount == 0 && !candidates.isEmpty());
+    }
+
+    /** Returns null if the next candidate no longer needs a merge. {@link #endMerge} must follow any other result. */
+    @Nullable
+    Merge beginNextMerge() {
         try (var unused = lock.acquire()) {
-            lock.waitUntil(() -> !urgentCandidates.isEmpty() || (smallMergeCount == 0 && !candidates.isEmpty()));
+            if (!canBeginMerge()) {
+                return null;
+            }
             Shard shard = (urgentCandidates.isEmpty() ? candidates : urgentCandidates)
                     .iterator()
                     .next();
             urgentCandidates.remove(shard);
             candidates.remove(shard);
-            merge = beginMerge(shard, chooseLocalInputCount(shard));
+            return beginMerge(shard, chooseLocalInputCount(shard));
         }
-        runMerge(merge, merger);
     }
 
-    /** Merges all of a shard's runs now, which drops each deleted and overwritten entry. */
-    void mergeAllRuns(Shard shard, RunMerger merger) {
-        Merge merge;
-        try (var unused = lock.acquire()) {
-            lock.waitUntil(shard.compactingRuns::isEmpty);
-            merge = beginMerge(shard, shard.isDeleted ? 0 : shard.view.runs().length);
-        }
-        runMerge(merge, merger);
-    }
-
-    private void runMerge(@Nullable Merge merge, RunMerger merger) {
-        if (merge == null) {
-            return;
-        }
-        try {
-            List<SortedCursor> sources = merge.inputs().stream()
-                    .map(run -> run.openCursor(Keys.EMPTY))
-                    .toList();
-            installOutput(merge, merger.mergeSources(merge.shard(), sources, merge.olderRuns(), merge.watermark()));
-        } catch (StoreException e) {
-            if (!e.isCorruption()) {
-                throw e;
-            }
-            LOG.error("Compaction found damaged data in shard={}", merge.shard().id, e);
-            merge.shard().corruption = e;
-        } finally {
-            endMerge(merge);
-        }
+    /** Queues a merge of all runs, which drops each deleted and overwritten entry. The caller holds the lock. */
+    void requestFullMerge(Shard shard) {
+        shard.isFullMergeRequested = true;
+        addCandidate(shard);
     }
 
     private int chooseLocalInputCount(Shard shard) {
@@ -143,12 +124,18 @@ final class Compactor {
             return 0;
         }
         Run[] runs = shard.view.runs();
+        if (shard.isFullMergeRequested) {
+            boolean isPossible = shard.compactingRuns.isEmpty() && largeMergeCount < threadCount - 1;
+            if (isPossible || runs.length < URGENT_RUN_COUNT) {
+                return isPossible ? runs.length : 0;
+            }
+        }
         List<RunStatistics> statistics = CompactionPolicy.getStatistics(runs);
         boolean isLargeMergeAllowed = largeMergeCount < threadCount - 1;
         int idleCount = 0;
         for (long bytes = 0; idleCount < runs.length && !shard.compactingRuns.contains(runs[idleCount]); idleCount++) {
             bytes += statistics.get(idleCount).dataBytes();
-            if (bytes >= LARGE_MERGE_BYTES && !isLargeMergeAllowed) {
+            if (bytes >= context.getSizes().largeMergeBytes() && !isLargeMergeAllowed) {
                 break;
             }
         }
@@ -156,7 +143,11 @@ final class Compactor {
         return mayDefer && CompactionPolicy.canDeferMerge(statistics, watermark)
                 ? 0
                 : CompactionPolicy.chooseRunCount(
-                        statistics, idleCount, watermark, CompactionPolicy.getSizeRatio(shard.id));
+                        statistics,
+                        idleCount,
+                        watermark,
+                        CompactionPolicy.getSizeRatio(shard.id),
+                        context.getSizes().minRunBytes());
     }
 
     private @Nullable Merge beginMerge(Shard shard, int inputCount) {
@@ -166,10 +157,12 @@ final class Compactor {
         }
         List<Run> inputs = List.of(Arrays.copyOf(runs, inputCount));
         inputs.forEach(Run::addReference);
+        boolean isPurge = shard.isFullMergeRequested && inputCount == runs.length;
+        shard.isFullMergeRequested &= !isPurge;
         shard.compactingRuns.addAll(inputs);
         boolean isLarge = CompactionPolicy.sumDataBytes(
                         CompactionPolicy.getStatistics(runs).subList(0, inputCount))
-                >= LARGE_MERGE_BYTES;
+                >= context.getSizes().largeMergeBytes();
         largeMergeCount += isLarge ? 1 : 0;
         smallMergeCount += isLarge ? 0 : 1;
         return new Merge(
@@ -177,10 +170,11 @@ final class Compactor {
                 inputs,
                 Arrays.copyOfRange(runs, inputCount, runs.length),
                 shard.flushedPosition.watermark(),
-                isLarge);
+                isLarge,
+                isPurge);
     }
 
-    private void installOutput(Merge merge, @Nullable Run output) {
+    void installOutput(Merge merge, @Nullable Run output) {
         try (var unused = lock.acquire()) {
             if (!merge.shard().isDeleted) {
                 List<Run> inputs = merge.inputs();
@@ -192,6 +186,7 @@ final class Compactor {
                 // The merge may have taken only some runs of an import.
                 merge.shard().moveBoundary(inputs.get(inputs.size() - 1).getEndCheckpoint(), end);
                 merge.shard().extendNewestRun();
+                merge.shard().purgeCount += merge.isPurge() ? 1 : 0;
                 committer.recordChange(inputs);
                 return;
             }
@@ -199,7 +194,7 @@ final class Compactor {
         context.runs().releaseRuns(Stream.ofNullable(output).toList());
     }
 
-    private void endMerge(Merge merge) {
+    void endMerge(Merge merge) {
         try (var unused = lock.acquire()) {
             merge.inputs().forEach(merge.shard().compactingRuns::remove);
             if (merge.isLarge()) {

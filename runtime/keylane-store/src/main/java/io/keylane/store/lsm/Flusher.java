@@ -1,22 +1,26 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.BackgroundTask;
 import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
 import io.keylane.store.lsm.FlushQueue.SealedMemtable;
-import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.Run;
+import io.micrometer.core.instrument.Counter;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Writes sealed memtables as runs, each shard's in order. The {@link StoreLock} guards the mutable field. */
-final class Flusher {
+/** Writes sealed memtables as runs, each shard's in order. The {@link StoreLock} guards {@code isCommitRequested}. */
+final class Flusher implements BackgroundTask {
+    private record Flush(SealedMemtable sealed, RunMerger merger) {}
+
     private final StoreContext context;
     private final StoreLock lock;
     private final WriteBuffer writeBuffer;
     private final Compactor compactor;
     private final Committer committer;
-    private final RunMerger merger;
+    private final RunMerger.Scratch scratch = new RunMerger.Scratch();
+    private final Counter flushedBytes;
+    private volatile @Nullable Flush currentFlush;
     private boolean isCommitRequested;
 
     Flusher(StoreContext context, WriteBuffer writeBuffer, Compactor compactor, Committer committer) {
@@ -25,7 +29,7 @@ final class Flusher {
         this.compactor = compactor;
         this.committer = committer;
         lock = context.lock();
-        merger = new RunMerger(context, "keylane.store.flushed.bytes");
+        flushedBytes = context.meters().counter("keylane.store.flushed.bytes");
     }
 
     /** Seals all memtables, and has them committed as soon as they are flushed. */
@@ -44,23 +48,43 @@ final class Flusher {
         }
     }
 
-    /** Only the flush thread calls this. */
-    void flushNextMemtable() {
+    @Override
+    public long getDueNanos() {
+        return currentFlush != null || writeBuffer.getFlushQueue().findFlushableMemtable() != null ? NOW : NEVER;
+    }
+
+    @Override
+    public void runStep() {
+        Flush flush = currentFlush;
+        if (flush == null) {
+            currentFlush = beginFlush();
+        } else if (flush.merger().mergeNextEntries()) {
+            currentFlush = null;
+            Run run = flush.merger().finishRun(flushedBytes);
+            try (var unused = lock.acquire()) {
+                installRun(flush.sealed(), List.of(), run);
+            }
+            recycleMemtable(flush.sealed());
+        }
+    }
+
+    private @Nullable Flush beginFlush() {
         SealedMemtable sealed;
         try (var unused = lock.acquire()) {
-            lock.waitUntil(() -> writeBuffer.getFlushQueue().findFlushableMemtable() != null);
-            sealed = Objects.requireNonNull(writeBuffer.getFlushQueue().findFlushableMemtable());
+            sealed = writeBuffer.getFlushQueue().findFlushableMemtable();
         }
-        Shard shard = sealed.shard();
-        Memtable memtable = sealed.memtable();
-
-        List<SortedCursor> sources = List.of(memtable.openCursor(Keys.EMPTY, Keys.EMPTY));
-        Run run = merger.mergeSources(
-                shard, sources, shard.view.runs(), sealed.position().watermark());
-        try (var unused = lock.acquire()) {
-            installRun(sealed, List.of(), run);
+        if (sealed == null) {
+            return null;
         }
-        recycleMemtable(sealed);
+        List<SortedCursor> sources = List.of(sealed.memtable().openCursor(Keys.EMPTY, Keys.EMPTY));
+        return new Flush(
+                sealed,
+                new RunMerger(
+                        context,
+                        sources,
+                        sealed.shard().view.runs(),
+                        sealed.position().watermark(),
+                        scratch));
     }
 
     /**

@@ -8,16 +8,16 @@ import io.keylane.store.ScanRange;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
+import io.keylane.store.StoreRuntime;
+import io.keylane.store.StoreSizes;
 import io.keylane.store.disk.StoreDisk;
 import io.keylane.store.key.Keys;
-import io.keylane.store.memtable.Memtable;
 import io.keylane.store.memtable.ParsedSegment;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,8 +31,6 @@ import java.util.function.Supplier;
  */
 public final class LsmStateStore implements StateStore {
 
-    private static final int COMPACTION_THREAD_COUNT =
-            Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
     private static final ThreadLocal<BatchReader> BATCH_READER = ThreadLocal.withInitial(BatchReader::new);
 
     private final StoreContext context;
@@ -54,16 +52,16 @@ public final class LsmStateStore implements StateStore {
         shards = context.shards();
         writeBuffer = new WriteBuffer(context);
         committer = new Committer(context);
-        compactor = new Compactor(context, committer, COMPACTION_THREAD_COUNT);
+        compactor = new Compactor(context, committer);
         flusher = new Flusher(context, writeBuffer, compactor, committer);
         runExchange = new LsmRunExchange(
                 context,
                 writeBuffer,
                 new RunProducer(context, compactor),
                 new RunConsumer(context, writeBuffer.getFlushQueue(), flusher, compactor, committer));
-        purger = new Purger(context, compactor, committer, this::flushShards);
+        purger = new Purger(context, writeBuffer, compactor, committer);
         parsedSegment = new ParsedSegment(context.hasher());
-        threads = new BackgroundThreads(lock);
+        threads = new BackgroundThreads(lock, context.runtime());
     }
 
     /** Opens a store that shares no runs with others. */
@@ -73,9 +71,22 @@ public final class LsmStateStore implements StateStore {
 
     /** Opens the store on {@code disk}, or creates it with {@code hashSeed}. It closes the disk with itself, or if it fails to open. */
     public static LsmStateStore open(StoreDisk disk, long cacheBytes, long hashSeed, MeterRegistry meters) {
+        return open(disk, cacheBytes, hashSeed, StoreSizes.DEFAULT, StoreRuntime.createThreaded(), meters);
+    }
+
+    /** Opens a store with the given sizes, clock and threads. */
+    public static LsmStateStore open(
+            StoreDisk disk,
+            long cacheBytes,
+            long hashSeed,
+            StoreSizes sizes,
+            StoreRuntime runtime,
+            MeterRegistry meters) {
         try {
-            LsmStateStore store =
-                    new LsmStateStore(StoreLoader.loadStore(disk, new MemoryBudget(cacheBytes), hashSeed, meters));
+            LsmStateStore store = new LsmStateStore(
+                    StoreLoader.loadStore(disk, new MemoryBudget(cacheBytes, sizes), runtime, hashSeed, meters));
+            // Both copies of the manifest must agree, and record any lost run, before free space is reused.
+            store.committer.commitChanges();
             store.registerGauges();
             store.startThreads();
             return store;
@@ -89,14 +100,13 @@ public final class LsmStateStore implements StateStore {
         try (var unused = lock.acquire()) {
             shards.listShards().forEach(compactor::addCandidate);
         }
-        for (int index = 0; index < COMPACTION_THREAD_COUNT; index++) {
-            RunMerger merger = new RunMerger(context, "keylane.store.compacted.bytes");
-            threads.startThread("compaction-" + index, () -> compactor.compactNextShard(merger));
+        for (int index = 0; index < context.getSizes().mergeThreadCount(); index++) {
+            threads.startTask("compaction-" + index, new MergeTask(context, compactor));
         }
-        threads.startThread("flush", flusher::flushNextMemtable);
-        threads.startThread("purge", purger::runNextRequest);
-        threads.startThread("commit", committer::commitNextChanges);
-        threads.startThread("maintenance", new Maintenance(context, writeBuffer)::runNextRound);
+        threads.startTask("flush", flusher);
+        threads.startTask("purge", purger);
+        threads.startTask("commit", committer);
+        threads.startTask("maintenance", new Maintenance(context, writeBuffer));
     }
 
     private void registerGauges() {
@@ -141,6 +151,12 @@ public final class LsmStateStore implements StateStore {
     }
 
     @Override
+    public boolean isDamaged(long shardId) {
+        Shard shard = shards.findShard(shardId);
+        return shard != null && shard.corruption != null;
+    }
+
+    @Override
     public void applySegment(long shardId, ShardPosition position, byte[] entries) {
         // The limit keeps the addresses of a memtable within 31 bits.
         if (entries.length > Segment.MAX_ENTRIES_BYTES) {
@@ -150,7 +166,9 @@ public final class LsmStateStore implements StateStore {
         parsedSegment.parseEntries(entries);
         try (var unused = lock.acquire()) {
             lock.checkRunning();
-            writeBuffer.appendSegment(shards.getOrCreateShard(shardId), position, entries, parsedSegment);
+            Shard shard = shards.getOrCreateShard(shardId);
+            shard.checkIntact();
+            writeBuffer.appendSegment(shard, position, entries, parsedSegment);
         }
     }
 
@@ -214,12 +232,7 @@ public final class LsmStateStore implements StateStore {
     }
 
     private void flushShards(List<Shard> flushedShards) {
-        flushedShards.forEach(writeBuffer::sealMemtable);
-        // Each wait releases the lock, and a write or a seal notice then starts a memtable that nothing has sealed.
-        Map<Shard, List<Memtable>> sealedByShard = new LinkedHashMap<>();
-        flushedShards.forEach(shard -> sealedByShard.put(shard, List.of(shard.view.memtables())));
-        sealedByShard.forEach((shard, memtables) ->
-                lock.waitUntil(() -> Arrays.stream(shard.view.memtables()).noneMatch(memtables::contains)));
+        flushedShards.stream().map(writeBuffer::startFlush).toList().forEach(lock::waitUntil);
     }
 
     @Override

@@ -1,19 +1,20 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.BackgroundTask;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunStatistics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /** The periodic work that no write triggers: expiry in shards that get few writes, metadata memory, and the file's end. */
-final class Maintenance {
-    private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+final class Maintenance implements BackgroundTask {
+    private static final int SYNC_INTERVALS_PER_ROUND = 4;
 
     private final StoreContext context;
     private final StoreLock lock;
     private final WriteBuffer writeBuffer;
+    private volatile long dueNanos = NOW;
 
     Maintenance(StoreContext context, WriteBuffer writeBuffer) {
         this.context = context;
@@ -21,7 +22,13 @@ final class Maintenance {
         lock = context.lock();
     }
 
-    void runNextRound() {
+    @Override
+    public long getDueNanos() {
+        return dueNanos;
+    }
+
+    @Override
+    public void runStep() {
         context.runs().balanceFilters(lock::isStopped, this::refreshViews);
         context.runs()
                 .interleaveFilters(context.shards().listShards().stream()
@@ -31,7 +38,8 @@ final class Maintenance {
         context.runs().evictUnusedIndexes();
         context.file().truncateFreeSpace();
         context.shards().listShards().forEach(this::flushWatermarkIfEntriesExpired);
-        lock.waitUntil(() -> false, INTERVAL_NANOS);
+        dueNanos = context.runtime().getNanos()
+                + SYNC_INTERVALS_PER_ROUND * context.getSizes().syncIntervalNanos();
     }
 
     private void refreshViews(Set<Run> changedRuns) {

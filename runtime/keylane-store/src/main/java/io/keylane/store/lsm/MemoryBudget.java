@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.StoreSizes;
 import io.keylane.store.memtable.ChunkPool;
 import io.keylane.store.run.RunLayout;
 
@@ -7,9 +8,8 @@ import io.keylane.store.run.RunLayout;
  * Divides a store's memory. Filters may take 50% and indexes 20%; 10% is for buffers, and memtables get the rest. As the
  * data grows, new runs get larger blocks, so that their indexes still fit.
  */
-record MemoryBudget(long totalBytes) {
+record MemoryBudget(long totalBytes, StoreSizes sizes) {
     private static final long MIN_TOTAL_BYTES = 64 << 10;
-    private static final int MIN_BLOCK_BYTES = 1 << 10;
 
     /** Up to this size, a block costs the device no more than a smaller one. */
     private static final int PAGE_BLOCK_BYTES = 4 << 10;
@@ -57,7 +57,7 @@ record MemoryBudget(long totalBytes) {
 
     /** Bounds the time and scratch space of one sort or rehash. */
     long getMaxShardMemtableBytes() {
-        return Math.min(64 << 20, totalBytes / 64);
+        return Math.min(sizes.maxShardMemtableBytes(), totalBytes / 64);
     }
 
     ChunkPool createChunkPool() {
@@ -75,6 +75,9 @@ record MemoryBudget(long totalBytes) {
         // While larger blocks cost little, two thirds of the indexes' memory are left to memtables.
         double blockBytes = Math.max(requiredBytes, Math.min(PAGE_BLOCK_BYTES, 3 * requiredBytes));
         return new RunLayout(
-                (int) Math.max(MIN_BLOCK_BYTES, Math.min(MAX_BLOCK_BYTES, blockBytes)), getMaxNewFilterBytes());
+                (int) Math.max(sizes.minBlockBytes(), Math.min(MAX_BLOCK_BYTES, blockBytes)),
+                sizes.tableBytes(),
+                sizes.sectionKeyCount(),
+                getMaxNewFilterBytes());
     }
 }

@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.BackgroundTask;
 import io.keylane.store.run.Run;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -9,88 +10,123 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Removes erased entries from the data file, on a thread of its own. The {@link StoreLock} guards the queue. */
-final class Purger {
-    /** Runs are freed outside the lock, so that wait polls. */
-    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-    private record Request(BooleanSupplier action, CompletableFuture<Boolean> result) {}
+/** Removes erased entries from the data file. The {@link StoreLock} guards the queue and {@code retryNanos}. */
+final class Purger implements BackgroundTask {
+    /** Runs are freed outside the lock, so an unfinished stage polls. */
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final StoreContext context;
     private final StoreLock lock;
+    private final WriteBuffer writeBuffer;
     private final Compactor compactor;
     private final Committer committer;
-    private final Consumer<List<Shard>> flusher;
-    private final RunMerger merger;
-    private final ArrayDeque<Request> requests = new ArrayDeque<>();
 
-    /** {@code flusher} is called with the lock, and returns when the shards' memtables are in runs. */
-    Purger(StoreContext context, Compactor compactor, Committer committer, Consumer<List<Shard>> flusher) {
+    /** Each stage is repeated until it returns true. */
+    private final ArrayDeque<BooleanSupplier> stages = new ArrayDeque<>();
+
+    private long retryNanos;
+
+    Purger(StoreContext context, WriteBuffer writeBuffer, Compactor compactor, Committer committer) {
         this.context = context;
         this.lock = context.lock();
+        this.writeBuffer = writeBuffer;
         this.compactor = compactor;
         this.committer = committer;
-        this.flusher = flusher;
-        this.merger = new RunMerger(context, "keylane.store.compacted.bytes");
     }
 
     /** The result is false if a shard is damaged, and so still has its old runs. */
     CompletableFuture<Boolean> purgeShards(List<Long> shardIds) {
-        return addRequest(() -> {
+        try (var unused = lock.acquire()) {
             List<Shard> shards = shardIds.stream()
                     .map(context.shards()::findShard)
                     .filter(Objects::nonNull)
                     .toList();
             for (Shard shard : shards) {
-                try (var unused = lock.acquire()) {
-                    flusher.accept(shard.isDeleted ? List.of() : List.of(shard));
-                }
-                compactor.mergeAllRuns(shard, merger);
+                addWaitingStage(() -> startFlush(shard));
+                addWaitingStage(() -> startFullMerge(shard));
                 // A copy that began before the merge has extents with erased entries.
-                lock.waitUntil(() -> shard.openCopyCount == 0);
+                addWaitingStage(() -> () -> shard.openCopyCount == 0);
             }
-            waitUntilObsoleteRunsAreFree();
-            return shards.stream().allMatch(shard -> shard.corruption == null);
-        });
+            return addFinalStages(() -> shards.stream().allMatch(shard -> shard.corruption == null));
+        }
     }
 
     CompletableFuture<Boolean> overwriteFreeSpace() {
-        return addRequest(() -> {
-            waitUntilObsoleteRunsAreFree();
-            context.file().overwriteFreeSpace(lock::checkRunning);
+        try (var unused = lock.acquire()) {
+            return addFinalStages(() -> {
+                context.file().overwriteFreeSpace(lock::checkRunning);
+                return true;
+            });
+        }
+    }
+
+    private CompletableFuture<Boolean> addFinalStages(BooleanSupplier action) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        addWaitingStage(committer::startCommit);
+        addWaitingStage(this::watchObsoleteRuns);
+        stages.add(() -> {
+            result.complete(action.getAsBoolean());
             return true;
+        });
+        return result;
+    }
+
+    /** {@code start} returns the condition that ends the stage. Both run under the lock. */
+    private void addWaitingStage(Supplier<BooleanSupplier> start) {
+        stages.add(new BooleanSupplier() {
+            private @Nullable BooleanSupplier condition;
+
+            @Override
+            public boolean getAsBoolean() {
+                try (var unused = lock.acquire()) {
+                    condition = condition == null ? start.get() : condition;
+                    return condition.getAsBoolean();
+                }
+            }
         });
     }
 
-    void runNextRequest() {
-        Request request;
-        try (var unused = lock.acquire()) {
-            lock.waitUntil(() -> !requests.isEmpty());
-            request = requests.removeFirst();
-        }
-        request.result().complete(request.action().getAsBoolean());
+    private BooleanSupplier startFlush(Shard shard) {
+        return shard.isDeleted ? () -> true : writeBuffer.startFlush(shard);
     }
 
-    private CompletableFuture<Boolean> addRequest(BooleanSupplier action) {
-        Request request = new Request(action, new CompletableFuture<>());
-        try (var unused = lock.acquire()) {
-            requests.addLast(request);
-        }
-        return request.result();
+    private BooleanSupplier startFullMerge(Shard shard) {
+        compactor.requestFullMerge(shard);
+        long requiredCount = shard.purgeCount + 1;
+        return () -> shard.isDeleted || shard.corruption != null || shard.purgeCount >= requiredCount;
     }
 
     /** The manifest, snapshots and reads may still refer to runs that no shard has. */
-    private void waitUntilObsoleteRunsAreFree() {
+    private BooleanSupplier watchObsoleteRuns() {
         Set<Run> runs = context.runs().copyAllocatedRuns();
+        return () -> {
+            context.shards().listShards().forEach(shard -> Arrays.stream(shard.view.runs())
+                    .forEach(runs::remove));
+            runs.retainAll(context.runs().copyAllocatedRuns());
+            return runs.isEmpty();
+        };
+    }
+
+    @Override
+    public long getDueNanos() {
+        return stages.isEmpty() ? NEVER : retryNanos;
+    }
+
+    @Override
+    public void runStep() {
+        BooleanSupplier stage;
         try (var unused = lock.acquire()) {
-            committer.waitForCommit();
-            while (!runs.isEmpty()) {
-                context.shards().listShards().forEach(shard -> Arrays.stream(shard.view.runs())
-                        .forEach(runs::remove));
-                runs.retainAll(context.runs().copyAllocatedRuns());
-                lock.waitUntil(runs::isEmpty, POLL_NANOS);
+            stage = stages.getFirst();
+        }
+        boolean isFinished = stage.getAsBoolean();
+        try (var unused = lock.acquire()) {
+            if (isFinished) {
+                stages.removeFirst();
+            } else {
+                retryNanos = context.runtime().getNanos() + POLL_NANOS;
             }
         }
     }

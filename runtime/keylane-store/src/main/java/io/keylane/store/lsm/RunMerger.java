@@ -13,43 +13,60 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Merges memtables or runs into a new run, and drops what no read can need. Each background thread has its own. */
+/** Merges memtables or runs into one new run, in steps, and drops what no read can need. Not thread-safe. */
 final class RunMerger {
-    private static final int BUFFER_BYTES = 288 << 10;
-    private static final int CANCELLATION_CHECK_MASK = 1023;
+    /** The buffers that the consecutive merges of one task reuse. */
+    static final class Scratch {
+        private static final int MAX_RETAINED_BYTES = 576 << 10;
 
-    private final StoreContext context;
-    private final Counter writtenBytes;
-    private final LongArrayList hashBuffer = new LongArrayList();
-    private ByteWriter buffer = new ByteWriter();
-
-    RunMerger(StoreContext context, String meterName) {
-        this.context = context;
-        writtenBytes = context.meters().counter(meterName);
+        private final LongArrayList hashes = new LongArrayList();
+        private ByteWriter buffer = new ByteWriter();
     }
 
+    private final StoreContext context;
+    private final Run[] olderRuns;
+    private final long watermark;
+    private final Scratch scratch;
+    private final RunWriter writer;
+    private final CursorMerger merger;
+
     /**
-     * Returns the registered run, or null if no entry remains or the shard was deleted meanwhile.
-     *
-     * @param olderRuns all runs of the shard that are older than the sources; only their filters are used
+     * @param olderRuns all runs of the shard that are older than {@code sources}; only their filters are used
      * @param watermark a watermark that is durable whenever the new run is
      */
+    RunMerger(StoreContext context, List<SortedCursor> sources, Run[] olderRuns, long watermark, Scratch scratch) {
+        this.context = context;
+        this.olderRuns = olderRuns;
+        this.watermark = watermark;
+        this.scratch = scratch;
+        merger = new CursorMerger(sources);
+        writer = new RunWriter(
+                context.file(),
+                context.indexes(),
+                context.runs().planLayout(),
+                context.runtime().drawRandomInt(),
+                scratch.buffer,
+                scratch.hashes);
+    }
+
+    /** Merges the next entries, and returns whether they were the last. */
+    boolean mergeNextEntries() {
+        for (int count = context.getSizes().stepEntryCount(); count > 0; count--) {
+            SortedCursor entry = merger.findNext();
+            if (entry == null) {
+                return true;
+            }
+            copyEntry(entry);
+        }
+        return false;
+    }
+
+    /** Returns the registered run, or null if no entry remains. Adds its size to {@code writtenBytes}. */
     @Nullable
-    Run mergeSources(Shard shard, List<SortedCursor> sources, Run[] olderRuns, long watermark) {
-        RunWriter writer =
-                new RunWriter(context.file(), context.indexes(), context.runs().planLayout(), buffer, hashBuffer);
-        Run run = null;
-        try {
-            if (copyEntries(shard, new CursorMerger(sources), writer, olderRuns, watermark)) {
-                run = writer.finishRun();
-            }
-        } finally {
-            if (run == null) {
-                writer.abortRun();
-            }
-            if (buffer.getArray().length > 2 * BUFFER_BYTES) {
-                buffer = new ByteWriter(BUFFER_BYTES);
-            }
+    Run finishRun(Counter writtenBytes) {
+        Run run = writer.finishRun();
+        if (scratch.buffer.getArray().length > Scratch.MAX_RETAINED_BYTES) {
+            scratch.buffer = new ByteWriter();
         }
         if (run != null) {
             context.runs().registerRun(run);
@@ -58,21 +75,11 @@ final class RunMerger {
         return run;
     }
 
-    private boolean copyEntries(Shard shard, CursorMerger merger, RunWriter writer, Run[] olderRuns, long watermark) {
-        int entryCount = 0;
-        for (SortedCursor entry = merger.findNext(); entry != null; entry = merger.findNext()) {
-            copyEntry(entry, writer, olderRuns, watermark);
-            if ((++entryCount & CANCELLATION_CHECK_MASK) == 0) {
-                context.lock().checkRunning();
-                if (shard.isDeleted) {
-                    return false;
-                }
-            }
-        }
-        return true;
+    void abortRun() {
+        writer.abortRun();
     }
 
-    private void copyEntry(SortedCursor entry, RunWriter writer, Run[] olderRuns, long watermark) {
+    private void copyEntry(SortedCursor entry) {
         long hash = context.hasher().hashKey(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
         long expiry = entry.getExpiry();
         if (!entry.isTombstone() && (expiry > watermark || expiry == State.NO_EXPIRY)) {

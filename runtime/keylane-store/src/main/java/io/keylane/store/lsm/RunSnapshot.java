@@ -5,7 +5,9 @@ import io.keylane.store.ScanRange;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.run.Run;
+import io.keylane.store.run.RunVerifier;
 import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ final class RunSnapshot implements ShardSnapshot {
     private final StoreContext context;
     private final Shard shard;
     private final ShardPosition position;
+    private final RunVerifier verifier = new RunVerifier();
     private Run @Nullable [] runs;
     private boolean isClosed;
 
@@ -40,18 +43,29 @@ final class RunSnapshot implements ShardSnapshot {
 
     @Override
     public boolean scanEntries(ScanRange range, ByteWriter entries) {
-        ShardView view;
+        return readRuns(capturedRuns ->
+                RangeScanner.scanPage(new ShardView(ShardView.EMPTY.memtables(), capturedRuns), range, entries));
+    }
+
+    @Override
+    public long verifyChecksums(long maxBytes) {
+        return readRuns(capturedRuns -> verifier.verifyNextParts(capturedRuns, maxBytes));
+    }
+
+    private <T> T readRuns(Function<Run[], T> reader) {
+        Run[] capturedRuns;
         ReadEpochs.Epoch epoch;
         try (var unused = context.lock().acquire()) {
             context.lock().waitUntil(() -> runs != null || isClosed);
             if (runs == null) {
-                throw new IllegalStateException("Cannot scan the closed snapshot of shard=" + shard.id);
+                throw new IllegalStateException("Cannot read the closed snapshot of shard=" + shard.id);
             }
-            view = new ShardView(ShardView.EMPTY.memtables(), runs);
+            shard.checkIntact();
+            capturedRuns = runs;
             epoch = context.readEpochs().beginRead();
         }
         try {
-            return RangeScanner.scanPage(view, range, entries);
+            return reader.apply(capturedRuns);
         } finally {
             context.readEpochs().endRead(epoch);
         }

@@ -37,6 +37,11 @@ final class Shard {
     /** Whether a consumer merges its current runs itself, because the producer has no run for them. */
     boolean isMergeLocal;
 
+    /** Whether a purge waits for a merge of all runs to begin, and how many such merges have finished. */
+    boolean isFullMergeRequested;
+
+    long purgeCount;
+
     /** The entry count of the last sealed memtable, as a forecast for the next. */
     int previousEntryCount;
 
@@ -46,7 +51,10 @@ final class Shard {
     /** The inputs of running compactions. */
     final Set<Run> compactingRuns = new HashSet<>();
 
-    /** Damage that a compaction found. Reads report it, so that the node replaces the shard. */
+    /** Whether a run could not be opened. The manifest records it, because the other runs alone would appear intact. */
+    boolean hasLostRun;
+
+    /** Damage that the store itself has found. Reads and writes report it, so that the node replaces the shard. */
     volatile @Nullable StoreException corruption;
 
     /** The lookups and scans since the last memtable was sealed. A hint, so races between readers are harmless. */
@@ -64,11 +72,15 @@ final class Shard {
     /** Returns the view for one lookup or scan, and counts it. */
     ShardView getReadableView() {
         readCount++;
+        checkIntact();
+        return view;
+    }
+
+    void checkIntact() {
         StoreException cause = corruption;
         if (cause != null) {
-            throw new StoreException("Cannot read shard=%d: %s".formatted(id, cause.getMessage()), true, cause);
+            throw new StoreException("Cannot use shard=%d: %s".formatted(id, cause.getMessage()), true, cause);
         }
-        return view;
     }
 
     /** Returns how many of the newest runs are not inputs of a compaction. */

@@ -1,6 +1,8 @@
 package io.keylane.store.lsm;
 
 import io.keylane.store.RunExchange.Role;
+import io.keylane.store.StoreRuntime;
+import io.keylane.store.StoreSizes;
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.disk.StoreDisk;
 import io.keylane.store.key.KeyHasher;
@@ -16,13 +18,15 @@ record StoreContext(
         IndexCache indexes,
         KeyHasher hasher,
         MemoryBudget budget,
+        StoreRuntime runtime,
         StoreLock lock,
         ShardTable shards,
         RunRegistry runs,
         ReadEpochs readEpochs,
         Map<Long, Role> roles,
         MeterRegistry meters) {
-    static StoreContext create(StoreDisk disk, KeyHasher hasher, MemoryBudget budget, MeterRegistry meters) {
+    static StoreContext create(
+            StoreDisk disk, KeyHasher hasher, MemoryBudget budget, StoreRuntime runtime, MeterRegistry meters) {
         DataFile file = new DataFile(disk, meters);
         IndexCache indexes = new IndexCache(file, budget.getMaxIndexBytes());
         ReadEpochs readEpochs = new ReadEpochs();
@@ -33,7 +37,8 @@ record StoreContext(
                 indexes,
                 hasher,
                 budget,
-                new StoreLock(),
+                runtime,
+                new StoreLock(runtime),
                 new ShardTable(),
                 runs,
                 readEpochs,
@@ -43,5 +48,9 @@ record StoreContext(
 
     Role getRole(Shard shard) {
         return roles.getOrDefault(shard.id, Role.INDEPENDENT);
+    }
+
+    StoreSizes getSizes() {
+        return budget.sizes();
     }
 }

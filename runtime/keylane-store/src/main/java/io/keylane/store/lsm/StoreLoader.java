@@ -1,53 +1,81 @@
 package io.keylane.store.lsm;
 
 import io.keylane.store.StoreException;
+import io.keylane.store.StoreRuntime;
 import io.keylane.store.disk.StoreDisk;
 import io.keylane.store.key.KeyHasher;
 import io.keylane.store.run.Run;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Restores the shards of the durable manifest. Whatever else the data file holds is free space. */
+/**
+ * Restores the shards of the durable manifest. Whatever else the data file holds is free space. A run that cannot be
+ * opened damages only its shard.
+ */
 final class StoreLoader {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreLoader.class);
+
     private StoreLoader() {}
 
-    static StoreContext loadStore(StoreDisk disk, MemoryBudget budget, long hashSeed, MeterRegistry meters) {
+    static StoreContext loadStore(
+            StoreDisk disk, MemoryBudget budget, StoreRuntime runtime, long hashSeed, MeterRegistry meters) {
         Manifest manifest = readOrCreateManifest(disk, hashSeed);
-        StoreContext context = StoreContext.create(disk, new KeyHasher(manifest.hashSeed()), budget, meters);
-        for (Manifest.ShardEntry entry : manifest.shards()) {
-            Run[] runs = entry.runs().stream().map(run -> openRun(context, run)).toArray(Run[]::new);
-            Arrays.stream(runs).forEach(context.runs()::registerRun);
-            try (var unused = context.lock().acquire()) {
-                Shard shard = context.shards().getOrCreateShard(entry.id());
-                shard.view = new ShardView(ShardView.EMPTY.memtables(), runs);
-                shard.position = entry.position();
-                shard.sealedPosition = entry.position();
-                shard.flushedPosition = entry.position();
-                shard.durablePosition = entry.position();
+        StoreContext context = StoreContext.create(disk, new KeyHasher(manifest.hashSeed()), budget, runtime, meters);
+        try (var unused = context.lock().acquire()) {
+            manifest.shards().forEach(entry -> loadShard(context, entry));
+        }
+        return context;
+    }
+
+    private static void loadShard(StoreContext context, Manifest.ShardEntry entry) {
+        Shard shard = context.shards().getOrCreateShard(entry.id());
+        List<Run> runs = new ArrayList<>();
+        for (Manifest.RunEntry run : entry.runs()) {
+            try {
+                runs.add(openRun(context, run));
+            } catch (StoreException e) {
+                if (!e.isCorruption()) {
+                    throw e;
+                }
+                LOG.error("Cannot open a run of shard={}: {}", entry.id(), e.getMessage());
+                shard.hasLostRun = true;
+                shard.corruption = e;
             }
         }
-        // New writes past the end would turn a truncation into a range of zeros.
-        context.file().checkLength();
-        return context;
+        shard.view = new ShardView(ShardView.EMPTY.memtables(), runs.toArray(new Run[0]));
+        shard.position = entry.position();
+        shard.sealedPosition = entry.position();
+        shard.flushedPosition = entry.position();
+        shard.durablePosition = entry.position();
     }
 
     private static Run openRun(StoreContext context, Manifest.RunEntry entry) {
         Run run = Run.openRun(context.file(), context.indexes(), entry.reference());
         run.setEndCheckpoint(entry.endCheckpoint());
+        context.runs().registerRun(run);
         return run;
     }
 
+    /** After a crash, one copy may be a commit ahead. Either is valid, because a commit takes effect only after both. */
     private static Manifest readOrCreateManifest(StoreDisk disk, long hashSeed) {
-        byte[] bytes = disk.readManifest();
-        if (bytes != null) {
-            return Manifest.decode(bytes);
+        List<byte[]> copies = disk.readManifests();
+        for (byte[] copy : copies) {
+            try {
+                return Manifest.decode(copy);
+            } catch (StoreException e) {
+                if (!e.isCorruption()) {
+                    throw e;
+                }
+                LOG.warn("A copy of the manifest is damaged: {}", e.getMessage());
+            }
         }
-        if (disk.getDataBytes() > 0) {
-            throw StoreException.createCorruption("the manifest is missing, but dataBytes=" + disk.getDataBytes());
+        if (!copies.isEmpty() || disk.getDataBytes() > 0) {
+            throw StoreException.createCorruption(
+                    "no copy of the manifest is intact, and dataBytes=" + disk.getDataBytes());
         }
-        Manifest manifest = new Manifest(hashSeed, List.of());
-        disk.replaceManifest(manifest.encode());
-        return manifest;
+        return new Manifest(hashSeed, List.of());
     }
 }

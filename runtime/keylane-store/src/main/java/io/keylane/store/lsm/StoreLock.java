@@ -1,6 +1,7 @@
 package io.keylane.store.lsm;
 
 import io.keylane.store.StoreException;
+import io.keylane.store.StoreRuntime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.Condition;
@@ -24,7 +25,12 @@ final class StoreLock {
     private final ReentrantLock lock = new ReentrantLock();
     private final Guard guard = this::release;
     private final List<Waiter> waiters = new ArrayList<>();
+    private final StoreRuntime.@Nullable Scheduler scheduler;
     private volatile @Nullable StoreException stopCause;
+
+    StoreLock(StoreRuntime runtime) {
+        scheduler = runtime.getScheduler().orElse(null);
+    }
 
     /** The lock is reentrant. */
     Guard acquire() {
@@ -41,6 +47,9 @@ final class StoreLock {
     }
 
     private void signalWaiters() {
+        if (scheduler != null) {
+            scheduler.handleChange();
+        }
         for (Waiter waiter : waiters) {
             if (isStopped() || waiter.condition().getAsBoolean()) {
                 waiter.signal().signal();
@@ -70,10 +79,18 @@ final class StoreLock {
 
     /** Waits until {@code condition} is true, which any thread may evaluate under the lock. Throws if the store stops. */
     void waitUntil(BooleanSupplier condition) {
-        waitUntil(condition, Long.MAX_VALUE);
+        if (scheduler == null) {
+            waitUntil(condition, Long.MAX_VALUE);
+        } else {
+            scheduler.runUntil(() -> isStopped() || condition.getAsBoolean());
+            checkRunning();
+        }
     }
 
-    /** Returns false after {@code timeoutNanos}. An interrupt does not end the wait, and is preserved. */
+    /**
+     * Blocks the thread, so a store with a scheduler must not call it. Returns false after {@code timeoutNanos}. An
+     * interrupt does not end the wait, and is preserved.
+     */
     boolean waitUntil(BooleanSupplier condition, long timeoutNanos) {
         boolean isInterrupted = false;
         try (var unused = acquire()) {

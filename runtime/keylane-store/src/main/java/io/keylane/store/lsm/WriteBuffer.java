@@ -7,9 +7,11 @@ import io.keylane.store.memtable.ChunkPool;
 import io.keylane.store.memtable.Memtable;
 import io.keylane.store.memtable.ParsedSegment;
 import io.micrometer.core.instrument.Counter;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * The memtables of all shards, within one budget. When it is nearly used up, the oldest memtable becomes due. Shards
@@ -80,10 +82,10 @@ final class WriteBuffer {
     /** Waits while the budget is exceeded, so the memtables exceed it by at most one segment. */
     void appendSegment(Shard shard, ShardPosition position, byte[] entries, ParsedSegment segment) {
         while (!makeRoom()) {
-            long startNanos = System.nanoTime();
+            long startNanos = context.runtime().getNanos();
             long awaitedBytes = flushQueue.getMemoryBytes();
             lock.waitUntil(() -> flushQueue.getMemoryBytes() < awaitedBytes);
-            stallSeconds.increment((System.nanoTime() - startNanos) / 1e9);
+            stallSeconds.increment((context.runtime().getNanos() - startNanos) / 1e9);
         }
         Memtable memtable = getActiveMemtable(shard);
         long previousBytes = memtable.getMemoryBytes();
@@ -172,7 +174,7 @@ final class WriteBuffer {
             dueShards.add(shard);
             dueBytes += memoryBytes;
             shard.isDue = true;
-            shard.dueNanos = System.nanoTime();
+            shard.dueNanos = context.runtime().getNanos();
         }
     }
 
@@ -200,7 +202,7 @@ final class WriteBuffer {
     }
 
     void expireWaits(long maxWaitNanos) {
-        long oldestNanos = System.nanoTime() - maxWaitNanos;
+        long oldestNanos = context.runtime().getNanos() - maxWaitNanos;
         dueShards.stream()
                 .filter(shard -> shard.dueNanos - oldestNanos < 0)
                 .toList()
@@ -244,7 +246,16 @@ final class WriteBuffer {
         shard.previousEntryCount = memtable.getEntryCount();
         shard.isRarelyRead = CompactionPolicy.isRarelyRead(shard.readCount, shard.previousEntryCount);
         shard.readCount = 0;
-        return new SealedMemtable(shard, memtable, shard.position, snapshots, System.nanoTime());
+        return new SealedMemtable(
+                shard, memtable, shard.position, snapshots, context.runtime().getNanos());
+    }
+
+    /** Returns a condition that is true once the shard's current memtables are in runs. */
+    BooleanSupplier startFlush(Shard shard) {
+        sealMemtable(shard);
+        // A wait releases the lock, and a write or a seal notice then starts a memtable that nothing has sealed.
+        List<Memtable> memtables = List.of(shard.view.memtables());
+        return () -> Arrays.stream(shard.view.memtables()).noneMatch(memtables::contains);
     }
 
     void sealAllMemtables() {

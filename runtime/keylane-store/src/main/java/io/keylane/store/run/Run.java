@@ -3,9 +3,12 @@ package io.keylane.store.run;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.store.StoreException;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
+import io.keylane.store.disk.Extent;
 import io.keylane.store.key.SortedCursor;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -79,19 +82,28 @@ public final class Run {
         return run;
     }
 
-    /** Opens a run of the manifest, without its filters, and reserves its extents. */
+    /** Opens a run of the manifest, without its filters, and reserves its extents. A failure reserves none. */
     public static Run openRun(DataFile file, IndexCache indexes, RunReference reference) {
+        if (reference.equals(RunReference.LOST)) {
+            throw StoreException.createCorruption("a run was lost before the last start");
+        }
         file.checkRange(reference.address(), reference.directoryBytes());
         byte[] bytes = file.readVerifiedBytes(reference.address(), reference.directoryBytes(), reference.salt());
-        RunDirectory directory = RunDirectory.readFrom(new ByteReader(bytes), reference.salt());
-        file.reserveExtent(reference.address(), directory.getExtentBytes(reference.directoryBytes()));
-        for (Table table : directory.tables()) {
-            file.reserveExtent(table.address, table.byteCount);
-        }
+        Run run = new Run(file, indexes, reference, RunDirectory.readFrom(new ByteReader(bytes), reference.salt()));
+        file.reserveExtents(run.listExtents());
+        return run;
+    }
+
+    /** Returns the extents of the directory with the small filters, of the tables, and of the other filters. */
+    List<Extent> listExtents() {
+        List<Extent> extents = new ArrayList<>();
+        extents.add(
+                new Extent(reference.address(), Math.toIntExact(directory.getExtentBytes(reference.directoryBytes()))));
+        extents.addAll(Arrays.asList(tables));
         directory.sections().stream()
                 .filter(Section.Layout::hasOwnExtent)
-                .forEach(section -> file.reserveExtent(section.address(), section.getDiskBytes()));
-        return new Run(file, indexes, reference, directory);
+                .forEach(section -> extents.add(new Extent(section.address(), section.getDiskBytes())));
+        return extents;
     }
 
     public RunReference getReference() {

@@ -6,7 +6,6 @@ import io.keylane.store.StoreException;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -76,15 +75,7 @@ public final class RunCopy {
 
     private void addTable(Table original, byte[] part) {
         checkLength(part, original.byteCount);
-        verifyTableRange(original, part, original.dataBytes, part.length);
-        byte[] index = Arrays.copyOfRange(part, original.dataBytes, part.length - Checksums.BYTES);
-        for (int block = 0; block < SparseIndex.getPartCount(index); block++) {
-            verifyTableRange(
-                    original,
-                    part,
-                    SparseIndex.getPartOffset(index, block),
-                    SparseIndex.getPartOffset(index, block + 1));
-        }
+        byte[] index = original.verifyContents(part);
         Table table = new Table(
                 file.allocateExtent(part.length),
                 original.dataBytes,
@@ -93,10 +84,6 @@ public final class RunCopy {
         tables.add(table);
         writePart(table.address, part);
         indexes.addIndex(table, index);
-    }
-
-    private static void verifyTableRange(Table table, byte[] part, int start, int end) {
-        Checksums.verifyChecksum(part, start, end - start, table.getSalt(start), table.address + start);
     }
 
     private void addLargeSection(Section.Layout original, byte[] part) {

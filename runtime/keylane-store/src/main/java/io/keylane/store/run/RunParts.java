@@ -2,7 +2,6 @@ package io.keylane.store.run;
 
 import io.keylane.store.disk.Extent;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -14,14 +13,7 @@ public final class RunParts {
 
     /** Returns the parts from {@code firstIndex} on, until they have {@code maxBytes}. */
     public static List<byte[]> readParts(Run run, int firstIndex, long maxBytes) {
-        RunReference reference = run.getReference();
-        List<Extent> extents = new ArrayList<>();
-        extents.add(new Extent(
-                reference.address(), Math.toIntExact(run.directory.getExtentBytes(reference.directoryBytes()))));
-        extents.addAll(Arrays.asList(run.tables));
-        run.directory.sections().stream()
-                .filter(Section.Layout::hasOwnExtent)
-                .forEach(section -> extents.add(new Extent(section.address(), section.getDiskBytes())));
+        List<Extent> extents = run.listExtents();
         List<byte[]> parts = new ArrayList<>();
         long byteCount = 0;
         for (int index = firstIndex; index < extents.size() && byteCount < maxBytes; index++) {

@@ -10,18 +10,16 @@ import io.keylane.store.key.SortedCursor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one run from entries with ascending keys. It does not sync. Not thread-safe. */
 public final class RunWriter {
-    private static final int TABLE_BYTES = 248 << 10;
 
     private final DataFile file;
     private final IndexCache indexes;
     private final RunLayout layout;
     private final ByteWriter buffer;
-    private final int salt = ThreadLocalRandom.current().nextInt();
+    private final int salt;
     private final SectionWriter sections;
     private final List<Table> tables = new ArrayList<>();
     private final SparseIndex.Builder tableIndex = new SparseIndex.Builder();
@@ -33,12 +31,19 @@ public final class RunWriter {
     private int blockStart;
 
     /** {@code buffer} and {@code hashBuffer} are scratch space that the caller may reuse for its next run. */
-    public RunWriter(DataFile file, IndexCache indexes, RunLayout layout, ByteWriter buffer, LongArrayList hashBuffer) {
+    public RunWriter(
+            DataFile file,
+            IndexCache indexes,
+            RunLayout layout,
+            int salt,
+            ByteWriter buffer,
+            LongArrayList hashBuffer) {
         this.file = file;
         this.indexes = indexes;
         this.layout = layout;
+        this.salt = salt;
         this.buffer = buffer;
-        sections = new SectionWriter(file, salt, layout.maxFilterBytes(), hashBuffer);
+        sections = new SectionWriter(file, salt, layout, hashBuffer);
         buffer.truncate(0);
     }
 
@@ -70,7 +75,7 @@ public final class RunWriter {
         int sharedLength = Keys.getCommonPrefixLength(previousKey, 0, previousKeyLength, key, offset, length);
         int size = buffer.getSize();
         // A table also ends where the first key byte changes, which keeps the common prefix of its index long.
-        boolean isTableFull = size >= (sharedLength == 0 ? layout.blockBytes() : TABLE_BYTES);
+        boolean isTableFull = size >= (sharedLength == 0 ? layout.blockBytes() : layout.tableBytes());
         sections.addKey(key, offset, length, sharedLength, tables.size() + (isTableFull ? 1 : 0));
         sections.addHash(hash, cellLength);
         if (size == 0 || isTableFull || size - blockStart + cellLength > layout.blockBytes()) {

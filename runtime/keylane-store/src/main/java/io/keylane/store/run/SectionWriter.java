@@ -9,8 +9,7 @@ import java.util.List;
 
 /** Divides the keys of a new run into {@link Section sections}, and builds their filters. Not thread-safe. */
 final class SectionWriter {
-    /** The hashes and the filter of a section then stay in the CPU cache. */
-    private static final int MAX_KEY_COUNT = 128 << 10;
+    private final int maxKeyCount;
 
     private final DataFile file;
     private final int runSalt;
@@ -25,17 +24,18 @@ final class SectionWriter {
     private int lastTable;
 
     /** Beyond {@code maxFilterBytes}, large filters are only on the disk. {@code hashes} is scratch space. */
-    SectionWriter(DataFile file, int runSalt, long maxFilterBytes, LongArrayList hashes) {
+    SectionWriter(DataFile file, int runSalt, RunLayout layout, LongArrayList hashes) {
         this.file = file;
         this.runSalt = runSalt;
         this.hashes = hashes;
-        retainableBytes = maxFilterBytes;
+        retainableBytes = layout.maxFilterBytes();
+        maxKeyCount = layout.sectionKeyCount();
         hashes.clear();
     }
 
     /** Precedes {@link #addHash}. The key is in {@code table}, and shares {@code sharedLength} bytes with the previous. */
     void addKey(byte[] key, int offset, int length, int sharedLength, int table) {
-        if (hashes.size() == MAX_KEY_COUNT
+        if (hashes.size() == maxKeyCount
                 || (sharedLength == 0 && Section.getKeyClass(key, offset, length) != keyClass)) {
             finishSection();
             index.addPart(key, offset, Math.min(length, sharedLength + 1), 0);

@@ -1,6 +1,8 @@
 package io.keylane.store.run;
 
+import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.Extent;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One extent of a run: blocks, then their {@link SparseIndex} with a checksum. The index is paged in and out. */
@@ -47,5 +49,19 @@ final class Table extends Extent {
     /** Includes the checksum. */
     int getIndexBytes() {
         return byteCount - dataBytes;
+    }
+
+    /** Verifies the index and all blocks in {@code contents}, and returns the index. */
+    byte[] verifyContents(byte[] contents) {
+        verifyRange(contents, dataBytes, byteCount);
+        byte[] index = Arrays.copyOfRange(contents, dataBytes, byteCount - Checksums.BYTES);
+        for (int block = 0; block < SparseIndex.getPartCount(index); block++) {
+            verifyRange(contents, SparseIndex.getPartOffset(index, block), SparseIndex.getPartOffset(index, block + 1));
+        }
+        return index;
+    }
+
+    private void verifyRange(byte[] contents, int start, int end) {
+        Checksums.verifyChecksum(contents, start, end - start, getSalt(start), address + start);
     }
 }

@@ -238,6 +238,14 @@ public final class MemoryStateStore implements StateStore {
             }
 
             @Override
+            public long verifyChecksums(long maxBytes) {
+                synchronized (MemoryStateStore.this) {
+                    checkReadable(shard);
+                }
+                return 0;
+            }
+
+            @Override
             public void close() {}
         };
     }

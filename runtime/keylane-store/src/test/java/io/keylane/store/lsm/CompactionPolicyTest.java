@@ -23,7 +23,7 @@ class CompactionPolicyTest {
         for (int flush = 0; flush < 1000; flush++) {
             runs.add(0, createRun(flushBytes));
             writtenBytes += flushBytes;
-            for (int count; (count = CompactionPolicy.chooseRunCount(runs, runs.size(), 0, 8)) > 0; ) {
+            for (int count; (count = CompactionPolicy.chooseRunCount(runs, runs.size(), 0, 8, 16 << 10)) > 0; ) {
                 long mergedBytes = CompactionPolicy.sumDataBytes(runs.subList(0, count));
                 runs.subList(0, count).clear();
                 runs.add(0, createRun(mergedBytes));
@@ -40,7 +40,7 @@ class CompactionPolicyTest {
                 .mapToObj(age -> createRun((1L << 20) << age))
                 .toList();
 
-        assertThat(CompactionPolicy.chooseRunCount(runs, 33, 0, 8)).isEqualTo(16);
+        assertThat(CompactionPolicy.chooseRunCount(runs, 33, 0, 8, 16 << 10)).isEqualTo(16);
     }
 
     @Test

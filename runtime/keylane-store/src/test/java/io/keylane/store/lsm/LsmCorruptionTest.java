@@ -12,12 +12,14 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.store.ShardPosition;
+import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
 import io.keylane.store.StoreException;
 import io.keylane.store.StoreFixtures.Segment;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.FileStoreDisk;
 import io.keylane.store.disk.StoreDisk;
+import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -109,30 +111,96 @@ class LsmCorruptionTest {
         fillStore(disk);
         disk.flipBit(3000, 0);
         try (StateStore store = openStore(disk)) {
-            for (int epoch = 3; epoch < 3 + 2 * CompactionPolicy.MAX_RUN_COUNT; epoch++) {
-                store.applySegment(
-                        0, createPosition(epoch), new Segment().put("z", "1").encode());
-                flushShard(store, 0);
-            }
-            store.applySegment(1, createPosition(1), new Segment().put("a", "1").encode());
+            byte[] entries = new Segment().put("z", "1").encode();
+            store.applySegment(0, createPosition(3), entries);
+            assertThat(store.purgeShards(List.of(0L)).join()).isFalse();
+            store.applySegment(1, createPosition(1), entries);
 
             assertCorruption(catchThrowable(() -> readValue(store, 0, "z")));
-            assertThat(readValue(store, 1, "a")).isEqualTo("1");
+            assertCorruption(catchThrowable(() -> store.applySegment(0, createPosition(4), entries)));
+            assertThat(readValue(store, 1, "z")).isEqualTo("1");
+
             store.deleteShard(0);
-            store.importEntries(0, new Segment().put("z", "2").encode());
-            store.finishImport(Map.of(0L, createPosition(200)));
+            store.applySegment(0, createPosition(1), new Segment().put("z", "2").encode());
             assertThat(readValue(store, 0, "z")).isEqualTo("2");
         }
     }
 
     @Test
-    void refusesTruncatedDataFile(@TempDir Path directory) throws IOException {
+    void confinesAnyBitFlipToOneShardAndFindsItByVerification() {
+        SimulatedStoreDisk original = new SimulatedStoreDisk();
+        Map<String, String> firstValues = fillStore(original);
+        List<Map<String, String>> expectedValues = List.of(firstValues, fillSecondShard(original));
+        byte[] contents = new byte[(int) original.getDataBytes()];
+        original.readFromDevice(0, contents);
+        for (int address = 0; address < contents.length; address += 47) {
+            SimulatedStoreDisk disk = original.copyAfterPowerLoss(random);
+            disk.flipBit(address, random.nextInt(Byte.SIZE));
+            try (StateStore store = openStore(disk)) {
+                int damagedCount = 0;
+                for (int shard = 0; shard < 2; shard++) {
+                    if (isIntact(store, shard)) {
+                        assertThat(scanShard(store, shard)).isEqualTo(expectedValues.get(shard));
+                    } else {
+                        damagedCount++;
+                    }
+                }
+                // Only a zero byte can be padding, which has no checksum.
+                assertThat(damagedCount).as("address=%d", address).isBetween(contents[address] == 0 ? 0 : 1, 1);
+            }
+        }
+    }
+
+    private Map<String, String> fillSecondShard(StoreDisk disk) {
+        try (StateStore store = openStore(disk)) {
+            store.applySegment(1, createPosition(1), createSegment(1));
+            flushShard(store, 1);
+            return scanShard(store, 1);
+        }
+    }
+
+    private static boolean isIntact(StateStore store, long shard) {
+        try (ShardSnapshot snapshot = store.openSnapshot(shard)) {
+            long stepBytes;
+            do {
+                stepBytes = snapshot.verifyChecksums(1000);
+            } while (stepBytes > 0);
+            return true;
+        } catch (StoreException e) {
+            assertCorruption(e);
+            return false;
+        }
+    }
+
+    @Test
+    void keepsOnlyTruncatedShardDamagedAcrossRestarts(@TempDir Path directory) throws IOException {
+        Map<String, String> expectedValues = fillSecondShard(new FileStoreDisk(directory));
         fillStore(new FileStoreDisk(directory));
         try (RandomAccessFile file =
                 new RandomAccessFile(directory.resolve("data").toFile(), "rw")) {
-            for (long length = file.length() - 1; length >= 0; length -= 1000) {
-                file.setLength(length);
-                assertCorruption(catchThrowable(() -> openStore(new FileStoreDisk(directory))));
+            file.setLength(file.length() - 4096);
+        }
+        for (int epoch = 1; epoch <= 3; epoch++) {
+            try (StateStore store = openStore(new FileStoreDisk(directory))) {
+                store.applySegment(2, createPosition(epoch), createSegment(epoch));
+                flushShard(store, 2);
+
+                assertThat(store.isDamaged(0)).isTrue();
+                assertThat(isIntact(store, 0)).isFalse();
+                assertCorruption(catchThrowable(() -> readValue(store, 0, "absent")));
+                assertThat(isIntact(store, 1)).isTrue();
+                assertThat(scanShard(store, 1)).isEqualTo(expectedValues);
+            }
+        }
+    }
+
+    @Test
+    void restoresEitherCopyOfManifestFromTheOther(@TempDir Path directory) throws IOException {
+        Map<String, String> expectedValues = fillStore(new FileStoreDisk(directory));
+        for (String name : List.of("manifest", "manifest.copy", "manifest")) {
+            Files.writeString(directory.resolve(name), "damaged");
+            try (StateStore store = openStore(new FileStoreDisk(directory))) {
+                assertThat(scanShard(store, 0)).isEqualTo(expectedValues);
             }
         }
     }
@@ -141,6 +209,7 @@ class LsmCorruptionTest {
     void refusesDataWithoutManifest(@TempDir Path directory) throws IOException {
         fillStore(new FileStoreDisk(directory));
         Files.delete(directory.resolve("manifest"));
+        Files.delete(directory.resolve("manifest.copy"));
 
         assertCorruption(catchThrowable(() -> openStore(new FileStoreDisk(directory))));
     }
@@ -149,7 +218,7 @@ class LsmCorruptionTest {
     void refusesEveryTruncatedOrChangedManifest() {
         SimulatedStoreDisk disk = new SimulatedStoreDisk();
         fillStore(disk);
-        byte[] manifest = disk.readManifest();
+        byte[] manifest = disk.readManifests().get(0);
         for (int index = 0; index < manifest.length; index++) {
             byte[] truncated = Arrays.copyOf(manifest, index);
             byte[] changed = manifest.clone();
@@ -163,7 +232,7 @@ class LsmCorruptionTest {
     void opensOrThrowsStoreExceptionForMutatedManifestWithValidChecksum() {
         SimulatedStoreDisk original = new SimulatedStoreDisk();
         fillStore(original);
-        byte[] manifest = original.readManifest();
+        byte[] manifest = original.readManifests().get(0);
         for (int attempt = 0; attempt < 500; attempt++) {
             ByteWriter mutated = new ByteWriter();
             mutated.writeBytes(manifest, 0, manifest.length - Checksums.BYTES);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.StateStore;
 import io.keylane.store.testing.MemoryStateStore;
+import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.Collections;

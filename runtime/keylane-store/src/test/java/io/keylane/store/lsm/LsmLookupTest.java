@@ -15,6 +15,7 @@ import io.keylane.store.StateStore;
 import io.keylane.store.StoreFixtures.Segment;
 import io.keylane.store.disk.FileStoreDisk;
 import io.keylane.store.disk.StoreDisk;
+import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;

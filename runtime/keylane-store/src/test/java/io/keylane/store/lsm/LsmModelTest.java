@@ -16,6 +16,7 @@ import io.keylane.store.ReadBatch;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
 import io.keylane.store.testing.MemoryStateStore;
+import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayDeque;

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.api.state.State;
 import io.keylane.store.StateStore;
 import io.keylane.store.StoreFixtures.Segment;
+import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;

@@ -4,6 +4,7 @@ import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunRequest;
 import io.keylane.store.RunExchange;
 import io.keylane.store.RunExchange.Role;
+import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.Arrays;

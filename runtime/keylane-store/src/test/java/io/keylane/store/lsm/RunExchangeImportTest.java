@@ -11,6 +11,7 @@ import io.keylane.protocol.message.RunMessage.SealNotice;
 import io.keylane.store.RunExchange.Role;
 import io.keylane.store.StateStore;
 import io.keylane.store.StoreFixtures.Segment;
+import io.keylane.store.testing.SimulatedStoreDisk;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -18,6 +18,7 @@ import io.keylane.store.ScanRange;
 import io.keylane.store.StateStore;
 import io.keylane.store.key.Keys;
 import io.keylane.store.testing.MemoryStateStore;
+import io.keylane.store.testing.SimulatedStoreDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

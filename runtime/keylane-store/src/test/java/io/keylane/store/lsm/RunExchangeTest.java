@@ -15,6 +15,7 @@ import io.keylane.protocol.message.RunMessage.SealNotice;
 import io.keylane.store.RunExchange.Role;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StoreFixtures.Segment;
+import io.keylane.store.testing.SimulatedStoreDisk;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;

@@ -65,7 +65,8 @@ final class RangeReader implements AutoCloseable {
             boolean isSpotCheck = nowMillis - spotCheckTimeMillis >= SPOT_CHECK_INTERVAL_MILLIS
                     && extent.getResidency() == Residency.CACHED;
             spotCheckTimeMillis = isSpotCheck ? nowMillis : spotCheckTimeMillis;
-            if (isCached(extent, nowMillis, isSpotCheck ? RESIDENCY_LIFETIME_MILLIS : lifetimeMillis)) {
+            if (!batch.bypassesCache()
+                    && isCached(extent, nowMillis, isSpotCheck ? RESIDENCY_LIFETIME_MILLIS : lifetimeMillis)) {
                 cachedRanges[cachedCount++] = range;
             } else {
                 deviceRanges[deviceCount++] = range;
@@ -82,7 +83,7 @@ final class RangeReader implements AutoCloseable {
         for (int start = 0; start < deviceCount; ) {
             start = readFromDevice(batch, handler, start, deviceCount);
         }
-        if (admission.recordReads(cachedCount, deviceCount, nowMillis)) {
+        if (!batch.bypassesCache() && admission.recordReads(cachedCount, deviceCount, nowMillis)) {
             Extent extent = batch.getExtent(deviceRanges[0]);
             mapping.startLoad(extent.address, extent.byteCount);
             extent.setResidency(Residency.LOADING, nowMillis);

@@ -1,14 +1,14 @@
-package io.keylane.store.lsm;
+package io.keylane.store.testing;
 
 import io.keylane.store.StoreException;
 import io.keylane.store.disk.StoreDisk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /** A disk in memory. In a power loss, each sector of each unsynced write survives or not, at random. */
-final class SimulatedStoreDisk implements StoreDisk {
+public final class SimulatedStoreDisk implements StoreDisk {
     private static final int SECTOR_BYTES = 512;
 
     private record Write(int address, byte[] bytes) {}
@@ -18,18 +18,19 @@ final class SimulatedStoreDisk implements StoreDisk {
     private byte[] syncedData = {};
     private int length;
     private int syncedLength;
-    private byte[] manifest;
+    private List<byte[]> manifests = List.of();
+    private Runnable operationObserver = () -> {};
     private long remainingOperationCount = Long.MAX_VALUE;
     private long readCount;
     private long manifestCount;
 
     /** Makes all changing operations fail after {@code operationCount} more. */
-    synchronized void failAfter(long operationCount) {
+    public synchronized void failAfter(long operationCount) {
         remainingOperationCount = operationCount;
     }
 
     /** Returns what a power loss would leave now. */
-    synchronized SimulatedStoreDisk copyAfterPowerLoss(SplittableRandom random) {
+    public synchronized SimulatedStoreDisk copyAfterPowerLoss(RandomGenerator random) {
         SimulatedStoreDisk copy = new SimulatedStoreDisk();
         copy.data = Arrays.copyOf(syncedData, data.length);
         copy.length = random.nextBoolean() ? length : syncedLength;
@@ -42,19 +43,34 @@ final class SimulatedStoreDisk implements StoreDisk {
         }
         copy.syncedData = copy.data.clone();
         copy.syncedLength = copy.length;
-        copy.manifest = manifest;
+        copy.manifests = manifests;
         return copy;
     }
 
-    synchronized void flipBit(long address, int bit) {
+    public synchronized void flipBit(long address, int bit) {
         data[(int) address] ^= (byte) (1 << bit);
+        syncedData[(int) address] ^= (byte) (1 << bit);
     }
 
-    synchronized long getManifestCount() {
+    /** Damages one copy of the manifest, if it exists. */
+    public synchronized void corruptManifest(int copyIndex) {
+        if (copyIndex < manifests.size()) {
+            byte[] manifest = manifests.get(copyIndex).clone();
+            manifest[manifest.length / 2]++;
+            setManifest(copyIndex, manifest);
+        }
+    }
+
+    /** {@code observer} precedes each changing operation, and may throw to prevent it. */
+    public synchronized void setOperationObserver(Runnable observer) {
+        operationObserver = observer;
+    }
+
+    public synchronized long getManifestCount() {
         return manifestCount;
     }
 
-    synchronized long getReadCount() {
+    public synchronized long getReadCount() {
         return readCount;
     }
 
@@ -102,18 +118,30 @@ final class SimulatedStoreDisk implements StoreDisk {
     }
 
     @Override
-    public synchronized byte[] readManifest() {
-        return manifest;
+    public synchronized List<byte[]> readManifests() {
+        return manifests;
     }
 
     @Override
     public synchronized void replaceManifest(byte[] newManifest) {
         countOperation();
         manifestCount++;
-        manifest = newManifest;
+        setManifest(0, newManifest);
+        countOperation();
+        setManifest(1, newManifest);
+    }
+
+    private void setManifest(int copyIndex, byte[] manifest) {
+        manifests = new ArrayList<>(manifests);
+        if (copyIndex < manifests.size()) {
+            manifests.set(copyIndex, manifest);
+        } else {
+            manifests.add(manifest);
+        }
     }
 
     private void countOperation() {
+        operationObserver.run();
         if (--remainingOperationCount < 0) {
             throw new StoreException("Injected disk failure", false, null);
         }
