@@ -17,16 +17,20 @@ import org.jspecify.annotations.Nullable;
  * The line of an export that says where in the input its state was taken. An import needs only the source, partition
  * and offset of each element of {@code sourceOffsets}.
  *
+ * @param formatVersion absent in version 1
  * @param keyGroupWatermarks present only if the watermarks differ
  */
 @JsonInclude(Include.NON_NULL)
 public record ExportHeader(
+        @Nullable Integer formatVersion,
         @Nullable String checkpoint,
         @Nullable List<@Nullable Offset> sourceOffsets,
         @Nullable Integer keyGroupCount,
         @Nullable Long minWatermark,
         @Nullable Long maxWatermark,
         @Nullable List<@Nullable Long> keyGroupWatermarks) {
+
+    private static final int FORMAT_VERSION = 2;
 
     /** The next offset to read in one partition. */
     public record Offset(
@@ -41,6 +45,7 @@ public record ExportHeader(
         long minimum = Arrays.stream(watermarks).min().orElseThrow();
         long maximum = Arrays.stream(watermarks).max().orElseThrow();
         return new ExportHeader(
+                FORMAT_VERSION,
                 pin.checkpoint().toString(),
                 pin.positions().stream()
                         .<@Nullable Offset>map(position -> new Offset(
@@ -64,6 +69,15 @@ public record ExportHeader(
     public static ExportHeader parseHeader(byte[] json, int offset, int length) {
         ExportHeader header;
         try {
+            // A later version may have fields that this one would refuse with another cause.
+            int version = ValueJson.MAPPER
+                    .readTree(json, offset, length)
+                    .path("format_version")
+                    .asInt(1);
+            if (version < 1 || version > FORMAT_VERSION) {
+                throw new IllegalArgumentException(
+                        "format_version=%d, but this release reads 1 to %d".formatted(version, FORMAT_VERSION));
+            }
             header = ValueJson.MAPPER.readValue(json, offset, length, ExportHeader.class);
         } catch (IOException exception) {
             String cause =

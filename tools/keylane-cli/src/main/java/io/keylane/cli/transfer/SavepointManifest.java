@@ -1,6 +1,7 @@
 package io.keylane.cli.transfer;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
@@ -32,19 +33,18 @@ public record SavepointManifest(
         long[] shardFileBytes) {
     static final String FILE_NAME = "manifest.json";
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private record Envelope(
-            int formatVersion, long checksum, @Nullable SavepointManifest savepoint) {}
+            int formatVersion, long checksum, @Nullable JsonNode savepoint) {}
 
     public static SavepointManifest readManifest(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
         if (!Files.isRegularFile(file)) {
             throw new StartupException("%s is not a complete savepoint: it has no %s".formatted(directory, FILE_NAME));
         }
-        Envelope envelope;
         try {
-            envelope = AdminJson.MAPPER.readValue(file.toFile(), Envelope.class);
+            return unwrapEnvelope(file, AdminJson.MAPPER.readValue(file.toFile(), Envelope.class));
         } catch (JacksonException exception) {
             int lineNumber = exception.getLocation() == null
                     ? 1
@@ -52,15 +52,19 @@ public record SavepointManifest(
             throw new StartupException(
                     "%s:%d: %s".formatted(file, lineNumber, exception.getOriginalMessage()), exception);
         }
-        if (envelope != null && envelope.formatVersion != FORMAT_VERSION) {
-            throw new StartupException(
-                    "%s has format_version=%d, expected %d".formatted(file, envelope.formatVersion, FORMAT_VERSION));
+    }
+
+    /** The checksum covers the stored fields, so it still matches when a later release has added others. */
+    private static SavepointManifest unwrapEnvelope(Path file, @Nullable Envelope envelope) throws IOException {
+        if (envelope != null && (envelope.formatVersion < 1 || envelope.formatVersion > FORMAT_VERSION)) {
+            throw new StartupException("%s has format_version=%d, but this release reads 1 to %d"
+                    .formatted(file, envelope.formatVersion, FORMAT_VERSION));
         } else if (envelope == null
                 || envelope.savepoint == null
-                || envelope.savepoint.computeChecksum() != envelope.checksum) {
+                || computeChecksum(envelope.savepoint) != envelope.checksum) {
             throw new StartupException("%s is damaged: its checksum does not match".formatted(file));
         }
-        return envelope.savepoint;
+        return AdminJson.MAPPER.treeToValue(envelope.savepoint, SavepointManifest.class);
     }
 
     void writeManifest(Path directory) throws IOException {
@@ -68,14 +72,19 @@ public record SavepointManifest(
                 directory.resolve(FILE_NAME),
                 AdminJson.MAPPER
                                 .writerWithDefaultPrettyPrinter()
-                                .writeValueAsString(new Envelope(FORMAT_VERSION, computeChecksum(), this))
+                                .writeValueAsString(new Envelope(
+                                        FORMAT_VERSION, computeChecksum(), AdminJson.MAPPER.valueToTree(this)))
                         + "\n");
     }
 
     /** Covers the content rather than the text, so line endings and indentation do not matter. */
     long computeChecksum() throws IOException {
+        return computeChecksum(this);
+    }
+
+    private static long computeChecksum(Object content) throws IOException {
         CRC32C checksum = new CRC32C();
-        checksum.update(AdminJson.MAPPER.writeValueAsBytes(this));
+        checksum.update(AdminJson.MAPPER.writeValueAsBytes(content));
         return checksum.getValue();
     }
 }

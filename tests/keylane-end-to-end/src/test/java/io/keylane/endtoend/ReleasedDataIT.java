@@ -1,0 +1,163 @@
+package io.keylane.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.cli.demo.Checker;
+import io.keylane.cli.local.LocalCluster;
+import io.keylane.cli.process.Installation;
+import io.keylane.cli.process.Polling;
+import io.keylane.json.JsonFormat;
+import io.keylane.node.security.ClusterAuthority;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Continues {@link FixtureJob} from data that release 0.1.0 stored. All state and output must equal those of an
+ * uninterrupted run of that release. {@code fixtures/README.md} describes the data.
+ */
+class ReleasedDataIT extends AccountClusterFixture {
+    private static final long COMMITTED_OFFSET = 1200;
+    private static final long END_OFFSET = 1600;
+    private static final Duration OUTPUT_TIMEOUT = Duration.ofMinutes(1);
+    private static final JsonFormat<String> LINE_FORMAT = JsonFormat.forClass(String.class);
+
+    private Path fixtureDirectory;
+
+    @BeforeEach
+    void extractArchive() throws IOException {
+        fixtureDirectory = directory.resolveSibling("fixtures");
+        Path archive = Path.of(System.getProperty("keylane.root"), "tests/keylane-end-to-end/fixtures/0.1.0.zip");
+        try (FileSystem zip = FileSystems.newFileSystem(archive);
+                Stream<Path> entries = Files.walk(zip.getPath("/"))) {
+            for (Path entry : entries.toList()) {
+                Files.copy(entry, Path.of(fixtureDirectory + entry.toString()));
+            }
+        }
+    }
+
+    @Test
+    void resumesKilledClusterWithUnpublishedFileOutput() throws IOException {
+        selectStoredCluster("files");
+        assertThat(readFileOutput()).containsExactlyInAnyOrderElementsOf(readOutputBeforeSavepoint());
+
+        startJob(List.of(), "files", END_OFFSET);
+
+        checkOutputAndState(this::readFileOutput, readExpectedOutput());
+    }
+
+    @Test
+    void resumesKilledClusterWithUnpublishedKafkaOutput() throws Exception {
+        selectStoredCluster("kafka");
+        int brokerPort = Keylane.findFreePorts();
+        try (var broker = new Checker(Installation.getCurrent(), directory.getParent(), brokerPort)) {
+            broker.startBroker();
+            var topics = new FixtureTopics("127.0.0.1:" + brokerPort);
+            assertThat(topics.readResults())
+                    .anyMatch(line -> line.contains("|record 799 "))
+                    .noneMatch(line -> line.contains("|record 800 "));
+            topics.produceNumbers(COMMITTED_OFFSET, END_OFFSET);
+
+            startJob(List.of(), "kafka", topics.bootstrapServers());
+
+            checkOutputAndState(
+                    topics::readResults,
+                    readExpectedOutput().stream()
+                            .filter(line -> !line.startsWith("note "))
+                            .map(line -> line.substring(0, 8) + "|" + line.length() + "|" + line)
+                            .toList());
+        }
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({"--restore, savepoint", "--import, export.jsonl"})
+    void loadsStateIntoNewCluster(String option, String fileName) throws IOException {
+        Path workingDirectory = Files.createDirectory(fixtureDirectory.resolve("new"));
+        Files.copy(fixtureDirectory.resolve("files/notes.jsonl"), workingDirectory.resolve("notes.jsonl"));
+        selectCluster("new");
+
+        startJob(List.of(option, fixtureDirectory.resolve("files").resolve(fileName)), "files", END_OFFSET);
+
+        List<String> expectedOutput = new ArrayList<>(readExpectedOutput());
+        expectedOutput.removeAll(readOutputBeforeSavepoint());
+        checkOutputAndState(this::readFileOutput, expectedOutput);
+    }
+
+    private void selectCluster(String name) {
+        directory = fixtureDirectory.resolve(name).resolve("cluster");
+        cluster = new LocalCluster(Installation.getCurrent(), directory);
+    }
+
+    /** The archive has the cluster's id, but no credentials. */
+    private void selectStoredCluster(String name) throws IOException {
+        selectCluster(name);
+        ClusterAuthority.createCluster(directory.resolve("security"));
+        Files.write(
+                directory.resolve("security/cluster.id"), Files.readAllBytes(directory.resolveSibling("cluster.id")));
+        assertThat(cluster.readManifest().nodes()).hasSize(8);
+    }
+
+    private void startJob(List<?> options, Object... jobArguments) {
+        String classPath = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+                .filter(entry -> entry.contains("avro") || entry.contains("protobuf"))
+                .collect(Collectors.joining(File.pathSeparator, getTestClasses() + File.pathSeparator, ""));
+        runInStartDirectory(
+                        "cluster start",
+                        List.of("--job", FixtureJob.NAME, "--class-path", classPath, "--latency", "none"),
+                        List.of("--base-port", Keylane.findFreePorts(), "--workers", 1),
+                        options,
+                        "--",
+                        List.of(jobArguments))
+                .requireSuccess();
+    }
+
+    private void checkOutputAndState(Supplier<List<String>> output, List<String> expectedOutput) throws IOException {
+        // After a timeout, the assertions show what is missing.
+        Polling.waitUntil(OUTPUT_TIMEOUT, () -> output.get().size() >= expectedOutput.size());
+        String export = runInStartDirectory("state export").requireSuccess().output();
+        runCommand("cluster stop").requireSuccess();
+        assertThat(output.get()).containsExactlyInAnyOrderElementsOf(expectedOutput);
+        assertThat(export.lines().skip(1))
+                .containsExactlyInAnyOrderElementsOf(
+                        Files.readAllLines(fixtureDirectory.resolve("expected-state.jsonl")));
+    }
+
+    private List<String> readFileOutput() {
+        return readLines(directory.resolveSibling("output"), "*.jsonl");
+    }
+
+    private List<String> readExpectedOutput() {
+        return readLines(fixtureDirectory, "expected-output.jsonl");
+    }
+
+    private List<String> readOutputBeforeSavepoint() {
+        return readLines(fixtureDirectory, "output-before-savepoint.jsonl");
+    }
+
+    private static List<String> readLines(Path parent, String glob) {
+        List<String> lines = new ArrayList<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(parent, glob)) {
+            for (Path file : files) {
+                Files.readAllLines(file).forEach(line -> lines.add(LINE_FORMAT.fromJson(line)));
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return lines;
+    }
+}
