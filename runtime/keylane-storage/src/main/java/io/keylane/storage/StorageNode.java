@@ -9,6 +9,7 @@ import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.EditMessage;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RepairMessage;
+import io.keylane.protocol.message.ReplicaReport;
 import io.keylane.protocol.message.RunMessage;
 import io.keylane.protocol.message.ScrubMessage;
 import io.keylane.protocol.message.StorageMessage;
@@ -124,6 +125,8 @@ public final class StorageNode implements MessageHandler {
             }
         } else if (service != null && message instanceof RepairMessage repair) {
             service.handleRepairMessage(senderName, repair);
+        } else if (service != null && message instanceof ReplicaReport report) {
+            service.handleReplicaReport(senderName, report);
         } else if (service != null && message instanceof EditMessage edit) {
             service.handleEditMessage(senderName, edit);
         } else if (service != null && message instanceof ScrubMessage scrub) {

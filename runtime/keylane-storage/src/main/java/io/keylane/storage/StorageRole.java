@@ -54,7 +54,7 @@ public final class StorageRole implements NodeRole {
     public static final Setting<Long> REPAIR_RATE = new Setting<>(
             "storage.repair-rate",
             "128MiB",
-            "Snapshot bytes per second that this node copies while checkpoints complete, and that moves take from one peer.",
+            "Bytes per second that repairs and moves copy to this node, and from it. A shard without a quorum has no limit.",
             SettingParsers.createByteSizeParser("1MiB", "64GiB"));
 
     public static final Setting<Long> SCRUB_RATE = new Setting<>(

@@ -9,18 +9,21 @@ import io.keylane.protocol.message.EditMessage.JobDeletion;
 import io.keylane.protocol.message.EditMessage.PurgeRequest;
 import io.keylane.protocol.message.EditMessage.PurgeResponse;
 import io.keylane.protocol.message.RepairMessage;
+import io.keylane.protocol.message.ReplicaReport;
 import io.keylane.protocol.message.RunMessage;
+import io.keylane.protocol.message.RunMessage.Purpose;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.OutboxRequest;
 import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.message.StorageMessage.ScanRequest;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.storage.latency.ResponseScheduler;
-import io.keylane.storage.repair.RepairThrottle;
+import io.keylane.storage.repair.NodeThrottles;
+import io.keylane.storage.repair.RunSharing;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.storage.scrub.Scrubber;
-import io.keylane.storage.sharing.RunSharing;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +34,7 @@ final class StorageService {
     private final StorageContext context;
     private final ResponseScheduler scheduler;
 
-    private final RepairThrottle throttle;
+    private final NodeThrottles throttles;
     private final Scrubber scrubber;
     private final Optional<RunSharing> sharing;
     private final Map<Integer, HostedJob> jobs = new TreeMap<>();
@@ -46,12 +49,12 @@ final class StorageService {
         this.context = context;
         this.scheduler = scheduler;
 
-        this.throttle = new RepairThrottle(context.getSettings().repair().bytesPerSecond(), context.getNanos());
+        this.throttles = new NodeThrottles(context);
         this.sharing = context.getStore().getRunExchange().map(exchange -> new RunSharing(context, exchange));
         this.scrubber = new Scrubber(context, () -> jobs.values().stream()
                 .map(job -> new Scrubber.Job(job.replica, job.control))
                 .toList());
-        recoveredJobs.forEach(job -> jobs.put(job.getJobId(), new HostedJob(context, job, scheduler, throttle)));
+        recoveredJobs.forEach(job -> jobs.put(job.getJobId(), new HostedJob(context, job, scheduler, throttles)));
         runMaintenance();
     }
 
@@ -79,7 +82,7 @@ final class StorageService {
 
     void handleRepairMessage(String senderName, RepairMessage message) {
         if (!deletedJobs.containsKey(message.jobId())) {
-            getOrCreateJob(message.jobId()).handleRepairMessage(senderName, message);
+            getOrCreateJob(message.jobId()).repair.handleMessage(senderName, message);
         }
     }
 
@@ -101,7 +104,18 @@ final class StorageService {
     }
 
     void handleRunMessage(String senderName, RunMessage message) {
-        sharing.ifPresent(runs -> runs.handleMessage(senderName, message));
+        if (message.purpose() == Purpose.SHARING) {
+            sharing.ifPresent(runs -> runs.handleMessage(senderName, message));
+        } else {
+            jobs.values().forEach(job -> job.repair.handleRunMessage(senderName, message));
+        }
+    }
+
+    void handleReplicaReport(String senderName, ReplicaReport report) {
+        HostedJob job = jobs.get(report.jobId());
+        if (job != null) {
+            job.repair.handleReport(senderName, report);
+        }
     }
 
     /** Returns whether the placement is new. */
@@ -109,6 +123,7 @@ final class StorageService {
         boolean isNew = !deletedJobs.containsKey(update.jobId())
                 && getOrCreateJob(update.jobId()).control.handlePlacement(update.placement());
         if (isNew) {
+            getOrCreateJob(update.jobId()).repair.updatePlacement(update.placement());
             sharing.ifPresent(runs -> runs.updatePlacement(update.jobId(), update.placement()));
         }
         return isNew;
@@ -132,7 +147,7 @@ final class StorageService {
     }
 
     void handleDisconnect(String nodeName) {
-        jobs.values().forEach(job -> job.repairClient.handleDisconnect(nodeName));
+        jobs.values().forEach(job -> job.repair.handleDisconnect(nodeName));
         sharing.ifPresent(runs -> runs.handleDisconnect(nodeName));
     }
 
@@ -151,13 +166,16 @@ final class StorageService {
 
     private HostedJob getOrCreateJob(int jobId) {
         return jobs.computeIfAbsent(
-                jobId, id -> new HostedJob(context, new JobReplica(context, id), scheduler, throttle));
+                jobId, id -> new HostedJob(context, new JobReplica(context, id), scheduler, throttles));
     }
 
     private void runMaintenance() {
         jobs.values().forEach(HostedJob::runMaintenance);
         deletedJobs.values().forEach(HostedJob::releaseResources);
+        Map<Long, Long> mergeBarriers = new HashMap<>();
+        jobs.values().forEach(job -> job.repair.collectMergeBarriers(mergeBarriers));
         sharing.ifPresent(runs -> runs.runMaintenance(
+                mergeBarriers,
                 jobs.values().stream().map(job -> job.control.getCommitRate()).toList()));
         context.getMetrics()
                 .logBytes

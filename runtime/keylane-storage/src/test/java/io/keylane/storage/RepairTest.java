@@ -2,15 +2,13 @@ package io.keylane.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keylane.protocol.NodeEndpoint;
-import io.keylane.protocol.Placement;
 import io.keylane.protocol.Placement.ShardMove;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.RepairMessage;
+import io.keylane.protocol.message.RunMessage.RunResponse;
 import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -90,11 +88,7 @@ final class RepairTest {
 
     @Test
     void convergesUnderLoadWithThrottledSnapshots() {
-        StorageSettings.Repair repair = StorageCluster.SMALL_SETTINGS.repair();
-        startJob(
-                StorageCluster.SMALL_SETTINGS.withRepair(new StorageSettings.Repair(
-                        repair.delayNanos(), repair.lagNanos(), repair.timeoutNanos(), repair.pageBytes(), 500)),
-                SHARD_COUNT);
+        startJob(withRepairRate(500), SHARD_COUNT);
         job.runEpochs(100);
         cluster.replaceDisk("c", new SimulatedDisk());
 
@@ -125,11 +119,7 @@ final class RepairTest {
 
     @Test
     void ignoresThrottleWithoutQuorum() {
-        StorageSettings.Repair repair = StorageCluster.SMALL_SETTINGS.repair();
-        startJob(
-                StorageCluster.SMALL_SETTINGS.withRepair(new StorageSettings.Repair(
-                        repair.delayNanos(), repair.lagNanos(), repair.timeoutNanos(), repair.pageBytes(), 1)),
-                SHARD_COUNT);
+        startJob(withRepairRate(1), SHARD_COUNT);
         job.runEpochs(100);
         cluster.cutPower("a");
         cluster.replaceDisk("c", new SimulatedDisk());
@@ -219,29 +209,68 @@ final class RepairTest {
 
     @Test
     void sharesRepairRateAmongLearnersOfOnePeer() {
-        StorageSettings.Repair repair = StorageCluster.SMALL_SETTINGS.repair();
-        startJob(
-                StorageCluster.SMALL_SETTINGS.withRepair(new StorageSettings.Repair(
-                        repair.delayNanos(), repair.lagNanos(), repair.timeoutNanos(), repair.pageBytes(), 500)),
-                SHARD_COUNT);
+        startJob(withRepairRate(500), SHARD_COUNT);
         job.runEpochs(100);
-        List<NodeEndpoint> nodes = new ArrayList<>(job.state.placement.nodes());
-        List<ShardMove> moves = new ArrayList<>();
-        for (int shard = 0; shard < SHARD_COUNT; shard++) {
-            // Half of the shards move to d, and each other one to a node of its own.
-            nodes.add(new NodeEndpoint("absent-" + shard, "absent", 1));
-            moves.add(new ShardMove(shard, 2, shard % 2 == 0 ? 3 : nodes.size() - 1, false));
+        cluster.simulation.getNetwork().partition(List.of("b"), List.of("c", "d"));
+        cluster.replaceDisk("c", new SimulatedDisk());
+        startMoves();
+
+        long startNanos = cluster.simulation.getNanos();
+        long[] copiedBytes = {0};
+        cluster.simulation.getNetwork().addInterceptor((sender, receiver, message) -> {
+            if (message instanceof RunResponse response) {
+                response.pages().forEach(page -> copiedBytes[0] += page.countBytes());
+            }
+            return message;
+        });
+        job.runEpochs(200);
+        double allowedBytes = 500 * (cluster.simulation.getNanos() - startNanos) / 1e9;
+        assertThat(copiedBytes[0] / allowedBytes).isBetween(0.6, 1.2);
+        job.runEpochs(400);
+        assertThat(cluster.isHealthy("c") && cluster.isHealthy("d")).isTrue();
+    }
+
+    @Test
+    void keepsThrottleWhileJobStallsWithQuorum() {
+        startJob(withRepairRate(100), SHARD_COUNT);
+        job.runEpochs(100);
+        cluster.replaceDisk("c", new SimulatedDisk());
+        cluster.runFor(5000);
+
+        assertThat(cluster.getCount("c", "repaired.bytes")).isBetween(400.0, 1100.0);
+        assertThat(cluster.isHealthy("c")).isFalse();
+    }
+
+    @Test
+    void boundsLogOfLongCopy() {
+        startJob(withRepairRate(15), SHARD_COUNT);
+        job.runEpochs(100);
+        cluster.replaceDisk("c", new SimulatedDisk());
+        int maxFileCount = 0;
+        for (int round = 0; round < 100; round++) {
+            job.runEpochs(10);
+            maxFileCount =
+                    Math.max(maxFileCount, cluster.disks.get("c").listFiles().size());
         }
-        job.state.placement = new Placement(2, nodes, job.state.placement.replicas(), moves);
+
+        // Each file has 8 KiB, and an import may hold 1 MiB.
+        assertThat(maxFileCount).isBetween(64, 140);
+        assertThat(cluster.disks.get("a").listFiles()).hasSizeLessThan(16);
+    }
+
+    private static StorageSettings withRepairRate(long bytesPerSecond) {
+        StorageSettings.Repair repair = StorageCluster.SMALL_SETTINGS.repair();
+        return StorageCluster.SMALL_SETTINGS.withRepair(new StorageSettings.Repair(
+                repair.delayNanos(), repair.lagNanos(), repair.timeoutNanos(), repair.pageBytes(), bytesPerSecond));
+    }
+
+    /** Starts to move all shards from c to d. */
+    private void startMoves() {
+        List<ShardMove> allMoves = IntStream.range(0, SHARD_COUNT)
+                .mapToObj(shard -> new ShardMove(shard, 2, 3, false))
+                .toList();
+        job.state.placement = StorageCluster.createPlacement(2, SHARD_COUNT, List.of(0, 1, 2), allMoves);
         job.receivers = StorageCluster.NODES;
-
-        int epochCount = 0;
-        for (; epochCount < 2000 && cluster.getCount("d", "imported.shards") < SHARD_COUNT / 2; epochCount++) {
-            job.runEpochs(1);
-        }
-
-        // The only learner would need 73 epochs.
-        assertThat(epochCount).isBetween(180, 260);
     }
 
     @Test
@@ -249,11 +278,7 @@ final class RepairTest {
         startJob(StorageCluster.SMALL_SETTINGS, SHARD_COUNT);
         job.runEpochs(60);
         PlacementUpdate staleUpdate = new PlacementUpdate(1, job.state.placement);
-        List<ShardMove> moves = IntStream.range(0, SHARD_COUNT)
-                .mapToObj(shard -> new ShardMove(shard, 2, 3, false))
-                .toList();
-        job.state.placement = StorageCluster.createPlacement(2, SHARD_COUNT, List.of(0, 1, 2), moves);
-        job.receivers = StorageCluster.NODES;
+        startMoves();
         job.runEpochs(40);
         assertThat(cluster.isHealthy("d")).isTrue();
         job.state.placement = StorageCluster.createPlacement(3, SHARD_COUNT, List.of(0, 1, 3), List.of());

@@ -5,6 +5,7 @@ import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.protocol.message.RunMessage.RunRequest;
 import io.keylane.protocol.message.RunMessage.SealNotice;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Lets a store copy the runs of another replica instead of flushing and merging the same entries itself. A copy changes
@@ -25,6 +26,12 @@ public interface RunExchange {
 
     void setRole(long shard, Role role);
 
+    /**
+     * For each shard of {@code epochsByShard}, keeps the runs through that epoch out of merges with later runs, so that a
+     * replica at that epoch needs only the later ones. It replaces the previous call's map.
+     */
+    void setMergeBarriers(Map<Long, Long> epochsByShard);
+
     /** Returns the shards whose memtables have become due since the last call. Each needs a {@link SealNotice}. */
     long[] takeDueShards();
 
@@ -37,8 +44,8 @@ public interface RunExchange {
     /** Returns the shards that wait for a run, the most urgent first. */
     long[] listWaitingShards();
 
-    /** Returns a request for the runs that the first of {@code shards} wait for. It may have no query. */
-    RunRequest createRequest(long requestId, List<Long> shards);
+    /** Returns queries for the runs that the first of {@code shards} wait for. */
+    List<RunQuery> createQueries(List<Long> shards);
 
     /** Returns a page for each query. It adds no further part once they have {@code maxBytes}. */
     List<RunPage> answerRequest(RunRequest request, int maxBytes);

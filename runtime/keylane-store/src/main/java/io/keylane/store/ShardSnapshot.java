@@ -1,6 +1,10 @@
 package io.keylane.store;
 
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.protocol.message.RunMessage.RunSummary;
+import java.util.List;
 
 /** An immutable view of one shard. Any thread may use it, one at a time. */
 public interface ShardSnapshot extends AutoCloseable {
@@ -19,6 +23,12 @@ public interface ShardSnapshot extends AutoCloseable {
      * @return the bytes that it has read, which is 0 once all are verified
      */
     long verifyChecksums(long maxBytes);
+
+    /** Returns the runs, oldest first. */
+    List<RunSummary> listRuns();
+
+    /** Returns the parts of the run that {@code query} names, until they have {@code maxBytes}. */
+    RunPage readRun(RunQuery query, long maxBytes);
 
     @Override
     void close();

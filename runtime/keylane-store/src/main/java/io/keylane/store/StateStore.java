@@ -1,8 +1,9 @@
 package io.keylane.store;
 
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.message.RunMessage.RunFormat;
+import io.keylane.protocol.message.RunMessage.RunSummary;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -73,14 +74,25 @@ public interface StateStore extends AutoCloseable {
         shards.forEach(this::deleteShard);
     }
 
-    /**
-     * Adds entries to a shard at {@link ShardPosition#INITIAL}. If the process ends before {@link #finishImport}
-     * returns, the shard reopens either empty or completely imported.
-     */
-    void importEntries(long shard, byte[] entries);
+    RunFormat getRunFormat();
 
-    /** Moves imported shards to their positions, and returns when they are durable. */
-    void finishImport(Map<Long, ShardPosition> positions);
+    /**
+     * Starts to copy another replica's snapshot, which has {@code runs} at {@code position}. The import reuses what the
+     * shard and its unfinished import have of these runs, also after a restart, and supersedes that import.
+     */
+    ShardImport openImport(long shard, ShardPosition position, List<RunSummary> runs);
+
+    /**
+     * Replaces each shard with its complete import, unless that was discarded, and returns when this is durable. Any
+     * thread may call this. The shards must get no segment or snapshot between {@link #openImport} and the return.
+     */
+    void finishImports(List<ShardImport> imports);
+
+    /** Returns the shards that have an unfinished import. */
+    long[] listImports();
+
+    /** Frees the unfinished imports of {@code shards}, as their deletion and purge do. */
+    void discardImports(List<Long> shards);
 
     /**
      * Appends the cells of the keys of {@code batch} from {@code startIndex} on, in order, until it has appended

@@ -13,6 +13,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.StoreFixtures.Segment;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -154,11 +155,16 @@ public abstract class StateStoreContract {
     }
 
     @Test
-    void keepsFinishedImportAndDiscardsUnfinishedImport() {
-        store.importEntries(1, new Segment().put("b", "1").encode());
-        store.importEntries(2, new Segment().put("a", "2").encode());
-        store.importEntries(1, new Segment().put("a", "3").encode());
-        store.finishImport(Map.of(1L, createPosition(5), 3L, createPosition(6)));
+    void keepsFinishedImportAndHidesUnfinishedImport() {
+        store.applySegment(
+                8, createPosition(5), new Segment().put("b", "1").put("a", "3").encode());
+        store.applySegment(9, createPosition(6), new byte[0]);
+        try (ShardSnapshot snapshot = store.openSnapshot(8)) {
+            StoreFixtures.copyParts(snapshot, StoreFixtures.openImport(store, 2, snapshot), Long.MAX_VALUE);
+        }
+        StoreFixtures.copyShard(store, 8, store, 1);
+        StoreFixtures.copyShard(store, 9, store, 3);
+        store.deleteShards(List.of(8L, 9L));
         assertThat(store.getDurablePosition(1)).isEqualTo(createPosition(5));
         reopenStore();
 

@@ -8,8 +8,11 @@ import io.keylane.api.state.State;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
@@ -119,5 +122,49 @@ public final class StoreFixtures {
 
     private static String decodeValue(ByteWriter source, EntryCursor cursor) {
         return new String(source.getArray(), cursor.getValueOffset(), cursor.getValueLength(), ISO_8859_1);
+    }
+
+    /** Adds entries as the released version's imports did, whose runs all get the same end. */
+    public static void importEntries(StateStore store, long shard, byte[] entries) {
+        store.applySegment(shard, ShardPosition.INITIAL, entries);
+    }
+
+    /** Ends {@link #importEntries}, and returns when the shards are durable. */
+    public static void finishImport(StateStore store, Map<Long, ShardPosition> positions) {
+        positions.forEach((shard, position) -> {
+            store.applySegment(shard, position, new byte[0]);
+            try (ShardSnapshot snapshot = store.openSnapshot(shard)) {
+                snapshot.listRuns();
+            }
+        });
+        store.finishImports(List.of());
+    }
+
+    public static ShardImport openImport(StateStore store, long shard, ShardSnapshot source) {
+        return store.openImport(shard, source.getPosition(), source.listRuns());
+    }
+
+    /** Copies parts until the import is complete or has got {@code maxBytes}, and returns their size. */
+    public static long copyParts(ShardSnapshot source, ShardImport target, long maxBytes) {
+        long byteCount = 0;
+        while (byteCount < maxBytes && !target.isComplete()) {
+            List<RunQuery> queries = target.createQueries();
+            if (!queries.isEmpty()) {
+                RunPage page = source.readRun(queries.get(0), 1);
+                target.acceptPage(queries.get(0), page);
+                byteCount += page.countBytes();
+            }
+        }
+        return byteCount;
+    }
+
+    /** Replaces {@code targetShard} with a copy of {@code sourceShard}, and returns the copied bytes. */
+    public static long copyShard(StateStore source, long sourceShard, StateStore target, long targetShard) {
+        try (ShardSnapshot snapshot = source.openSnapshot(sourceShard)) {
+            ShardImport shardImport = openImport(target, targetShard, snapshot);
+            long byteCount = copyParts(snapshot, shardImport, Long.MAX_VALUE);
+            target.finishImports(List.of(shardImport));
+            return byteCount;
+        }
     }
 }

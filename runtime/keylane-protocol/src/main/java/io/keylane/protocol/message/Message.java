@@ -7,6 +7,7 @@ public sealed interface Message
                 ExchangeMessage,
                 RaftMessage,
                 RepairMessage,
+                ReplicaReport,
                 RunMessage,
                 ScrubMessage,
                 StorageMessage {

@@ -1,6 +1,7 @@
 package io.keylane.protocol.message;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.protocol.message.StorageMessage.Outbox;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.List;
@@ -38,7 +39,7 @@ public sealed interface RepairMessage extends Message {
     /**
      * Segments in log order.
      *
-     * @param snapshotShards shards for which the log does not reach back far enough, but a snapshot would help
+     * @param snapshotShards in ascending order, the shards for which the log does not reach back far enough, but a snapshot would help
      */
     record SegmentResponse(
             int jobId,
@@ -49,22 +50,26 @@ public sealed interface RepairMessage extends Message {
             int[] snapshotShards)
             implements RepairMessage {}
 
-    /**
-     * With an empty {@code fromKey}, the start of any snapshot at or after {@code checkpoint}. Otherwise a key in the
-     * snapshot at exactly {@code checkpoint} that the previous response left unfinished.
-     */
-    record SnapshotCursor(int shard, CheckpointId checkpoint, byte[] fromKey) {}
+    /** The requester can use a snapshot of {@code shard} at or after {@code minCheckpoint}. */
+    record SnapshotQuery(int shard, CheckpointId minCheckpoint) {}
 
-    record SnapshotRequest(int jobId, long requestId, JobProgress progress, List<SnapshotCursor> cursors)
+    /** Asks a peer to open snapshots, whose runs the requester then copies. It closes those of earlier requests. */
+    record SnapshotRequest(int jobId, long requestId, JobProgress progress, List<SnapshotQuery> queries)
             implements RepairMessage {}
 
-    /** Entries of one shard in key order. It has at least one entry unless {@code isLast}. */
-    record SnapshotPage(int shard, CheckpointId checkpoint, long watermark, byte[] entries, boolean isLast) {}
+    /** {@code runs} are oldest first. */
+    record SnapshotSummary(int shard, CheckpointId checkpoint, long watermark, List<RunSummary> runs) {
+        public long countBytes() {
+            return runs.stream().mapToLong(RunSummary::byteCount).sum();
+        }
+    }
 
-    /** Only the last page can be unfinished. A shard that is neither here nor refused did not fit. */
-    record SnapshotResponse(
-            int jobId, long requestId, JobProgress progress, List<SnapshotPage> pages, int[] refusedShards)
+    /** Omits the shards of which the peer has no such snapshot. */
+    record SnapshotResponse(int jobId, long requestId, JobProgress progress, List<SnapshotSummary> snapshots)
             implements RepairMessage {}
+
+    /** Keeps the snapshots of {@code shards} that the request {@code requestId} opened, and closes its others. */
+    record SnapshotRenewal(int jobId, long requestId, JobProgress progress, int[] shards) implements RepairMessage {}
 
     /**
      * The non-empty outboxes of the committed epochs in {@code (afterEpoch, throughEpoch]}, in ascending order.

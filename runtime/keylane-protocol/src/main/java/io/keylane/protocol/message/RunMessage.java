@@ -4,11 +4,14 @@ import io.keylane.protocol.CheckpointId;
 import java.util.List;
 
 /**
- * Messages with which the replicas of a shard share the work of flushes and merges. They agree on the checkpoint at
- * which a memtable ends; one replica sorts it into a run, and the others copy that. A shard here is its number in the
- * store, which includes the job. A lost message costs only CPU time, because each replica can write its own runs.
+ * Messages with which replicas copy immutable runs: to share the work of flushes and merges, and to repair or move a
+ * shard. A shard here is its number in the store, which includes the job.
  */
 public sealed interface RunMessage extends Message {
+    default Purpose purpose() {
+        return Purpose.SHARING;
+    }
+
     /**
      * Asks replicas to end their memtables of {@code shards} after {@code sealEpoch}, unless they have ended one after
      * {@code decisionEpoch}.
@@ -16,16 +19,35 @@ public sealed interface RunMessage extends Message {
     record SealNotice(long[] shards, long decisionEpoch, long sealEpoch) implements RunMessage {}
 
     /**
-     * Asks for a run that starts and ends at two of {@code boundaries}, and replaces a memtable or several runs.
+     * Asks for a run that starts and ends at two of {@code boundaries}, and replaces a memtable or several runs. Without
+     * {@code boundaries}, it asks for the run {@code runId} from {@code partIndex} on.
      *
      * @param boundaries the checkpoints that delimit the requester's runs, newest first
      * @param hasMemtable whether the first two boundaries delimit a memtable
-     * @param runId with a positive {@code partIndex}, the run whose copy continues at that part
      */
-    record RunQuery(long shard, List<CheckpointId> boundaries, boolean hasMemtable, int runId, int partIndex) {}
+    record RunQuery(long shard, List<CheckpointId> boundaries, boolean hasMemtable, long runId, int partIndex) {
+        public static RunQuery createForParts(long shard, long runId, int partIndex) {
+            return new RunQuery(shard, List.of(), false, runId, partIndex);
+        }
+    }
 
-    /** Runs can be shared only between stores with the same {@code hashSeed} and {@code formatVersion}. */
-    record RunRequest(long requestId, long hashSeed, int formatVersion, List<RunQuery> queries) implements RunMessage {}
+    /** A run of a snapshot. With all older ones, it represents {@code end}. Copies of a run have the same {@code runId}. */
+    record RunSummary(long runId, CheckpointId end, long byteCount) {}
+
+    /** Runs can be copied only between stores with equal formats. */
+    record RunFormat(long hashSeed, int version) {}
+
+    enum Purpose {
+        /** The runs replace a flush or merge of the requester. */
+        SHARING,
+        /** The runs belong to snapshots that the requester has opened, and are subject to the repair rate. */
+        REPAIR,
+        /** As {@link #REPAIR} without a rate limit, because no checkpoint can complete before the copy does. */
+        QUORUM_REPAIR
+    }
+
+    record RunRequest(long requestId, Purpose purpose, RunFormat format, List<RunQuery> queries)
+            implements RunMessage {}
 
     enum Availability {
         AVAILABLE,
@@ -37,23 +59,27 @@ public sealed interface RunMessage extends Message {
     /**
      * The answer to one query. Unless the run is available, the fields after {@code availability} are empty.
      *
-     * @param start the run holds the changes after this checkpoint, through {@code end}
+     * @param start for a query with boundaries, the run holds the changes after this checkpoint, through {@code end}
      * @param parts consecutive parts of the run as they are stored, with their checksums; the first is its directory
      */
     record RunPage(
             Availability availability,
             CheckpointId start,
             CheckpointId end,
-            int runId,
+            long runId,
             int directoryBytes,
             List<byte[]> parts) {
+        public long countBytes() {
+            return parts.stream().mapToLong(part -> part.length).sum();
+        }
+
         public static RunPage createEmpty(Availability availability) {
             return new RunPage(availability, CheckpointId.INITIAL, CheckpointId.INITIAL, 0, 0, List.of());
         }
     }
 
-    /** Has one page for each query, in order. */
-    record RunResponse(long requestId, List<RunPage> pages) implements RunMessage {
+    /** Has one page for each of the first queries, in order. */
+    record RunResponse(long requestId, Purpose purpose, List<RunPage> pages) implements RunMessage {
         @Override
         public boolean isBulk() {
             return true;

@@ -13,7 +13,6 @@ import io.keylane.storage.log.LogFile;
 import io.keylane.storage.log.LogReader;
 import io.keylane.storage.log.LogRecord;
 import io.keylane.storage.replica.JobReplica;
-import io.keylane.storage.replica.LogTrimmer;
 import io.keylane.storage.replica.OutboxPage;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: the main loop, except {@link #readBatches}.
  */
-public final class LogServer {
+final class LogServer {
     /** With fewer epochs per round trip and fsync, repair might be no faster than the live segments. */
     private static final int MIN_PAGE_EPOCH_COUNT = 8;
 
@@ -39,17 +38,17 @@ public final class LogServer {
 
     private final StorageContext context;
     private final JobReplica job;
-    private final LogTrimmer trimmer;
+
     private final int pageBytes;
 
-    public LogServer(StorageContext context, JobReplica job, LogTrimmer trimmer) {
+    LogServer(StorageContext context, JobReplica job) {
         this.context = context;
         this.job = job;
-        this.trimmer = trimmer;
+
         this.pageBytes = context.getSettings().repair().pageBytes();
     }
 
-    public void handleSegmentRequest(String peer, SegmentRequest request) {
+    void handleSegmentRequest(String peer, SegmentRequest request) {
         @Nullable CheckpointId[] tips = new CheckpointId[job.getShards().size()];
         CheckpointId lowestTip = null;
         BitSet snapshotShards = new BitSet();
@@ -68,9 +67,7 @@ public final class LogServer {
         }
         List<Selection> selections = new ArrayList<>();
         boolean isLast = lowestTip == null || selectRecords(tips, lowestTip, selections);
-        if (lowestTip != null && !isLast) {
-            trimmer.retainSegments("segments " + peer, lowestTip.epoch(), SnapshotServer.getLeaseNanos(context));
-        }
+
         context.computeResult(context.getCopyLoop(), () -> readBatches(selections), batches -> {
             if (batches.size() < selections.size()) {
                 discardCorruptRecord(selections.get(batches.size()).entry);
@@ -87,7 +84,7 @@ public final class LogServer {
         });
     }
 
-    public void handleOutboxRequest(String peer, OutboxCopyRequest request) {
+    void handleOutboxRequest(String peer, OutboxCopyRequest request) {
         List<OutboxPage> pages = new ArrayList<>();
         List<CheckpointId> positions = new ArrayList<>();
         long remainingBytes = job.getLog().getFailure().isEmpty() ? pageBytes : 0;

@@ -2,15 +2,15 @@ package io.keylane.storage.repair;
 
 import java.util.concurrent.TimeUnit;
 
-/** Limits the rate of snapshot copies to one node. Thread ownership: the main loop. */
-public final class RepairThrottle {
+/** Limits the rate of snapshot copies to or from one node. Thread ownership: the main loop. */
+final class RepairThrottle {
     /** Unused time up to this long counts as credit, so that the polling interval does not lower the rate. */
     private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final double nanosPerByte;
     private long nextRequestNanos;
 
-    public RepairThrottle(long bytesPerSecond, long nowNanos) {
+    RepairThrottle(long bytesPerSecond, long nowNanos) {
         this.nanosPerByte = 1e9 / (double) bytesPerSecond;
         this.nextRequestNanos = nowNanos;
     }

@@ -1,17 +1,13 @@
 package io.keylane.storage.repair;
 
-import io.keylane.protocol.message.RepairMessage.SnapshotCursor;
 import io.keylane.storage.replica.ShardReplica;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** The choice of a peer and a method for one shard. It keeps a peer that helps, and rotates otherwise. */
+/** The choice of peers and a method for one shard. It keeps a peer that helps, and rotates otherwise. */
 final class ShardRepair {
-    /** A started copy is expensive to repeat, so it survives this many consecutive timeouts. */
-    private static final int MAX_IMPORT_TIMEOUT_COUNT = 3;
-
     final ShardReplica shard;
-    boolean isInTransfer;
+
+    /** Whether a request for segments or outboxes is open. */
+    boolean isInLogTransfer;
 
     /** Set after a failure, until the next tick. */
     boolean isBackingOff;
@@ -22,54 +18,60 @@ final class ShardRepair {
      */
     boolean hasRemainingSegments;
 
-    /** Where the unfinished import continues. */
-    @Nullable
-    SnapshotCursor importCursor;
-
-    private int peerIndex;
-    private int failureCount;
-    private @Nullable String snapshotPeer;
-    private boolean isSnapshotChosen;
+    private int logPeerIndex;
+    private int snapshotPeerIndex;
+    private int logFailureCount;
+    private boolean hasSnapshotOffer;
 
     ShardRepair(ShardReplica shard) {
         this.shard = shard;
-        this.peerIndex = shard.getIndex();
+        this.logPeerIndex = shard.getIndex();
+        this.snapshotPeerIndex = shard.getIndex();
     }
 
-    String getPeer() {
-        List<String> peers = shard.getPeers();
-        return peers.get(Math.floorMod(peerIndex, peers.size()));
+    String getLogPeer() {
+        return getPeer(logPeerIndex);
     }
 
-    /** A live shard is replaced only after each peer has failed to provide its segments. */
+    String getSnapshotPeer() {
+        return getPeer(snapshotPeerIndex);
+    }
+
+    private String getPeer(int index) {
+        return shard.getPeers().get(Math.floorMod(index, shard.getPeers().size()));
+    }
+
+    /** A live shard gets a snapshot only after each peer has failed to provide its segments. */
     boolean needsSnapshot() {
-        return shard.getState() != ShardReplica.State.LIVE || isSnapshotChosen;
+        return shard.isOwned()
+                && (shard.getState() != ShardReplica.State.LIVE
+                        || (hasSnapshotOffer
+                                && logFailureCount >= shard.getPeers().size()));
     }
 
     void recordSnapshotOffer(String peer) {
-        snapshotPeer = peer;
+        if (shard.getState() == ShardReplica.State.LIVE) {
+            hasSnapshotOffer = true;
+            snapshotPeerIndex = shard.getPeers().indexOf(peer);
+        }
     }
 
     void recordSuccess() {
-        failureCount = 0;
-        snapshotPeer = null;
-        isSnapshotChosen = false;
+        logFailureCount = 0;
+        hasSnapshotOffer = false;
     }
 
-    void recordFailure() {
+    void recordLogFailure() {
         isBackingOff = true;
         hasRemainingSegments = false;
-        if (isSnapshotChosen) {
-            recordSuccess();
-        }
-        failureCount++;
-        isSnapshotChosen =
-                snapshotPeer != null && failureCount >= shard.getPeers().size();
-        peerIndex = isSnapshotChosen ? shard.getPeers().indexOf(snapshotPeer) : peerIndex + 1;
+        logFailureCount++;
+        logPeerIndex++;
     }
 
-    /** Returns whether the unfinished import should be retried from the same peer. */
-    boolean recordImportTimeout() {
-        return ++failureCount < MAX_IMPORT_TIMEOUT_COUNT;
+    /** A live shard asks the logs again. */
+    void recordSnapshotFailure() {
+        recordSuccess();
+        isBackingOff = true;
+        snapshotPeerIndex++;
     }
 }

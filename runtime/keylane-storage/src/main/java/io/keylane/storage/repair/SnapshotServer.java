@@ -1,180 +1,236 @@
 package io.keylane.storage.repair;
 
-import io.keylane.api.serialization.ByteWriter;
-import io.keylane.protocol.message.RepairMessage.SnapshotCursor;
-import io.keylane.protocol.message.RepairMessage.SnapshotPage;
+import io.keylane.protocol.message.RepairMessage.SnapshotQuery;
+import io.keylane.protocol.message.RepairMessage.SnapshotRenewal;
 import io.keylane.protocol.message.RepairMessage.SnapshotRequest;
 import io.keylane.protocol.message.RepairMessage.SnapshotResponse;
+import io.keylane.protocol.message.RepairMessage.SnapshotSummary;
+import io.keylane.protocol.message.RunMessage.Availability;
+import io.keylane.protocol.message.RunMessage.Purpose;
+import io.keylane.protocol.message.RunMessage.RunFormat;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.protocol.message.RunMessage.RunRequest;
+import io.keylane.protocol.message.RunMessage.RunResponse;
 import io.keylane.storage.replica.JobReplica;
-import io.keylane.storage.replica.LogTrimmer;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
-import io.keylane.store.ScanRange;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StoreException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Serves snapshots of one job's shards. Per peer, it keeps the snapshot that needed more than one page, and the log
- * after it, under a lease that each request renews. So a long copy can continue from the log.
+ * Serves the runs of one job's snapshots. A peer's snapshots keep their runs on disk, whatever the store merges, until
+ * that peer stops renewing them.
  *
- * <p>Thread ownership: the main loop, except {@link #scanPages}.
+ * <p>Thread ownership: the main loop, except {@link #describeSnapshots} and {@link #readPages}.
  */
-public final class SnapshotServer {
-    private static final int LEASE_TIMEOUT_FACTOR = 20;
+final class SnapshotServer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotServer.class);
 
-    private record Source(ShardReplica shard, long generation, ShardSnapshot snapshot, ShardPosition position) {}
+    /** A session without a renewal ends after this many repair timeouts. */
+    private static final int SESSION_TIMEOUT_FACTOR = 20;
 
-    private record Session(Source source, long expiryNanos) {}
+    /** A larger response would delay the main loops of both nodes, and with them reads and acknowledgments. */
+    private static final int MAX_PAGE_BYTES = 2 << 20;
 
-    private record ScanResult(List<SnapshotPage> pages, boolean isCorrupt) {}
+    private record Source(ShardReplica shard, long generation, ShardSnapshot snapshot) {}
+
+    private static final class Session {
+        final long requestId;
+        final Map<Integer, Source> sourcesByShard = new LinkedHashMap<>();
+        long renewalNanos;
+
+        Session(long requestId, long nowNanos) {
+            this.requestId = requestId;
+            this.renewalNanos = nowNanos;
+        }
+    }
 
     private final StorageContext context;
     private final JobReplica job;
-    private final LogTrimmer trimmer;
+    private final RepairThrottle throttle;
     private final Map<String, Session> sessionsByPeer = new TreeMap<>();
-    private final Map<String, Long> requestIdsByPeer = new TreeMap<>();
 
-    public SnapshotServer(StorageContext context, JobReplica job, LogTrimmer trimmer) {
+    SnapshotServer(StorageContext context, JobReplica job, RepairThrottle throttle) {
         this.context = context;
         this.job = job;
-        this.trimmer = trimmer;
-    }
-
-    static long getLeaseNanos(StorageContext context) {
-        return LEASE_TIMEOUT_FACTOR * context.getSettings().repair().timeoutNanos();
+        this.throttle = throttle;
     }
 
     /** Called periodically. */
-    public void closeExpiredSessions() {
+    void closeExpiredSessions() {
+        long timeoutNanos =
+                SESSION_TIMEOUT_FACTOR * context.getSettings().repair().timeoutNanos();
         sessionsByPeer.entrySet().stream()
-                .filter(entry -> context.getNanos() - entry.getValue().expiryNanos >= 0)
+                .filter(entry -> context.getNanos() - entry.getValue().renewalNanos >= timeoutNanos)
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::closeSession);
     }
 
-    public void handleRequest(String peer, SnapshotRequest request) {
-        Long previousRequestId = requestIdsByPeer.put(peer, request.requestId());
-        if (previousRequestId != null && previousRequestId == request.requestId()) {
-            // A duplicate would replace the snapshot that the peer is reading by a later one.
+    void handleSnapshotRequest(String peer, SnapshotRequest request) {
+        if (findSession(peer, request.requestId()) != null) {
+            // A duplicate would replace the snapshots that the peer is reading by later ones.
             return;
         }
-        BitSet refusedShards = new BitSet();
+        closeSession(peer);
+        sessionsByPeer.put(peer, new Session(request.requestId(), context.getNanos()));
         List<ShardReplica> shards = new ArrayList<>();
-        Session session = sessionsByPeer.get(peer);
-        for (SnapshotCursor cursor : request.cursors()) {
-            boolean isContinuation = cursor.fromKey().length > 0;
-            if (isContinuation
-                    && session != null
-                    && session.source.shard.getIndex() == cursor.shard()
-                    && session.source.position.checkpoint().equals(cursor.checkpoint())) {
-                sessionsByPeer.put(peer, new Session(session.source, context.getNanos() + getLeaseNanos(context)));
-                sendPages(peer, request, List.of(session.source), cursor.fromKey(), new BitSet());
-                return;
-            }
-            ShardReplica shard = job.findShard(cursor.shard());
-            if (!isContinuation
-                    && shard != null
+        for (SnapshotQuery query : request.queries()) {
+            ShardReplica shard = job.findShard(query.shard());
+            if (shard != null
+                    && shard.isOwned()
                     && shard.getState() == ShardReplica.State.LIVE
-                    && !cursor.checkpoint().isAfter(shard.getApplied())) {
+                    && !query.minCheckpoint().isAfter(shard.getApplied())) {
                 shards.add(shard);
-            } else if (cursor.shard() >= 0) {
-                refusedShards.set(cursor.shard());
             }
         }
         long generation = job.getGeneration();
         context.computeResult(
                 context.getApplyLoop(),
                 () -> shards.stream()
-                        .map(shard -> openSource(shard, generation))
+                        .map(shard -> new Source(shard, generation, context.openSnapshot(shard.getStoreShard())))
                         .toList(),
-                sources -> sendPages(peer, request, sources, new byte[0], refusedShards));
+                sources -> offerSnapshots(peer, request.requestId(), sources));
     }
 
-    private Source openSource(ShardReplica shard, long generation) {
-        ShardSnapshot snapshot = context.openSnapshot(shard.getStoreShard());
-        return new Source(shard, generation, snapshot, snapshot.getPosition());
+    private void offerSnapshots(String peer, long requestId, List<Source> sources) {
+        Session session = findSession(peer, requestId);
+        if (session == null) {
+            sources.forEach(source -> context.closeSnapshot(source.snapshot));
+            return;
+        }
+        sources.forEach(source -> session.sourcesByShard.put(source.shard.getIndex(), source));
+        context.computeResult(
+                context.getCopyLoop(),
+                () -> describeSnapshots(sources),
+                snapshots -> context.sendMessage(
+                        peer,
+                        new SnapshotResponse(
+                                job.getJobId(), requestId, job.getProgress().toMessage(), snapshots)));
     }
 
-    private void sendPages(
-            String peer, SnapshotRequest request, List<Source> sources, byte[] fromKey, BitSet refusedShards) {
-        sources.stream()
-                .mapToLong(source -> source.position.checkpoint().epoch())
-                .min()
-                .ifPresent(epoch -> trimmer.retainSegments("snapshots " + peer, epoch, getLeaseNanos(context)));
-        context.computeResult(context.getCopyLoop(), () -> scanPages(sources, fromKey), result -> {
-            if (result.isCorrupt) {
-                Source source = sources.get(result.pages.size());
-                refusedShards.set(source.shard.getIndex());
-                if (source.shard.getGeneration() <= source.generation) {
-                    job.markDamaged(source.shard);
-                }
+    /** Runs on the copy loop. */
+    private List<SnapshotSummary> describeSnapshots(List<Source> sources) {
+        List<SnapshotSummary> summaries = new ArrayList<>();
+        for (Source source : sources) {
+            ShardPosition position = source.snapshot.getPosition();
+            try {
+                summaries.add(new SnapshotSummary(
+                        source.shard.getIndex(),
+                        position.checkpoint(),
+                        position.watermark(),
+                        source.snapshot.listRuns()));
+            } catch (StoreException exception) {
+                handleCorruption(source, exception);
             }
-            if (fromKey.length == 0) {
-                retainUnfinishedSource(peer, sources, result.pages);
+        }
+        return summaries;
+    }
+
+    void handleRenewal(String peer, SnapshotRenewal renewal) {
+        Session session = findSession(peer, renewal.requestId());
+        if (session != null) {
+            session.renewalNanos = context.getNanos();
+            BitSet retainedShards = new BitSet();
+            Arrays.stream(renewal.shards()).forEach(retainedShards::set);
+            closeSnapshots(session, retainedShards);
+        }
+    }
+
+    /** A request above the repair rate gets no page, and its sender asks again. */
+    void handleRunRequest(String peer, RunRequest request) {
+        boolean isThrottled = request.purpose() == Purpose.REPAIR;
+        if (isThrottled && !throttle.allowsRequest(context.getNanos())) {
+            sendPages(peer, request, List.of());
+            return;
+        }
+        Session session = sessionsByPeer.get(peer);
+        RunFormat format = context.getStore().getRunFormat();
+        if (!format.equals(request.format())) {
+            LOGGER.error("Node {} cannot copy runs: it has {}, and this node has {}", peer, request.format(), format);
+            session = null;
+        }
+        Map<Integer, Source> sources = session == null ? new HashMap<>() : new HashMap<>(session.sourcesByShard);
+        // Entries that have turned out to be wrong must not spread.
+        sources.values().removeIf(source -> source.shard.getState() == ShardReplica.State.DAMAGED);
+        context.computeResult(context.getCopyLoop(), () -> readPages(sources, request.queries()), pages -> {
+            if (isThrottled) {
+                throttle.recordBytes(
+                        pages.stream().mapToLong(RunPage::countBytes).sum(), context.getNanos());
             }
-            context.sendMessage(
-                    peer,
-                    new SnapshotResponse(
-                            job.getJobId(),
-                            request.requestId(),
-                            job.getProgress().toMessage(),
-                            result.pages,
-                            refusedShards.stream().toArray()));
+            sendPages(peer, request, pages);
         });
     }
 
-    private void retainUnfinishedSource(String peer, List<Source> sources, List<SnapshotPage> pages) {
-        for (int index = 0; index < sources.size(); index++) {
-            if (index < pages.size() && !pages.get(index).isLast()) {
-                closeSession(peer);
-                sessionsByPeer.put(peer, new Session(sources.get(index), context.getNanos() + getLeaseNanos(context)));
-            } else {
-                context.closeSnapshot(sources.get(index).snapshot);
+    private void sendPages(String peer, RunRequest request, List<RunPage> pages) {
+        context.sendMessage(peer, new RunResponse(request.requestId(), request.purpose(), pages));
+    }
+
+    /** Runs on the copy loop. It answers the first {@code queries}, up to the page size. */
+    private List<RunPage> readPages(Map<Integer, Source> sources, List<RunQuery> queries) {
+        List<RunPage> pages = new ArrayList<>();
+        long remainingBytes =
+                Math.min(MAX_PAGE_BYTES, context.getSettings().repair().pageBytes());
+        while (remainingBytes > 0 && pages.size() < queries.size()) {
+            RunQuery query = queries.get(pages.size());
+            RunPage page = readPage(sources.get(ShardReplica.getIndex(query.shard())), query, remainingBytes);
+            remainingBytes -= page.countBytes();
+            pages.add(page);
+        }
+        return pages;
+    }
+
+    private RunPage readPage(@Nullable Source source, RunQuery query, long maxBytes) {
+        if (source != null) {
+            try {
+                return source.snapshot.readRun(query, maxBytes);
+            } catch (StoreException exception) {
+                handleCorruption(source, exception);
             }
         }
+        return RunPage.createEmpty(Availability.UNAVAILABLE);
+    }
+
+    private void handleCorruption(Source source, StoreException exception) {
+        context.recordCorruption(exception);
+        context.runOnMainLoop(() -> {
+            if (source.shard.getGeneration() <= source.generation) {
+                job.markDamaged(source.shard);
+            }
+        });
+    }
+
+    private @Nullable Session findSession(String peer, long requestId) {
+        Session session = sessionsByPeer.get(peer);
+        return session != null && session.requestId == requestId ? session : null;
     }
 
     private void closeSession(String peer) {
         Session session = sessionsByPeer.remove(peer);
         if (session != null) {
-            context.closeSnapshot(session.source.snapshot);
+            closeSnapshots(session, new BitSet());
         }
     }
 
-    /** Runs on the copy loop. It stops at the size limit, or at a corrupt shard. */
-    private ScanResult scanPages(List<Source> sources, byte[] fromKey) {
-        List<SnapshotPage> pages = new ArrayList<>();
-        int maxBytes = context.getSettings().repair().pageBytes();
-        long byteCount = 0;
-        for (Source source : sources) {
-            ByteWriter entries = new ByteWriter();
-            boolean isLast;
-            try {
-                isLast = source.snapshot.scanEntries(
-                        new ScanRange(fromKey, new byte[0], Integer.MAX_VALUE, maxBytes), entries);
-            } catch (StoreException exception) {
-                context.recordCorruption(exception);
-                return new ScanResult(pages, true);
-            }
-            ShardPosition position = source.position;
-            pages.add(new SnapshotPage(
-                    source.shard.getIndex(),
-                    position.checkpoint(),
-                    position.watermark(),
-                    entries.toByteArray(),
-                    isLast));
-            byteCount += entries.getSize();
-            if (!isLast || byteCount >= maxBytes) {
-                break;
+    private void closeSnapshots(Session session, BitSet retainedShards) {
+        for (Source source : List.copyOf(session.sourcesByShard.values())) {
+            if (!retainedShards.get(source.shard.getIndex())) {
+                session.sourcesByShard.remove(source.shard.getIndex());
+                context.closeSnapshot(source.snapshot);
             }
         }
-        return new ScanResult(pages, false);
     }
 }

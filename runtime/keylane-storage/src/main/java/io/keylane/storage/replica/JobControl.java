@@ -8,13 +8,9 @@ import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.storage.runtime.StorageContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Follows the coordinator's placements and directives for one job, and reports. Thread ownership: the main loop. */
@@ -24,7 +20,7 @@ public final class JobControl {
     private final StorageContext context;
     private final JobReplica job;
     private final ArrayDeque<CommitSample> commitSamples = new ArrayDeque<>();
-    private Map<String, Integer> learnerCountsBySource = Map.of();
+
     private boolean hasPlacement;
     private boolean hasDirective;
 
@@ -58,7 +54,7 @@ public final class JobControl {
             return false;
         }
         hasPlacement = true;
-        learnerCountsBySource = countLearnersBySource(placement);
+
         job.raisePlacementVersion(placement.version());
         job.logState();
         placement.nodes().forEach(context.getEnvironment().getTransport()::registerEndpoint);
@@ -82,6 +78,10 @@ public final class JobControl {
         setCatchUpTargets();
         job.getPins().pinCurrentPositions(job.getShards());
         return true;
+    }
+
+    public boolean hasPlacement() {
+        return hasPlacement;
     }
 
     /** Deletes all shards and the log. The job must get no further message. */
@@ -139,36 +139,23 @@ public final class JobControl {
                 .equals(job.getProgress().getHighestCommit());
     }
 
-    /** Returns the number of nodes that may copy moving shards from {@code peer}; at least 1. */
-    public int countLearners(String peer) {
-        return learnerCountsBySource.getOrDefault(peer, 1);
-    }
-
-    private static Map<String, Integer> countLearnersBySource(Placement placement) {
-        Map<String, Set<Integer>> learners = new HashMap<>();
-        for (ShardMove move : placement.moves()) {
-            for (int index = 0; index < Placement.REPLICA_COUNT; index++) {
-                String source = placement
-                        .nodes()
-                        .get(placement.getReplica(move.shard(), index))
-                        .name();
-                learners.computeIfAbsent(source, name -> new HashSet<>()).add(move.toNode());
-            }
+    /** Returns the owned shards that do not acknowledge live segments. */
+    public BitSet findLaggingShards() {
+        CheckpointId overdueCommit =
+                findCommitOlderThan(context.getSettings().repair().lagNanos());
+        boolean hasFailed = !job.getLog().getFailure().isEmpty();
+        BitSet laggingShards = new BitSet();
+        for (ShardReplica shard : job.getShards()) {
+            laggingShards.set(
+                    shard.getIndex(),
+                    shard.isOwned() && (hasFailed || !job.isServing(shard) || shard.isBehind(overdueCommit)));
         }
-        return learners.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue()
-                .size()));
+        return laggingShards;
     }
 
     /** Without a placement, the report has version 0, so that the leader sends the current one. */
     public StorageJobReport createReport() {
-        CheckpointId overdueCommit =
-                findCommitOlderThan(context.getSettings().repair().lagNanos());
-        boolean hasFailed = !job.getLog().getFailure().isEmpty();
-        int[] laggingShards = job.getShards().stream()
-                .filter(shard ->
-                        shard.isOwned() && (hasFailed || !job.isServing(shard) || shard.isBehind(overdueCommit)))
-                .mapToInt(ShardReplica::getIndex)
-                .toArray();
+
         CheckpointId highestApplied = job.getShards().stream()
                 .map(ShardReplica::getApplied)
                 .max(Comparator.naturalOrder())
@@ -178,7 +165,7 @@ public final class JobControl {
                 hasPlacement ? job.getPlacementVersion() : 0,
                 job.getProgress().getHighestAttempt(),
                 highestApplied,
-                laggingShards);
+                findLaggingShards().stream().toArray());
     }
 
     private void setCatchUpTargets() {

@@ -12,6 +12,7 @@ import io.keylane.storage.replica.ShardReplica.Link;
 import io.keylane.storage.replica.ShardReplica.State;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.store.ShardPosition;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
 public final class JobReplica {
     private static final Logger LOGGER = LoggerFactory.getLogger(JobReplica.class);
 
+    /** The deferred segments of one shard that go to the applier together, ahead of the other shards' live ones. */
+    private static final int DEFERRED_BATCH_SEGMENT_COUNT = 64;
+
     private final StorageContext context;
     private final int jobId;
     private final KnownProgress progress = new KnownProgress();
@@ -45,6 +49,7 @@ public final class JobReplica {
     private int placementVersion;
     private long generation;
     private long repairSequenceNumber;
+    private long deferredSequenceNumber;
     private long durablePublishedEpoch = -1;
     private LogRecord.@Nullable JobState loggedState;
 
@@ -127,7 +132,7 @@ public final class JobReplica {
             commitStagedSegments(shard);
             if (isNewAttempt && shard.getTip().attempt() < commit.attempt()) {
                 // Aborted, or else part of a chain that two other replicas acknowledged in the new attempt.
-                discardStagedSegments(shard);
+                discardSegments(shard.staged);
             }
         }
         applier.applySegments();
@@ -176,10 +181,11 @@ public final class JobReplica {
             return;
         }
         if (!parent.equals(shard.getTip())) {
-            discardStagedSegments(shard);
+            discardSegments(shard.staged);
         }
         byte[] entries = segment.entries();
-        boolean isInMemory = entries.length == 0 || (isCached && applier.tryReserveMemory(entries.length));
+        boolean isInMemory =
+                entries.length == 0 || (isCached && !isDeferring(shard) && applier.tryReserveMemory(entries.length));
         shard.staged.add(
                 new StagedSegment(shard, parent, position, entry, entries.length, isInMemory ? entries : null));
         shard.getHistory().addSegment(position.checkpoint(), parent, entry, segment.outbox().length > 0);
@@ -192,7 +198,7 @@ public final class JobReplica {
         ranges.forEach(range -> shards.get(range.shard()).getHistory().prependOutboxes(range, entry));
     }
 
-    /** Stops using the shard's stored entries. They stay on disk until a peer has provided a snapshot. */
+    /** Has all of the shard's stored entries replaced. They stay on disk until a peer offers a snapshot. */
     public void markDamaged(ShardReplica shard) {
         if (shard.state != State.DAMAGED) {
             LOGGER.warn("Shard {} of job {} needs a snapshot at or after {}", shard.getIndex(), jobId, shard.committed);
@@ -200,28 +206,61 @@ public final class JobReplica {
         }
     }
 
-    /** Precedes the deletion of the shard's stored entries. Its committed segments no longer hold the log. */
-    public void beginImport(ShardReplica shard) {
+    /**
+     * Continues the shard's chain from {@code checkpoint}, whose snapshot is about to be copied. It must not be before
+     * {@link ShardReplica#getMinSnapshotCheckpoint}. Earlier segments no longer hold the log.
+     */
+    public void beginImport(ShardReplica shard, CheckpointId checkpoint) {
         invalidateEntries(shard, State.IMPORTING);
-        shard.durable = shard.committed;
+        discardSegmentsThrough(shard.deferred, checkpoint);
+        if (shard.deferred.isEmpty()) {
+            discardSegmentsThrough(shard.staged, checkpoint);
+            shard.committed = checkpoint;
+        }
+        shard.durable = checkpoint;
+        shard.getHistory().resetUnlessContained(shard.committed);
+        commitStagedSegments(shard);
     }
 
-    /** The store holds the shard durably at {@code checkpoint}, which is not before the committed position. */
-    public void finishImport(ShardReplica shard, CheckpointId checkpoint) {
-        while (!shard.staged.isEmpty() && !shard.staged.getFirst().parent().equals(checkpoint)) {
-            applier.releaseMemory(shard.staged.removeFirst());
-        }
-        setStoredPosition(shard, checkpoint);
+    /** The store holds the snapshot of {@link #beginImport} durably. */
+    public void finishImport(ShardReplica shard) {
+        shard.applied = shard.durable;
         shard.state = State.LIVE;
+        shard.isLoggingSuspended = false;
         shard.catchUpTarget = progress.getHighestCommit();
-        shard.getHistory().resetUnlessContained(checkpoint);
-        commitStagedSegments(shard);
+    }
+
+    /** Releases the log that an import holds. The shard will need a second, shorter import for the missed changes. */
+    void suspendLogging(ShardReplica shard) {
+        shard.isLoggingSuspended = true;
+        discardSegments(shard.deferred);
+        discardSegments(shard.staged);
+        shard.committed = shard.durable;
+        shard.getHistory().resetTo(shard.durable);
+    }
+
+    /** Gives the applier the next deferred segments of each imported shard. Called periodically. */
+    public void applyDeferredSegments() {
+        if (applier.hasBacklogThrough(deferredSequenceNumber)) {
+            return;
+        }
+        for (ShardReplica shard : shards) {
+            for (int count = 0;
+                    count < DEFERRED_BATCH_SEGMENT_COUNT && shard.state == State.LIVE && !shard.deferred.isEmpty();
+                    count++) {
+                StagedSegment segment = shard.deferred.removeFirst();
+                deferredSequenceNumber = segment.logEntry().getSequenceNumber();
+                applier.enqueueSegment(segment);
+            }
+        }
+        applier.applySegments();
     }
 
     void deleteShards(List<ShardReplica> deletedShards) {
         for (ShardReplica shard : deletedShards) {
             invalidateEntries(shard, State.LIVE);
-            discardStagedSegments(shard);
+            discardSegments(shard.deferred);
+            discardSegments(shard.staged);
             setStoredPosition(shard, CheckpointId.INITIAL);
             shard.getHistory().resetTo(CheckpointId.INITIAL);
         }
@@ -280,21 +319,37 @@ public final class JobReplica {
 
     private void invalidateEntries(ShardReplica shard, State newState) {
         shard.state = newState;
+        shard.isLoggingSuspended = false;
         shard.generation = ++generation;
     }
 
     private void commitStagedSegments(ShardReplica shard) {
-        while (shard.state == State.LIVE
+        while (shard.state != State.DAMAGED
                 && !shard.staged.isEmpty()
                 && progress.isCommitted(shard.staged.getFirst().position().checkpoint())) {
             StagedSegment segment = shard.staged.removeFirst();
             shard.committed = segment.position().checkpoint();
-            applier.enqueueSegment(segment);
+            if (isDeferring(shard)) {
+                shard.deferred.add(segment);
+            } else {
+                applier.enqueueSegment(segment);
+            }
         }
     }
 
-    private void discardStagedSegments(ShardReplica shard) {
-        shard.staged.forEach(applier::releaseMemory);
-        shard.staged.clear();
+    private static boolean isDeferring(ShardReplica shard) {
+        return shard.state == State.IMPORTING || !shard.deferred.isEmpty();
+    }
+
+    /** Keeps the segments from the child of {@code checkpoint} on, or none if there is no such child. */
+    private void discardSegmentsThrough(ArrayDeque<StagedSegment> segments, CheckpointId checkpoint) {
+        while (!segments.isEmpty() && !segments.getFirst().parent().equals(checkpoint)) {
+            applier.releaseMemory(segments.removeFirst());
+        }
+    }
+
+    private void discardSegments(ArrayDeque<StagedSegment> segments) {
+        segments.forEach(applier::releaseMemory);
+        segments.clear();
     }
 }

@@ -7,31 +7,26 @@ import io.keylane.storage.runtime.StorageContext;
 import io.keylane.storage.runtime.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Deletes the oldest files of one job's log. A file is needed until the store has flushed its segments and its output
- * is published. Beyond that, files are kept for peers: up to {@code retainedBytes}, and further under a lease.
+ * is published. Beyond that, files are kept for peers, up to {@code retainedBytes}.
  *
  * <p>Thread ownership: the main loop.
  */
 public final class LogTrimmer {
-    /** Leases are ignored once the log is this many times its configured size. */
-    private static final int MAX_LEASED_SIZE_FACTOR = 8;
+    /** An import may hold this many times the log's configured size, and at least {@code MIN_IMPORT_BYTES}. */
+    private static final int IMPORT_SIZE_FACTOR = 4;
 
-    /** Leases always hold up to this size. Otherwise a small log would end before each snapshot copy does. */
-    private static final long MIN_LEASED_BYTES = 1L << 30;
+    private static final long MIN_IMPORT_BYTES = 1L << 20;
 
     private static final int FLUSH_LIMIT_COUNT = 64;
-
-    private record Lease(long afterEpoch, long expiryNanos) {}
 
     private final StorageContext context;
     private final JobReplica job;
     private final SegmentLog log;
     private final StorageSettings.Log settings;
-    private final Map<String, Lease> leases = new TreeMap<>();
+
     /** Files up to this number hold erased entries, so they are deleted as soon as no recovery needs them. */
     private long lastPurgedFileNumber;
 
@@ -46,11 +41,6 @@ public final class LogTrimmer {
         this.log = job.getLog();
         this.settings = context.getSettings().log();
         this.nextPollNanos = context.getNanos();
-    }
-
-    /** Keeps the segments after {@code afterEpoch} for a peer under repair, and ends the holder's earlier lease. */
-    public void retainSegments(String holder, long afterEpoch, long durationNanos) {
-        leases.put(holder, new Lease(afterEpoch, context.getNanos() + durationNanos));
     }
 
     /** Starts to delete all current files. */
@@ -86,6 +76,7 @@ public final class LogTrimmer {
                     unflushedShards.get(index).durable = positions.get(index);
                 }
             }
+            suspendLongImports();
             deleteFiles(findFlushedCheckpoint());
             requestFlushes();
         });
@@ -97,6 +88,17 @@ public final class LogTrimmer {
                         .getDurablePosition(shard.getStoreShard())
                         .checkpoint())
                 .toList();
+    }
+
+    private void suspendLongImports() {
+        long maxBytes =
+                Math.max(MIN_IMPORT_BYTES, IMPORT_SIZE_FACTOR * (settings.retainedBytes() + settings.flushBytes()));
+        for (ShardReplica shard : job.getShards()) {
+            if (shard.state == ShardReplica.State.IMPORTING
+                    && (!log.getFailure().isEmpty() || getBytesAfter(shard.durable) > maxBytes)) {
+                job.suspendLogging(shard);
+            }
+        }
     }
 
     /** Returns a checkpoint through which no shard needs its segments. */
@@ -111,18 +113,11 @@ public final class LogTrimmer {
     }
 
     private void deleteFiles(CheckpointId flushed) {
-        long nowNanos = context.getNanos();
-        leases.values().removeIf(lease -> nowNanos - lease.expiryNanos >= 0);
-        long leasedEpoch =
-                leases.values().stream().mapToLong(Lease::afterEpoch).min().orElse(Long.MAX_VALUE);
-        long maxLeasedBytes =
-                Math.max(MIN_LEASED_BYTES, MAX_LEASED_SIZE_FACTOR * (settings.retainedBytes() + settings.flushBytes()));
         List<LogFile> files = log.getFiles();
         while (log.hasDeletableFile()) {
             LogFile file = files.get(0);
             long remainingBytes = getWeightBytes() - file.getWeightBytes();
-            boolean isKeptForPeers = remainingBytes < getRetainedBytes()
-                    || (file.getMaxEpoch() > leasedEpoch && remainingBytes < maxLeasedBytes);
+            boolean isKeptForPeers = remainingBytes < getRetainedBytes();
             if (file.getMaxCheckpoint().isAfter(flushed)
                     || file.getMaxEpoch() > job.getDurablePublishedEpoch()
                     || (isKeptForPeers && !isPurging())) {

@@ -17,6 +17,7 @@ public final class ShardReplica {
         LIVE,
         /** The stored entries are unusable. Only a snapshot at or after {@code committed} may replace them. */
         DAMAGED,
+        /** A snapshot at {@code durable} is being copied. The chain continues from there, but nothing is applied. */
         IMPORTING
     }
 
@@ -35,6 +36,13 @@ public final class ShardReplica {
     private final ShardHistory history = new ShardHistory();
 
     final ArrayDeque<StagedSegment> staged = new ArrayDeque<>(4);
+
+    /** The committed segments that were logged during an import, until the applier gets them. */
+    final ArrayDeque<StagedSegment> deferred = new ArrayDeque<>(0);
+
+    /** Set for an import whose segments would hold too much of the log. */
+    boolean isLoggingSuspended;
+
     State state = State.LIVE;
     CheckpointId committed = CheckpointId.INITIAL;
     CheckpointId applied = CheckpointId.INITIAL;
@@ -88,6 +96,11 @@ public final class ShardReplica {
         return applied;
     }
 
+    /** For an importing shard, this is the checkpoint of the snapshot. */
+    public CheckpointId getDurable() {
+        return durable;
+    }
+
     public CheckpointId getTip() {
         return staged.isEmpty() ? committed : staged.getLast().position().checkpoint();
     }
@@ -106,8 +119,21 @@ public final class ShardReplica {
         return generation;
     }
 
+    public boolean acceptsSegments() {
+        return state != State.DAMAGED && !isLoggingSuspended;
+    }
+
+    /** Returns the lowest checkpoint at which a snapshot may replace the shard. */
+    public CheckpointId getMinSnapshotCheckpoint() {
+        return switch (state) {
+            case LIVE -> new CheckpointId(committed.attempt(), committed.epoch() + 1);
+            case DAMAGED -> committed;
+            case IMPORTING -> durable;
+        };
+    }
+
     public Link findLink(CheckpointId checkpoint, CheckpointId parent) {
-        if (state != State.LIVE) {
+        if (!acceptsSegments()) {
             return Link.GAP;
         }
         CheckpointId tip = getTip();
@@ -120,6 +146,7 @@ public final class ShardReplica {
     /** Returns whether the shard has caught up, unpublished outboxes included, and so may acknowledge and answer. */
     public boolean isServing(long publishedEpoch) {
         return state == State.LIVE
+                && deferred.isEmpty()
                 && catchUpTarget != null
                 && !catchUpTarget.isAfter(committed)
                 && history.getOutboxFloorEpoch() <= publishedEpoch;

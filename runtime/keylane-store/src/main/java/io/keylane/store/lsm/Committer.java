@@ -26,7 +26,7 @@ final class Committer implements BackgroundTask {
         private static List<Manifest.RunEntry> listRuns(Shard shard) {
             List<Manifest.RunEntry> runs = new ArrayList<>();
             for (Run run : shard.view.runs()) {
-                runs.add(new Manifest.RunEntry(run.getReference(), run.getEndCheckpoint()));
+                runs.add(new Manifest.RunEntry(run));
             }
             if (shard.hasLostRun) {
                 runs.add(new Manifest.RunEntry(RunReference.LOST, CheckpointId.INITIAL));
@@ -109,11 +109,14 @@ final class Committer implements BackgroundTask {
     /** Only this task calls it, and the thread that opens the store. */
     void commitChanges() {
         List<ShardState> states;
+        List<Manifest.ImportEntry> imports;
         List<Run> releasedRuns;
         long capturedChangeCount;
 
         try (var unused = lock.acquire()) {
-            // The runs of an unfinished import stay out of the manifest, so a restart discards them.
+            imports = context.imports().values().stream()
+                    .map(ImportedRuns::createEntry)
+                    .toList();
             states = context.shards().listShards().stream()
                     .filter(shard -> !shard.flushedPosition.equals(ShardPosition.INITIAL))
                     .map(ShardState::new)
@@ -126,7 +129,7 @@ final class Committer implements BackgroundTask {
             nextSyncNanos = NEVER;
         }
         Manifest manifest = new Manifest(
-                context.hasher().seed(), states.stream().map(ShardState::entry).toList());
+                context.hasher().seed(), states.stream().map(ShardState::entry).toList(), imports);
         context.disk().syncData();
         context.disk().replaceManifest(manifest.encode());
         context.runs().releaseRuns(releasedRuns);

@@ -132,8 +132,11 @@ final class Compactor {
         }
         List<RunStatistics> statistics = CompactionPolicy.getStatistics(runs);
         boolean isLargeMergeAllowed = largeMergeCount < threadCount - 1;
+        int mergeableCount = MergeBarrier.countMergeableRuns(runs, shard.mergeBarrierEpoch);
         int idleCount = 0;
-        for (long bytes = 0; idleCount < runs.length && !shard.compactingRuns.contains(runs[idleCount]); idleCount++) {
+        for (long bytes = 0;
+                idleCount < mergeableCount && !shard.compactingRuns.contains(runs[idleCount]);
+                idleCount++) {
             bytes += statistics.get(idleCount).dataBytes();
             if (bytes >= context.getSizes().largeMergeBytes() && !isLargeMergeAllowed) {
                 break;

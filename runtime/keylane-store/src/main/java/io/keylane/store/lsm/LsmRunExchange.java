@@ -6,9 +6,11 @@ import io.keylane.protocol.message.RunMessage.RunRequest;
 import io.keylane.protocol.message.RunMessage.SealNotice;
 import io.keylane.store.RunExchange;
 import java.util.List;
+import java.util.Map;
 
 /** The {@link RunExchange} of an {@link LsmStateStore}. */
-record LsmRunExchange(StoreContext context, WriteBuffer writeBuffer, RunProducer producer, RunConsumer consumer)
+record LsmRunExchange(
+        StoreContext context, WriteBuffer writeBuffer, Compactor compactor, RunProducer producer, RunConsumer consumer)
         implements RunExchange {
     private static final int MAX_REQUEST_SHARD_COUNT = 16;
 
@@ -19,6 +21,19 @@ record LsmRunExchange(StoreContext context, WriteBuffer writeBuffer, RunProducer
                 : context.roles().put(shard, role);
         if (previousRole == Role.CONSUMER && role != Role.CONSUMER) {
             abandonCopies(shard);
+        }
+    }
+
+    @Override
+    public void setMergeBarriers(Map<Long, Long> epochsByShard) {
+        try (var unused = context.lock().acquire()) {
+            for (Shard shard : context.shards().listShards()) {
+                long epoch = epochsByShard.getOrDefault(shard.id, Shard.NO_EPOCH);
+                if (epoch != shard.mergeBarrierEpoch) {
+                    shard.mergeBarrierEpoch = epoch;
+                    compactor.addCandidate(shard);
+                }
+            }
         }
     }
 
@@ -54,12 +69,11 @@ record LsmRunExchange(StoreContext context, WriteBuffer writeBuffer, RunProducer
     }
 
     @Override
-    public RunRequest createRequest(long requestId, List<Long> shards) {
-        List<RunQuery> queries = shards.stream()
+    public List<RunQuery> createQueries(List<Long> shards) {
+        return shards.stream()
                 .limit(MAX_REQUEST_SHARD_COUNT)
                 .flatMap(shard -> consumer.createQueries(shard).stream())
                 .toList();
-        return new RunRequest(requestId, context.hasher().seed(), Manifest.FORMAT_VERSION, queries);
     }
 
     @Override

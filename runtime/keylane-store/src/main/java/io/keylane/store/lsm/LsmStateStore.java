@@ -1,17 +1,19 @@
 package io.keylane.store.lsm;
 
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.message.RunMessage.RunFormat;
+import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.store.ReadBatch;
 import io.keylane.store.RunExchange;
 import io.keylane.store.ScanRange;
+import io.keylane.store.ShardImport;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
 import io.keylane.store.StoreRuntime;
 import io.keylane.store.StoreSizes;
 import io.keylane.store.disk.StoreDisk;
-import io.keylane.store.key.Keys;
 import io.keylane.store.memtable.ParsedSegment;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -19,7 +21,6 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,7 @@ public final class LsmStateStore implements StateStore {
     private final Compactor compactor;
     private final Flusher flusher;
     private final Purger purger;
+    private final ShardImporter importer;
     private final RunExchange runExchange;
     private final ParsedSegment parsedSegment;
     private final BackgroundThreads threads;
@@ -57,9 +59,11 @@ public final class LsmStateStore implements StateStore {
         runExchange = new LsmRunExchange(
                 context,
                 writeBuffer,
+                compactor,
                 new RunProducer(context, compactor),
                 new RunConsumer(context, writeBuffer.getFlushQueue(), flusher, compactor, committer));
         purger = new Purger(context, writeBuffer, compactor, committer);
+        importer = new ShardImporter(context, compactor, committer, this::flushShards);
         parsedSegment = new ParsedSegment(context.hasher());
         threads = new BackgroundThreads(lock, context.runtime());
     }
@@ -200,6 +204,7 @@ public final class LsmStateStore implements StateStore {
 
     @Override
     public CompletableFuture<Boolean> purgeShards(List<Long> shardIds) {
+        discardImports(shardIds);
         return purger.purgeShards(shardIds);
     }
 
@@ -215,6 +220,7 @@ public final class LsmStateStore implements StateStore {
 
     @Override
     public void deleteShards(List<Long> shardIds) {
+        discardImports(shardIds);
         try (var unused = lock.acquire()) {
             List<Shard> deletedShards = shardIds.stream()
                     .distinct()
@@ -236,23 +242,28 @@ public final class LsmStateStore implements StateStore {
     }
 
     @Override
-    public void importEntries(long shardId, byte[] entries) {
-        ShardPosition position = getPosition(shardId);
-        if (!position.equals(ShardPosition.INITIAL)) {
-            throw new IllegalStateException("Cannot import into shard=%d: position=%s, expected the initial position"
-                    .formatted(shardId, position));
-        }
-        applySegment(shardId, position, entries);
+    public RunFormat getRunFormat() {
+        return context.getRunFormat();
     }
 
     @Override
-    public void finishImport(Map<Long, ShardPosition> positions) {
-        positions.forEach((shardId, position) -> applySegment(shardId, position, Keys.EMPTY));
-        try (var unused = lock.acquire()) {
-            flushShards(
-                    positions.keySet().stream().map(shards::getOrCreateShard).toList());
-            committer.waitForCommit();
-        }
+    public ShardImport openImport(long shardId, ShardPosition position, List<RunSummary> runs) {
+        return importer.openImport(shardId, position, runs);
+    }
+
+    @Override
+    public void finishImports(List<ShardImport> imports) {
+        importer.finishImports(imports);
+    }
+
+    @Override
+    public long[] listImports() {
+        return context.imports().keySet().stream().mapToLong(Long::longValue).toArray();
+    }
+
+    @Override
+    public void discardImports(List<Long> shardIds) {
+        importer.discardImports(shardIds);
     }
 
     @Override

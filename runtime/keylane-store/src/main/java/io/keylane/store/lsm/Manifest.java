@@ -7,28 +7,44 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.StoreException;
 import io.keylane.store.disk.Checksums;
+import io.keylane.store.disk.Extent;
+import io.keylane.store.run.Run;
 import io.keylane.store.run.RunReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The durable state of a store: each shard's position and runs, newest first.
  *
  * <pre>
- * magic, format version (4 bytes each), hash seed (8 bytes), shard count, shards, checksum
+ * magic, format version (4 bytes each), hash seed (8 bytes), shard count, shards, import count, imports, checksum
  * shard: id, attempt, epoch, watermark, run count, runs
  * run:   directory address, directory length, salt, attempt and epoch of its end
+ * import: shard id, run count, runs, part count; with parts: run id, directory length, parts
+ * part:  distance from the previous part's address, length
  * </pre>
  *
- * The version covers the formats of the data file too.
+ * The version covers the formats of the data file too. Version 3 has no imports.
  */
-record Manifest(long hashSeed, List<ShardEntry> shards) {
+record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry> imports) {
     private static final int MAGIC = 0x4b4c534d;
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
+    private static final int MIN_FORMAT_VERSION = 3;
 
     record ShardEntry(long id, ShardPosition position, List<RunEntry> runs) {}
 
-    record RunEntry(RunReference reference, CheckpointId endCheckpoint) {}
+    record RunEntry(RunReference reference, CheckpointId endCheckpoint) {
+        RunEntry(Run run) {
+            this(run.getReference(), run.getEndCheckpoint());
+        }
+    }
+
+    /** What has been copied for an unfinished import. */
+    record ImportEntry(long shardId, List<RunEntry> runs, Optional<PartialRunEntry> partialRun) {}
+
+    /** {@code parts} is not empty. */
+    record PartialRunEntry(long runId, int directoryBytes, List<Extent> parts) {}
 
     byte[] encode() {
         ByteWriter writer = new ByteWriter(128 * (shards.size() + 1));
@@ -41,18 +57,63 @@ record Manifest(long hashSeed, List<ShardEntry> shards) {
             writer.writeInt(shard.position().checkpoint().attempt());
             writer.writeVarLong(shard.position().checkpoint().epoch());
             writer.writeLong(shard.position().watermark());
-            writer.writeVarLong(shard.runs().size());
-            for (RunEntry entry : shard.runs()) {
-                RunReference run = entry.reference();
-                writer.writeVarLong(run.address());
-                writer.writeVarLong(run.directoryBytes());
-                writer.writeInt(run.salt());
-                writer.writeVarLong(entry.endCheckpoint().attempt());
-                writer.writeVarLong(entry.endCheckpoint().epoch());
-            }
+            writeRuns(writer, shard.runs());
+        }
+        writer.writeVarLong(imports.size());
+        for (ImportEntry entry : imports) {
+            writer.writeVarLong(entry.shardId());
+            writeRuns(writer, entry.runs());
+            entry.partialRun().ifPresentOrElse(run -> writePartialRun(writer, run), () -> writer.writeVarLong(0));
         }
         Checksums.appendChecksum(writer, 0, MAGIC);
         return writer.toByteArray();
+    }
+
+    private static void writeRuns(ByteWriter writer, List<RunEntry> runs) {
+        writer.writeVarLong(runs.size());
+        for (RunEntry entry : runs) {
+            RunReference run = entry.reference();
+            writer.writeVarLong(run.address());
+            writer.writeVarLong(run.directoryBytes());
+            writer.writeInt(run.salt());
+            writer.writeVarLong(entry.endCheckpoint().attempt());
+            writer.writeVarLong(entry.endCheckpoint().epoch());
+        }
+    }
+
+    private static List<RunEntry> readRuns(ByteReader reader) {
+        List<RunEntry> runs = new ArrayList<>();
+        for (int runCount = reader.readVarInt(); runCount > 0; runCount--) {
+            runs.add(new RunEntry(
+                    new RunReference(reader.readVarLong(), reader.readVarInt(), reader.readInt()),
+                    new CheckpointId(reader.readVarInt(), reader.readVarLong())));
+        }
+        return runs;
+    }
+
+    private static void writePartialRun(ByteWriter writer, PartialRunEntry run) {
+        writer.writeVarLong(run.parts().size());
+        writer.writeLong(run.runId());
+        writer.writeVarLong(run.directoryBytes());
+        long address = 0;
+        for (Extent part : run.parts()) {
+            writer.writeSignedVarLong(part.address - address);
+            writer.writeVarLong(part.byteCount);
+            address = part.address;
+        }
+    }
+
+    private static Optional<PartialRunEntry> readPartialRun(ByteReader reader) {
+        int partCount = reader.readVarInt();
+        if (partCount == 0) {
+            return Optional.empty();
+        }
+        PartialRunEntry run = new PartialRunEntry(reader.readLong(), reader.readVarInt(), new ArrayList<>());
+        for (long address = 0; run.parts().size() < partCount; ) {
+            address += reader.readSignedVarLong();
+            run.parts().add(new Extent(address, reader.readVarInt()));
+        }
+        return Optional.of(run);
     }
 
     static Manifest decode(byte[] bytes) {
@@ -72,7 +133,7 @@ record Manifest(long hashSeed, List<ShardEntry> shards) {
     private static Manifest readManifest(ByteReader reader) {
         int magic = reader.readInt();
         int version = reader.readInt();
-        if (magic != MAGIC || version != FORMAT_VERSION) {
+        if (magic != MAGIC || version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw new StoreException(
                     "Cannot read a store with magic=%x, formatVersion=%d: expected magic=%x, formatVersion=%d"
                             .formatted(magic, version, MAGIC, FORMAT_VERSION),
@@ -85,14 +146,14 @@ record Manifest(long hashSeed, List<ShardEntry> shards) {
             long id = reader.readVarLong();
             ShardPosition position =
                     new ShardPosition(new CheckpointId(reader.readInt(), reader.readVarLong()), reader.readLong());
-            List<RunEntry> runs = new ArrayList<>();
-            for (int runCount = reader.readVarInt(); runCount > 0; runCount--) {
-                runs.add(new RunEntry(
-                        new RunReference(reader.readVarLong(), reader.readVarInt(), reader.readInt()),
-                        new CheckpointId(reader.readVarInt(), reader.readVarLong())));
-            }
-            shards.add(new ShardEntry(id, position, runs));
+            shards.add(new ShardEntry(id, position, readRuns(reader)));
         }
-        return new Manifest(hashSeed, shards);
+        List<ImportEntry> imports = new ArrayList<>();
+        for (int importCount = version == MIN_FORMAT_VERSION ? 0 : reader.readVarInt();
+                importCount > 0;
+                importCount--) {
+            imports.add(new ImportEntry(reader.readVarLong(), readRuns(reader), readPartialRun(reader)));
+        }
+        return new Manifest(hashSeed, shards, imports);
     }
 }

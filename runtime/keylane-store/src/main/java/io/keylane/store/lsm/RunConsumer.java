@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class RunConsumer {
     private static final Logger LOG = LoggerFactory.getLogger(RunConsumer.class);
 
-    private record Transfer(Shard shard, RunSpan span, int runId, RunCopy copy) {}
+    private record Transfer(Shard shard, RunSpan span, long runId, RunCopy copy) {}
 
     private final StoreContext context;
     private final FlushQueue flushQueue;
@@ -142,13 +142,10 @@ final class RunConsumer {
         if (transfer == null) {
             return;
         }
-        page.parts()
-                .subList(query.partIndex() == 0 ? 1 : 0, page.parts().size())
-                .forEach(transfer.copy()::addPart);
+        RunPages.listLaterParts(query, page).forEach(transfer.copy()::addPart);
         if (transfer.copy().isComplete()) {
-            Run run = transfer.copy().finishRun();
-            run.setEndCheckpoint(transfer.span().end());
-            context.runs().registerRun(run);
+            Run run = RunPages.finishCopy(
+                    context, transfer.copy(), transfer.span().end());
             copiedBytes.increment((double) run.getStatistics().dataBytes());
             if (!installRun(transfer.shard(), transfer.span(), run)) {
                 context.runs().releaseRuns(List.of(run));
@@ -162,14 +159,8 @@ final class RunConsumer {
         if (shard == null) {
             return null;
         }
-        RunCopy copy = new RunCopy(
-                context.file(),
-                context.indexes(),
-                page.runId(),
-                page.parts().get(0),
-                page.directoryBytes(),
-                context.budget().getMaxNewFilterBytes(),
-                buffer);
+        RunCopy copy = RunPages.startCopy(
+                context, page.runId(), page.directoryBytes(), page.parts().get(0), buffer);
         Transfer transfer = new Transfer(shard, new RunSpan(page.start(), page.end()), page.runId(), copy);
         try (var unused = context.lock().acquire()) {
             // After a purge, an older run may hold erased entries, so none of it must reach the disk.

@@ -8,7 +8,6 @@ import io.keylane.protocol.message.RunMessage.RunRequest;
 import io.keylane.store.StoreException;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunParts;
-import io.keylane.store.run.RunReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,8 +29,7 @@ final class RunProducer {
     }
 
     List<RunPage> answerRequest(RunRequest request, int maxBytes) {
-        boolean isCompatible =
-                request.hashSeed() == context.hasher().seed() && request.formatVersion() == Manifest.FORMAT_VERSION;
+        boolean isCompatible = request.format().equals(context.getRunFormat());
         List<RunPage> pages = new ArrayList<>();
         long remainingBytes = maxBytes;
         ReadEpochs.Epoch epoch = context.readEpochs().beginRead();
@@ -40,8 +38,7 @@ final class RunProducer {
                 RunPage page = isCompatible
                         ? answerQuery(query, remainingBytes)
                         : RunPage.createEmpty(Availability.UNAVAILABLE);
-                remainingBytes -=
-                        page.parts().stream().mapToLong(part -> part.length).sum();
+                remainingBytes -= page.countBytes();
                 pages.add(page);
             }
         } finally {
@@ -70,8 +67,8 @@ final class RunProducer {
             Run run = runs[index];
             Optional<RunSpan> span = RunSpan.findSpan(runs, index);
             if (span.isPresent()
-                    && (query.partIndex() > 0
-                            ? run.getReference().salt() == query.runId()
+                    && (query.boundaries().isEmpty()
+                            ? RunParts.getRunId(run) == query.runId()
                             : isUseful(span.get(), query))) {
                 return Optional.of(new Match(run, span.get()));
             }
@@ -86,7 +83,7 @@ final class RunProducer {
     }
 
     private boolean isPending(Shard shard, RunQuery query) {
-        if (query.partIndex() > 0 || query.boundaries().isEmpty()) {
+        if (query.boundaries().isEmpty()) {
             return false;
         }
         if (!query.hasMemtable()) {
@@ -98,15 +95,8 @@ final class RunProducer {
     }
 
     private static RunPage readPage(Match match, RunQuery query, long maxBytes) {
-        RunReference reference = match.run().getReference();
         try {
-            return new RunPage(
-                    Availability.AVAILABLE,
-                    match.span().start(),
-                    match.span().end(),
-                    reference.salt(),
-                    reference.directoryBytes(),
-                    RunParts.readParts(match.run(), query.partIndex(), maxBytes));
+            return RunPages.readPage(match.run(), match.span(), query.partIndex(), maxBytes);
         } catch (StoreException exception) {
             LOG.warn("Cannot read a run of shard={} for another replica: {}", query.shard(), exception.getMessage());
             return RunPage.createEmpty(Availability.UNAVAILABLE);

@@ -1,12 +1,20 @@
 package io.keylane.store.lsm;
 
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RunMessage.Availability;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.store.ScanRange;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.run.Run;
+import io.keylane.store.run.RunParts;
 import io.keylane.store.run.RunVerifier;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +30,9 @@ final class RunSnapshot implements ShardSnapshot {
     private Run @Nullable [] runs;
     private boolean isClosed;
 
+    /** As of the capture, because later merges and flushes may move the ends of the runs. */
+    private final List<RunSummary> summaries = new ArrayList<>();
+
     RunSnapshot(StoreContext context, Shard shard) {
         this.context = context;
         this.shard = shard;
@@ -32,7 +43,15 @@ final class RunSnapshot implements ShardSnapshot {
     void captureRuns() {
         if (!isClosed) {
             runs = shard.view.runs();
-            Arrays.stream(runs).forEach(Run::addReference);
+            for (Run run : runs) {
+                run.addReference();
+                summaries.add(
+                        0,
+                        new RunSummary(
+                                RunParts.getRunId(run),
+                                run.getEndCheckpoint(),
+                                run.getStatistics().dataBytes()));
+            }
         }
     }
 
@@ -43,17 +62,33 @@ final class RunSnapshot implements ShardSnapshot {
 
     @Override
     public boolean scanEntries(ScanRange range, ByteWriter entries) {
-        return readRuns(capturedRuns ->
-                RangeScanner.scanPage(new ShardView(ShardView.EMPTY.memtables(), capturedRuns), range, entries));
+        return readRuns(captured ->
+                RangeScanner.scanPage(new ShardView(ShardView.EMPTY.memtables(), captured), range, entries));
+    }
+
+    @Override
+    public List<RunSummary> listRuns() {
+        return readRuns(captured -> List.copyOf(summaries));
     }
 
     @Override
     public long verifyChecksums(long maxBytes) {
-        return readRuns(capturedRuns -> verifier.verifyNextParts(capturedRuns, maxBytes));
+        return readRuns(captured -> verifier.verifyNextParts(captured, maxBytes));
     }
 
+    @Override
+    public RunPage readRun(RunQuery query, long maxBytes) {
+        RunSpan span = new RunSpan(CheckpointId.INITIAL, position.checkpoint());
+        return readRuns(captured -> Arrays.stream(captured)
+                .filter(run -> RunParts.getRunId(run) == query.runId())
+                .findFirst()
+                .map(run -> RunPages.readPage(run, span, query.partIndex(), maxBytes))
+                .orElse(RunPage.createEmpty(Availability.UNAVAILABLE)));
+    }
+
+    /** Waits for the capture, and keeps the runs allocated while {@code reader} uses them. */
     private <T> T readRuns(Function<Run[], T> reader) {
-        Run[] capturedRuns;
+        Run[] captured;
         ReadEpochs.Epoch epoch;
         try (var unused = context.lock().acquire()) {
             context.lock().waitUntil(() -> runs != null || isClosed);
@@ -61,11 +96,11 @@ final class RunSnapshot implements ShardSnapshot {
                 throw new IllegalStateException("Cannot read the closed snapshot of shard=" + shard.id);
             }
             shard.checkIntact();
-            capturedRuns = runs;
+            captured = runs;
             epoch = context.readEpochs().beginRead();
         }
         try {
-            return reader.apply(capturedRuns);
+            return reader.apply(captured);
         } finally {
             context.readEpochs().endRead(epoch);
         }

@@ -42,6 +42,9 @@ final class Shard {
 
     long purgeCount;
 
+    /** See {@link MergeBarrier}. */
+    long mergeBarrierEpoch = NO_EPOCH;
+
     /** The entry count of the last sealed memtable, as a forecast for the next. */
     int previousEntryCount;
 
@@ -69,6 +72,14 @@ final class Shard {
         this.id = id;
     }
 
+    /** Initializes a new shard with {@code runs}, which represent {@code runPosition}. */
+    void setRuns(Run[] runs, ShardPosition runPosition) {
+        view = new ShardView(ShardView.EMPTY.memtables(), runs);
+        position = runPosition;
+        sealedPosition = runPosition;
+        flushedPosition = runPosition;
+    }
+
     /** Returns the view for one lookup or scan, and counts it. */
     ShardView getReadableView() {
         readCount++;
@@ -93,10 +104,10 @@ final class Shard {
         return count;
     }
 
-    /** The newest run always ends at the flushed position. The runs of an import get their end when it finishes. */
+    /** The newest run always ends at the flushed position. The runs of a deleted shard may belong to its replacement. */
     void extendNewestRun() {
         Run[] runs = view.runs();
-        if (runs.length > 0) {
+        if (runs.length > 0 && !isDeleted) {
             moveBoundary(runs[0].getEndCheckpoint(), flushedPosition.checkpoint());
         }
     }

@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import io.keylane.protocol.message.RunMessage.RunFormat;
 import io.keylane.store.RunExchange.Role;
 import io.keylane.store.StoreRuntime;
 import io.keylane.store.StoreSizes;
@@ -10,6 +11,7 @@ import io.keylane.store.run.IndexCache;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** The parts of a store that its components share. */
 record StoreContext(
@@ -24,6 +26,7 @@ record StoreContext(
         RunRegistry runs,
         ReadEpochs readEpochs,
         Map<Long, Role> roles,
+        Map<Long, ImportedRuns> imports,
         MeterRegistry meters) {
     static StoreContext create(
             StoreDisk disk, KeyHasher hasher, MemoryBudget budget, StoreRuntime runtime, MeterRegistry meters) {
@@ -43,6 +46,7 @@ record StoreContext(
                 runs,
                 readEpochs,
                 new ConcurrentHashMap<>(),
+                new ConcurrentSkipListMap<>(),
                 meters);
     }
 
@@ -52,5 +56,9 @@ record StoreContext(
 
     StoreSizes getSizes() {
         return budget.sizes();
+    }
+
+    RunFormat getRunFormat() {
+        return new RunFormat(hasher.seed(), Manifest.FORMAT_VERSION);
     }
 }

@@ -27,6 +27,8 @@ final class StoreLoader {
         try (var unused = context.lock().acquire()) {
             manifest.shards().forEach(entry -> loadShard(context, entry));
         }
+        manifest.imports()
+                .forEach(entry -> context.imports().put(entry.shardId(), ImportedRuns.loadRuns(context, entry)));
         return context;
     }
 
@@ -45,14 +47,11 @@ final class StoreLoader {
                 shard.corruption = e;
             }
         }
-        shard.view = new ShardView(ShardView.EMPTY.memtables(), runs.toArray(new Run[0]));
-        shard.position = entry.position();
-        shard.sealedPosition = entry.position();
-        shard.flushedPosition = entry.position();
+        shard.setRuns(runs.toArray(new Run[0]), entry.position());
         shard.durablePosition = entry.position();
     }
 
-    private static Run openRun(StoreContext context, Manifest.RunEntry entry) {
+    static Run openRun(StoreContext context, Manifest.RunEntry entry) {
         Run run = Run.openRun(context.file(), context.indexes(), entry.reference());
         run.setEndCheckpoint(entry.endCheckpoint());
         context.runs().registerRun(run);
@@ -76,6 +75,6 @@ final class StoreLoader {
             throw StoreException.createCorruption(
                     "no copy of the manifest is intact, and dataBytes=" + disk.getDataBytes());
         }
-        return new Manifest(hashSeed, List.of());
+        return new Manifest(hashSeed, List.of(), List.of());
     }
 }

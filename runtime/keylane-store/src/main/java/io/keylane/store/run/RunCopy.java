@@ -7,6 +7,7 @@ import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Writes the {@link RunParts} of another store's run to new extents. It verifies every checksum, so damage on one disk
@@ -63,37 +64,46 @@ public final class RunCopy {
                 && sections.size() == source.sections().size();
     }
 
-    /** Requires an incomplete copy. */
-    public void addPart(byte[] part) {
-        if (tables.size() < source.tables().length) {
-            addTable(source.tables()[tables.size()], part);
-        } else {
-            addLargeSection(source.sections().get(sections.size()), part);
-        }
-        nextPartIndex++;
+    /** Writes the next part of an incomplete copy, and returns its address. */
+    public long addPart(byte[] part) {
+        return addPart(part, () -> writePart(part));
     }
 
-    private void addTable(Table original, byte[] part) {
+    /** Adds the next part, which an earlier process wrote to the allocated extent at {@code address}. */
+    public void addStoredPart(byte[] part, long address) {
+        addPart(part, () -> address);
+    }
+
+    /** Calls {@code storeAction}, which returns the address, only if {@code part} is intact. */
+    private long addPart(byte[] part, LongSupplier storeAction) {
+        long address = tables.size() < source.tables().length
+                ? addTable(source.tables()[tables.size()], part, storeAction)
+                : addLargeSection(source.sections().get(sections.size()), part, storeAction);
+        nextPartIndex++;
+        return address;
+    }
+
+    private long addTable(Table original, byte[] part, LongSupplier storeAction) {
         checkLength(part, original.byteCount);
         byte[] index = original.verifyContents(part);
         Table table = new Table(
-                file.allocateExtent(part.length),
+                storeAction.getAsLong(),
                 original.dataBytes,
                 original.getIndexBytes(),
                 Table.computeSalt(salt, tables.size()));
         tables.add(table);
-        writePart(table.address, part);
         indexes.addIndex(table, index);
+        return table.address;
     }
 
-    private void addLargeSection(Section.Layout original, byte[] part) {
+    private long addLargeSection(Section.Layout original, byte[] part, LongSupplier storeAction) {
         checkLength(part, original.getDiskBytes());
         filters.set(sections.size(), readFilter(part, 0, sections.size()));
-        long address = file.allocateExtent(part.length);
+        long address = storeAction.getAsLong();
         sections.add(new Section.Layout(
                 original.keyClass(), original.firstTable(), original.lastTable(), original.wordCount(), address));
-        writePart(address, part);
         addSmallSections();
+        return address;
     }
 
     /** Adds the sections up to the next one that has a part of its own. */
@@ -114,10 +124,13 @@ public final class RunCopy {
                 : BloomFilter.readFilter(part, offset, section.wordCount());
     }
 
-    private void writePart(long address, byte[] part) {
+    /** Writes {@code part} to a new extent, and returns its address. */
+    public long writePart(byte[] part) {
+        long address = file.allocateExtent(part.length);
         buffer.truncate(0);
         buffer.writeBytes(part);
         file.writePages(address, buffer);
+        return address;
     }
 
     private static void checkLength(byte[] part, long expectedBytes) {

@@ -1,6 +1,7 @@
 package io.keylane.store.run;
 
 import io.keylane.store.disk.Extent;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,6 +11,17 @@ import java.util.List;
  */
 public final class RunParts {
     private RunParts() {}
+
+    /** Returns a number that all copies of {@code run} share: its salt, and a hash of its size. */
+    public static long getRunId(Run run) {
+        RunStatistics statistics = run.getStatistics();
+        long sizeHash = HashCommon.mix(HashCommon.mix(statistics.dataBytes()) + statistics.entryCount());
+        return (long) run.getReference().salt() << Integer.SIZE | sizeHash >>> Integer.SIZE;
+    }
+
+    public static int getSalt(long runId) {
+        return (int) (runId >> Integer.SIZE);
+    }
 
     /** Returns the parts from {@code firstIndex} on, until they have {@code maxBytes}. */
     public static List<byte[]> readParts(Run run, int firstIndex, long maxBytes) {

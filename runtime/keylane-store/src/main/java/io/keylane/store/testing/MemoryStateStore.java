@@ -4,14 +4,19 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.message.RunMessage.RunFormat;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.store.ReadBatch;
 import io.keylane.store.ScanRange;
+import io.keylane.store.ShardImport;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
 import io.keylane.store.StoreException;
 import java.util.Arrays;
-import java.util.Map;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -20,13 +25,14 @@ import java.util.TreeSet;
 
 /**
  * A deterministic store without threads or files. It deletes an entry as soon as the contract allows. Only
- * {@link #requestFlush}, {@link #deleteShard} and {@link #finishImport} change what survives {@link #simulateCrash}.
+ * {@link #requestFlush}, {@link #deleteShard} and {@link #finishImports} change what survives {@link #simulateCrash}.
  * {@link #close} does nothing, so one instance can serve as the disk of a node that restarts.
  */
 public final class MemoryStateStore implements StateStore {
     private final NavigableMap<Long, Shard> shards = new TreeMap<>();
     private final NavigableMap<Long, Shard> durableShards = new TreeMap<>();
     private final Set<Long> corruptShards = new TreeSet<>();
+    private final NavigableMap<Long, MemoryImport> imports = new TreeMap<>();
     private boolean isFailing;
     private boolean isFlushSuspended;
     private boolean isFlushRequested;
@@ -72,6 +78,7 @@ public final class MemoryStateStore implements StateStore {
     public synchronized void simulateCrash() {
         shards.clear();
         shards.putAll(durableShards);
+        imports.clear();
         isFlushRequested = false;
     }
 
@@ -178,23 +185,42 @@ public final class MemoryStateStore implements StateStore {
         shards.remove(shard);
         durableShards.remove(shard);
         corruptShards.remove(shard);
+        imports.remove(shard);
     }
 
     @Override
-    public synchronized void importEntries(long shard, byte[] entries) {
-        if (!getPosition(shard).equals(ShardPosition.INITIAL)) {
-            throw new IllegalStateException("Cannot import into shard=%d: position=%s, expected the initial position"
-                    .formatted(shard, getPosition(shard)));
+    public RunFormat getRunFormat() {
+        return new RunFormat(0, 0);
+    }
+
+    @Override
+    public synchronized ShardImport openImport(long shard, ShardPosition position, List<RunSummary> runs) {
+        checkDisk();
+        MemoryImport newImport = new MemoryImport(shard, position, runs.get(0));
+        imports.put(shard, newImport);
+        return newImport;
+    }
+
+    @Override
+    public synchronized void finishImports(List<ShardImport> completeImports) {
+        checkDisk();
+        for (ShardImport complete : completeImports) {
+            if (imports.remove(complete.getShard(), complete)) {
+                deleteShard(complete.getShard());
+                ((MemoryImport) complete).applyTo(this);
+                persistShard(complete.getShard());
+            }
         }
-        applySegment(shard, ShardPosition.INITIAL, entries);
     }
 
     @Override
-    public synchronized void finishImport(Map<Long, ShardPosition> positions) {
-        positions.forEach((shard, position) -> {
-            applySegment(shard, position, new byte[0]);
-            persistShard(shard);
-        });
+    public synchronized long[] listImports() {
+        return imports.keySet().stream().mapToLong(Long::longValue).toArray();
+    }
+
+    @Override
+    public synchronized void discardImports(List<Long> discardedShards) {
+        discardedShards.forEach(imports::remove);
     }
 
     @Override
@@ -243,6 +269,16 @@ public final class MemoryStateStore implements StateStore {
                     checkReadable(shard);
                 }
                 return 0;
+            }
+
+            @Override
+            public List<RunSummary> listRuns() {
+                return List.of(MemoryImport.describeRun(this));
+            }
+
+            @Override
+            public RunPage readRun(RunQuery query, long maxBytes) {
+                return MemoryImport.readRun(this, query, maxBytes);
             }
 
             @Override

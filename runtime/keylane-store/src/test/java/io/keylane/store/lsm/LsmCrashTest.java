@@ -1,6 +1,7 @@
 package io.keylane.store.lsm;
 
 import static io.keylane.store.StoreFixtures.createPosition;
+import static io.keylane.store.StoreFixtures.finishImport;
 import static io.keylane.store.StoreFixtures.scanShard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -63,7 +64,7 @@ class LsmCrashTest {
                 store.requestFlush();
             } else if (random.nextInt(20) == 0) {
                 // Waits for a commit, which also covers the other shards' flushes and compactions so far.
-                store.finishImport(Map.of(SHARD_COUNT + epoch, createPosition(1)));
+                finishImport(store, Map.of(SHARD_COUNT + epoch, createPosition(1)));
             }
         }
     }

@@ -1,6 +1,8 @@
 package io.keylane.store.lsm;
 
 import static io.keylane.store.StoreFixtures.createPosition;
+import static io.keylane.store.StoreFixtures.finishImport;
+import static io.keylane.store.StoreFixtures.importEntries;
 import static io.keylane.store.StoreFixtures.scanPages;
 import static io.keylane.store.StoreFixtures.scanShard;
 import static io.keylane.store.StoreFixtures.scanSnapshot;
@@ -80,8 +82,8 @@ class LsmModelTest {
         for (StateStore target : List.of(store, model)) {
             if (choice < 2) {
                 target.deleteShard(shard);
-                target.importEntries(shard, segment);
-                target.finishImport(Map.of((long) shard, createPosition(epoch)));
+                importEntries(target, shard, segment);
+                finishImport(target, Map.of((long) shard, createPosition(epoch)));
             } else {
                 target.applySegment(shard, createPosition(epoch), segment);
             }

@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import io.keylane.protocol.message.RunMessage.Purpose;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunRequest;
 import io.keylane.store.RunExchange;
@@ -29,10 +30,14 @@ record ReplicaStore(LsmStateStore store, SimulatedStoreDisk disk, MeterRegistry 
     }
 
     RunRequest createRequest() {
-        return getExchange()
-                .createRequest(
-                        0,
-                        Arrays.stream(getExchange().listWaitingShards()).boxed().toList());
+        return new RunRequest(
+                0,
+                Purpose.SHARING,
+                store.getRunFormat(),
+                getExchange()
+                        .createQueries(Arrays.stream(getExchange().listWaitingShards())
+                                .boxed()
+                                .toList()));
     }
 
     void acceptPages(RunRequest request, List<RunPage> pages) {

@@ -1,7 +1,9 @@
 package io.keylane.store.lsm;
 
 import static io.keylane.store.StoreFixtures.createPosition;
+import static io.keylane.store.StoreFixtures.finishImport;
 import static io.keylane.store.StoreFixtures.flushShard;
+import static io.keylane.store.StoreFixtures.importEntries;
 import static io.keylane.store.StoreFixtures.readValue;
 import static io.keylane.store.StoreFixtures.waitUntil;
 import static io.keylane.store.lsm.ReplicaStore.HASH_SEED;
@@ -9,9 +11,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.message.RunMessage.SealNotice;
 import io.keylane.store.RunExchange.Role;
+import io.keylane.store.ShardImport;
 import io.keylane.store.StateStore;
 import io.keylane.store.StoreFixtures.Segment;
 import io.keylane.store.testing.SimulatedStoreDisk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -56,10 +60,10 @@ class RunExchangeImportTest {
                         createPosition(epoch),
                         createLargeSegment().put(LAST_KEY, "value").encode());
         flushShard(source.store(), 0);
-        importer.store().importEntries(0, createLargeSegment().encode());
+        importEntries(importer.store(), 0, createLargeSegment().encode());
         importer.store().requestFlush();
-        importer.store().importEntries(0, new Segment().put(LAST_KEY, "value").encode());
-        importer.store().finishImport(Map.of(0L, createPosition(epoch)));
+        importEntries(importer.store(), 0, new Segment().put(LAST_KEY, "value").encode());
+        finishImport(importer.store(), Map.of(0L, createPosition(epoch)));
     }
 
     /** Both stores seal {@code segment}, and the producer flushes it. */
@@ -135,17 +139,14 @@ class RunExchangeImportTest {
     @ParameterizedTest(name = "isDeletion={0}")
     @ValueSource(booleans = {false, true})
     void doesNotWaitForSealThatIsAnnouncedDuringFlush(boolean isDeletion) {
-        Consumer<StateStore> operation = isDeletion
-                ? store -> store.deleteShards(List.of(0L, 1L))
-                : store -> store.finishImport(Map.of(0L, createPosition(1), 1L, createPosition(1)));
         byte[] entries = new Segment().put("key", "value").encode();
+        List<ShardImport> imports = new ArrayList<>();
         for (long shard = 0; shard < 2; shard++) {
-            if (isDeletion) {
-                consumer.store().applySegment(shard, createPosition(1), entries);
-            } else {
-                consumer.store().importEntries(shard, entries);
-            }
+            consumer.store().applySegment(shard, createPosition(1), entries);
+            imports.add(consumer.store().openImport(shard, createPosition(2), List.of()));
         }
+        Consumer<StateStore> operation =
+                isDeletion ? store -> store.deleteShards(List.of(0L, 1L)) : store -> store.finishImports(imports);
         Thread caller = new Thread(() -> operation.accept(consumer.store()));
 
         // The disk's monitor blocks the first flush.

@@ -1,6 +1,11 @@
 package io.keylane.store.lsm;
 
+import static io.keylane.store.StoreFixtures.copyParts;
+import static io.keylane.store.StoreFixtures.copyShard;
 import static io.keylane.store.StoreFixtures.createPosition;
+import static io.keylane.store.StoreFixtures.finishImport;
+import static io.keylane.store.StoreFixtures.importEntries;
+import static io.keylane.store.StoreFixtures.openImport;
 import static io.keylane.store.StoreFixtures.readValue;
 import static io.keylane.store.StoreFixtures.scanShard;
 import static io.keylane.store.StoreFixtures.toBytes;
@@ -15,6 +20,7 @@ import io.keylane.protocol.message.RunMessage.RunRequest;
 import io.keylane.protocol.message.RunMessage.SealNotice;
 import io.keylane.store.RunExchange.Role;
 import io.keylane.store.ScanRange;
+import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
 import io.keylane.store.key.Keys;
 import io.keylane.store.testing.MemoryStateStore;
@@ -161,13 +167,13 @@ class RunExchangeModelTest {
             store.requestFlush();
         }
         importRange(store, shard, splitKey, Keys.EMPTY);
-        store.finishImport(Map.of(shard, createPosition(epoch)));
+        finishImport(store, Map.of(shard, createPosition(epoch)));
     }
 
     private void importRange(StateStore store, long shard, byte[] fromKey, byte[] toKey) {
         ByteWriter page = new ByteWriter();
         model.scanEntries(shard, new ScanRange(fromKey, toKey, Integer.MAX_VALUE, Integer.MAX_VALUE), page);
-        store.importEntries(shard, page.toByteArray());
+        importEntries(store, shard, page.toByteArray());
     }
 
     private void injectFault(int index, long shard, int epoch) {
@@ -178,6 +184,9 @@ class RunExchangeModelTest {
                 copiedBytes += replica.getMeter("copied.bytes");
                 replica.close();
                 openReplica(index, disk);
+                if (random.nextBoolean()) {
+                    copyShard(replicas[(index + 1) % replicas.length].store(), shard, replicas[index].store(), shard);
+                }
             }
             case 1 -> importShard(replica.store(), shard, epoch);
             case 2 -> {
@@ -191,6 +200,12 @@ class RunExchangeModelTest {
             // Waits for a commit, so that a later power loss keeps copied runs.
             case 5, 6 -> replica.store().deleteShards(List.of());
             case 7 -> replica.getExchange().expireWaits(0);
+            case 8, 9, 10 -> copyShard(replicas[(index + 1) % replicas.length].store(), shard, replica.store(), shard);
+            case 11, 12 -> {
+                try (ShardSnapshot snapshot = replicas[producerIndex].store().openSnapshot(shard)) {
+                    copyParts(snapshot, openImport(replica.store(), shard, snapshot), random.nextInt(1 << 16));
+                }
+            }
             default -> {}
         }
     }

@@ -10,6 +10,7 @@ import io.keylane.storage.runtime.Disk;
 import io.keylane.storage.runtime.StoreProvider;
 import io.keylane.storage.testing.SimulatedDisk;
 import io.keylane.store.ScanRange;
+import io.keylane.store.ShardImport;
 import io.keylane.store.StateStore;
 import io.keylane.store.StoreException;
 import io.micrometer.core.instrument.Counter;
@@ -18,7 +19,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +35,8 @@ public final class StorageHost extends Host {
             "applySegment",
             "requestFlush",
             "deleteShard",
-            "importEntries",
-            "finishImport");
+            "openImport",
+            "finishImports");
     private static final ScanRange ALL_ENTRIES =
             new ScanRange(new byte[0], new byte[0], Integer.MAX_VALUE, Integer.MAX_VALUE);
 
@@ -106,7 +107,7 @@ public final class StorageHost extends Host {
         if (divergences != null && divergences.count() > 0) {
             throw new AssertionError("The scrub of " + getName() + " found replicas that differ");
         }
-        if (methodName.equals("syncFile") || methodName.equals("finishImport")) {
+        if (methodName.equals("syncFile") || methodName.equals("finishImports")) {
             cluster.getJobs().forEach(job -> job.getChecker().getStaging().recordSync(getName()));
         }
         if (writesUntilCrash > 0 && WRITE_METHOD_NAMES.contains(methodName) && --writesUntilCrash == 0) {
@@ -156,8 +157,9 @@ public final class StorageHost extends Host {
             return observeCalls(StateStore.class, store, (methodName, arguments) -> {
                 if (methodName.equals("applySegment")) {
                     checkShard(store, (Long) arguments[0]);
-                } else if (methodName.equals("finishImport")) {
-                    ((Map<?, ?>) arguments[0]).keySet().forEach(shard -> checkShard(store, (Long) shard));
+                } else if (methodName.equals("finishImports")) {
+                    ((List<?>) arguments[0])
+                            .forEach(shardImport -> checkShard(store, ((ShardImport) shardImport).getShard()));
                 }
                 handleDiskCall(methodName);
             });

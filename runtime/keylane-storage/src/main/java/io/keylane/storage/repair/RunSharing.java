@@ -1,7 +1,10 @@
-package io.keylane.storage.sharing;
+package io.keylane.storage.repair;
 
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.RunMessage;
+import io.keylane.protocol.message.RunMessage.Availability;
+import io.keylane.protocol.message.RunMessage.Purpose;
+import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.protocol.message.RunMessage.RunRequest;
 import io.keylane.protocol.message.RunMessage.RunResponse;
 import io.keylane.protocol.message.RunMessage.SealNotice;
@@ -37,19 +40,23 @@ public final class RunSharing {
     private final EventLoop loop;
     private final String nodeName;
     private final Map<Long, List<String>> replicasByShard = new HashMap<>();
-    private final Map<String, RunFetcher> fetchersByNode = new TreeMap<>();
+    private final OpenRequests<List<RunQuery>> requests;
+
+    /** After a timeout or a disconnection, the store does a producer's work itself until this time. */
+    private final Map<String, Long> suspensionEndsByProducer = new HashMap<>();
+
+    private Map<Long, Long> mergeBarriers = Map.of();
 
     public RunSharing(StorageContext context, RunExchange exchange) {
         this.context = context;
         this.exchange = exchange;
+        requests = new OpenRequests<>(context);
         loop = context.createLoop("storage-runs");
         nodeName = context.getEnvironment().getEndpoint().name();
     }
 
     public void updatePlacement(int jobId, Placement placement) {
-        if (!context.getSettings().copiesRuns()) {
-            return;
-        }
+
         context.runTask(loop, () -> {
             for (int index = 0; index < placement.getShardCount(); index++) {
                 assignRole(ShardReplica.toStoreShard(jobId, index), listReplicas(placement, index));
@@ -80,7 +87,9 @@ public final class RunSharing {
         } else {
             replicasByShard.put(shard, replicas);
         }
-        exchange.setRole(shard, index < 0 ? Role.INDEPENDENT : index == 0 ? Role.PRODUCER : Role.CONSUMER);
+        // Replicas that copy no runs still end them at the same epochs, at which a repair can continue.
+        boolean isProducer = index == 0 || !context.getSettings().copiesRuns();
+        exchange.setRole(shard, index < 0 ? Role.INDEPENDENT : isProducer ? Role.PRODUCER : Role.CONSUMER);
     }
 
     public void handleMessage(String peer, RunMessage message) {
@@ -89,24 +98,47 @@ public final class RunSharing {
                 exchange.scheduleSeals(notice);
             } else if (message instanceof RunRequest request) {
                 context.sendMessage(
-                        peer, new RunResponse(request.requestId(), exchange.answerRequest(request, PAGE_BYTES)));
-            } else if (getFetcher(peer).handleResponse((RunResponse) message)) {
-                requestRuns(peer::equals);
+                        peer,
+                        new RunResponse(
+                                request.requestId(), Purpose.SHARING, exchange.answerRequest(request, PAGE_BYTES)));
+            } else {
+                handleResponse(peer, (RunResponse) message);
             }
         });
+    }
+
+    private void handleResponse(String producer, RunResponse response) {
+        List<RunQuery> queries = requests.acceptResponse(producer, response.requestId());
+        if (queries == null) {
+            return;
+        }
+        for (int index = 0; index < response.pages().size(); index++) {
+            exchange.acceptPage(queries.get(index), response.pages().get(index));
+        }
+        if (response.pages().stream().anyMatch(page -> page.availability() == Availability.AVAILABLE)) {
+            requestRuns(producer::equals);
+        }
     }
 
     public void handleDisconnect(String peer) {
         context.runTask(loop, () -> {
-            if (fetchersByNode.containsKey(peer)) {
-                getFetcher(peer).suspendRequests(loop.getNanos());
-            }
+            requests.expireRequest(peer);
+            suspendRequests(peer);
         });
     }
 
-    /** Called periodically, with the commit rate of each job. */
-    public void runMaintenance(List<CommitRate> rates) {
+    private void suspendRequests(String producer) {
+        suspensionEndsByProducer.put(
+                producer, context.getNanos() + context.getSettings().repair().timeoutNanos());
+    }
+
+    /** Called periodically, with the argument of {@link RunExchange#setMergeBarriers} and the commit rate of each job. */
+    public void runMaintenance(Map<Long, Long> newBarriers, List<CommitRate> rates) {
         context.runTask(loop, () -> {
+            if (!newBarriers.equals(mergeBarriers)) {
+                mergeBarriers = newBarriers;
+                exchange.setMergeBarriers(newBarriers);
+            }
             exchange.expireWaits(
                     MAX_WAIT_TIMEOUT_COUNT * context.getSettings().repair().timeoutNanos());
             Map<Integer, List<Long>> dueShardsByJob = new TreeMap<>();
@@ -116,6 +148,8 @@ public final class RunSharing {
                         .add(shard);
             }
             rates.forEach(rate -> announceSeals(dueShardsByJob.getOrDefault(rate.jobId(), List.of()), rate));
+            suspensionEndsByProducer.values().removeIf(endNanos -> context.getNanos() - endNanos >= 0);
+            requests.removeExpired().keySet().forEach(this::suspendRequests);
             requestRuns(peer -> true);
         });
     }
@@ -151,10 +185,21 @@ public final class RunSharing {
                         .add(shard);
             }
         }
-        shardsByProducer.forEach((producer, shards) -> getFetcher(producer).requestRuns(shards, loop.getNanos()));
+        shardsByProducer.forEach(this::sendRequest);
     }
 
-    private RunFetcher getFetcher(String peer) {
-        return fetchersByNode.computeIfAbsent(peer, name -> new RunFetcher(context, exchange, name));
+    private void sendRequest(String producer, List<Long> shards) {
+        if (suspensionEndsByProducer.containsKey(producer)) {
+            shards.forEach(exchange::abandonCopies);
+            return;
+        }
+        List<RunQuery> queries = requests.isOpen(producer) ? List.of() : exchange.createQueries(shards);
+        if (!queries.isEmpty()) {
+            long requestId = requests.addRequest(producer, queries);
+            context.sendMessage(
+                    producer,
+                    new RunRequest(
+                            requestId, Purpose.SHARING, context.getStore().getRunFormat(), queries));
+        }
     }
 }

@@ -1,4 +1,4 @@
-package io.keylane.storage.sharing;
+package io.keylane.storage.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +23,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** One shard on the first three of four nodes, whose stores are scripted. */
@@ -69,8 +70,11 @@ class RunSharingTest {
         }
 
         @Override
-        public RunRequest createRequest(long requestId, List<Long> shards) {
-            return new RunRequest(requestId, 0, 0, List.of(new RunQuery(shards.get(0), List.of(), true, 0, 0)));
+        public void setMergeBarriers(Map<Long, Long> epochsByShard) {}
+
+        @Override
+        public List<RunQuery> createQueries(List<Long> shards) {
+            return List.of(new RunQuery(shards.get(0), List.of(), true, 0, 0));
         }
 
         @Override
@@ -98,11 +102,11 @@ class RunSharingTest {
             SimulatedNode node = simulation.startNode(name);
             ScriptedExchange store = new ScriptedExchange();
             StorageMetrics metrics = new StorageMetrics(new SimpleMeterRegistry());
-            RunSharing service = new RunSharing(
-                    new StorageContext(node, settings, metrics, new SimulatedDisk(), failure -> {
-                        throw failure;
-                    }),
-                    store);
+            StorageContext context = new StorageContext(node, settings, metrics, new SimulatedDisk(), failure -> {
+                throw failure;
+            });
+            context.openStore(new SimulatedDisk());
+            RunSharing service = new RunSharing(context, store);
             node.getTransport().setHandler((sender, message) -> service.handleMessage(sender, (RunMessage) message));
             service.updatePlacement(JOB_ID, placement);
             stores.add(store);
@@ -114,7 +118,7 @@ class RunSharingTest {
     /** Each round takes 100 ms. */
     private void runMaintenance(int roundCount) {
         for (int round = 0; round < roundCount; round++) {
-            services.forEach(service -> service.runMaintenance(List.of(new CommitRate(JOB_ID, 40, 8))));
+            services.forEach(service -> service.runMaintenance(Map.of(), List.of(new CommitRate(JOB_ID, 40, 8))));
             simulation.runFor(Duration.ofMillis(100));
         }
     }
@@ -131,9 +135,12 @@ class RunSharingTest {
     }
 
     @Test
-    void assignsNoRolesWhenDisabled() {
+    void makesAllReplicasProducersWhenCopiesAreDisabled() {
         startNodes(StorageSettings.DEFAULT.withRunCopies(false));
-        assertThat(stores).allMatch(store -> store.role == Role.INDEPENDENT);
+
+        assertThat(stores)
+                .extracting(store -> store.role)
+                .containsExactly(Role.PRODUCER, Role.PRODUCER, Role.PRODUCER, Role.INDEPENDENT);
     }
 
     @Test

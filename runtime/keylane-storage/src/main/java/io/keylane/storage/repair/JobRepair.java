@@ -1,0 +1,118 @@
+package io.keylane.storage.repair;
+
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.RepairMessage;
+import io.keylane.protocol.message.RepairMessage.OutboxCopyRequest;
+import io.keylane.protocol.message.RepairMessage.OutboxCopyResponse;
+import io.keylane.protocol.message.RepairMessage.SegmentRequest;
+import io.keylane.protocol.message.RepairMessage.SegmentResponse;
+import io.keylane.protocol.message.RepairMessage.SnapshotRenewal;
+import io.keylane.protocol.message.RepairMessage.SnapshotRequest;
+import io.keylane.protocol.message.RepairMessage.SnapshotResponse;
+import io.keylane.protocol.message.ReplicaReport;
+import io.keylane.protocol.message.RunMessage;
+import io.keylane.protocol.message.RunMessage.RunRequest;
+import io.keylane.protocol.message.RunMessage.RunResponse;
+import io.keylane.storage.replica.JobControl;
+import io.keylane.storage.replica.JobReplica;
+import io.keylane.storage.replica.SegmentStager;
+import io.keylane.storage.replica.ShardReplica;
+import io.keylane.storage.runtime.StorageContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Repairs and moves one job's shards, and serves the repairs of its peers. A shard catches up from a peer's log if
+ * possible. Otherwise it copies the runs that it lacks of a peer's snapshot, and logs the later segments meanwhile.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+public final class JobRepair {
+    private final JobReplica job;
+    private final JobControl control;
+    private final List<ShardRepair> repairs = new ArrayList<>();
+    private final PeerReplicas peers;
+    private final LogClient logClient;
+    private final LogServer logServer;
+    private final SnapshotClient snapshotClient;
+    private final SnapshotServer snapshotServer;
+
+    public JobRepair(
+            StorageContext context, JobReplica job, JobControl control, SegmentStager stager, NodeThrottles throttles) {
+        this.job = job;
+        this.control = control;
+        this.peers = new PeerReplicas(context, job, control);
+        this.logClient = new LogClient(context, job, control, stager, repairs);
+        this.logServer = new LogServer(context, job);
+        this.snapshotClient = new SnapshotClient(context, job, peers, logClient, throttles.incoming, repairs);
+        this.snapshotServer = new SnapshotServer(context, job, throttles.outgoing);
+    }
+
+    public void handleMessage(String peer, RepairMessage message) {
+        job.learnProgress(message.progress());
+        if (message instanceof SegmentRequest request) {
+            logServer.handleSegmentRequest(peer, request);
+        } else if (message instanceof SegmentResponse response) {
+            logClient.handleSegments(peer, response);
+        } else if (message instanceof OutboxCopyRequest request) {
+            logServer.handleOutboxRequest(peer, request);
+        } else if (message instanceof OutboxCopyResponse response) {
+            logClient.handleOutboxes(peer, response);
+        } else if (message instanceof SnapshotRequest request) {
+            snapshotServer.handleSnapshotRequest(peer, request);
+        } else if (message instanceof SnapshotResponse response) {
+            snapshotClient.handleSnapshots(peer, response);
+        } else if (message instanceof SnapshotRenewal renewal) {
+            snapshotServer.handleRenewal(peer, renewal);
+        }
+    }
+
+    /** Ignores a message of another job. */
+    public void handleRunMessage(String peer, RunMessage message) {
+        if (message instanceof RunResponse response) {
+            snapshotClient.handleRuns(peer, response);
+        } else if (message instanceof RunRequest request
+                && request.queries().stream()
+                        .allMatch(query -> ShardReplica.getJobId(query.shard()) == job.getJobId())) {
+            snapshotServer.handleRunRequest(peer, request);
+        }
+    }
+
+    public void handleReport(String peer, ReplicaReport report) {
+        peers.handleReport(peer, report);
+    }
+
+    public void updatePlacement(Placement placement) {
+        peers.updatePlacement(placement);
+    }
+
+    public void handleDisconnect(String peer) {
+        logClient.handleDisconnect(peer);
+        snapshotClient.handleDisconnect(peer);
+    }
+
+    /** Adds this job's entries of {@link io.keylane.store.RunExchange#setMergeBarriers}. */
+    public void collectMergeBarriers(Map<Long, Long> epochsByShard) {
+        peers.collectMergeBarriers(epochsByShard);
+    }
+
+    /** Called periodically. */
+    public void repairShards() {
+        if (!control.hasPlacement()) {
+            return;
+        }
+        while (repairs.size() < job.getShards().size()) {
+            repairs.add(new ShardRepair(job.getShards().get(repairs.size())));
+        }
+        job.applyDeferredSegments();
+        peers.sendReportsIfDue();
+        logClient.repairShards();
+        snapshotClient.repairShards();
+    }
+
+    /** Called periodically, also for a deleted job. */
+    public void closeExpiredSnapshots() {
+        snapshotServer.closeExpiredSessions();
+    }
+}

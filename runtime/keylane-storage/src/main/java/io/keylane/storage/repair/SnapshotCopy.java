@@ -1,0 +1,204 @@
+package io.keylane.storage.repair;
+
+import io.keylane.protocol.message.RepairMessage.SnapshotRenewal;
+import io.keylane.protocol.message.RepairMessage.SnapshotSummary;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.storage.replica.JobReplica;
+import io.keylane.storage.replica.ShardReplica;
+import io.keylane.storage.runtime.StorageContext;
+import io.keylane.store.ShardImport;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.StoreException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the missing runs of the snapshots that one peer has opened for this node, one page at a time, and replaces the
+ * shards with them. What a failed copy has stored remains in the store for the next one.
+ *
+ * <p>Thread ownership: the main loop, except the methods that say otherwise.
+ */
+final class SnapshotCopy {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotCopy.class);
+    private static final int MAX_QUERY_COUNT = 512;
+
+    enum Status {
+        /** The store is working. */
+        WRITING,
+        /** The copy needs the answers to {@link #getQueries}. */
+        WAITING,
+        FINISHED,
+        FAILED
+    }
+
+    private record Target(ShardReplica shard, long generation, SnapshotSummary snapshot) {
+        boolean isCurrent() {
+            return shard.getGeneration() == generation;
+        }
+    }
+
+    private final StorageContext context;
+    private final JobReplica job;
+    private final String peer;
+    private final long snapshotRequestId;
+    private final long startNanos;
+    private final Runnable statusListener;
+    private final List<Target> targets = new ArrayList<>();
+
+    /** The apply loop fills this, and then only the copy loop uses it. */
+    private final Map<Long, ShardImport> importsByShard = new LinkedHashMap<>();
+
+    private Status status = Status.WRITING;
+    private boolean hasStoredLastPage;
+    private List<RunQuery> queries = List.of();
+
+    /** {@code statusListener} runs whenever the store has done its work. */
+    SnapshotCopy(StorageContext context, JobReplica job, String peer, long snapshotRequestId, Runnable statusListener) {
+        this.context = context;
+        this.job = job;
+        this.peer = peer;
+        this.snapshotRequestId = snapshotRequestId;
+        this.startNanos = context.getNanos();
+        this.statusListener = statusListener;
+    }
+
+    /** A damaged shard is deleted first, so that none of its runs is reused. */
+    void startCopy(List<SnapshotSummary> snapshots) {
+        List<Long> damagedShards = new ArrayList<>();
+        for (SnapshotSummary snapshot : snapshots) {
+            ShardReplica shard = job.getShards().get(snapshot.shard());
+            if (shard.getState() == ShardReplica.State.DAMAGED) {
+                damagedShards.add(shard.getStoreShard());
+            }
+            job.beginImport(shard, snapshot.checkpoint());
+            targets.add(new Target(shard, shard.getGeneration(), snapshot));
+        }
+        context.runTask(context.getApplyLoop(), () -> openImports(damagedShards), () -> writePages(List.of()));
+    }
+
+    /** Runs on the apply loop, after the last segments of the old shards. */
+    private void openImports(List<Long> damagedShards) {
+        if (!damagedShards.isEmpty()) {
+            context.getStore().deleteShards(damagedShards);
+        }
+        for (Target target : targets) {
+            long storeShard = target.shard.getStoreShard();
+            ShardPosition position = new ShardPosition(target.snapshot.checkpoint(), target.snapshot.watermark());
+            importsByShard.put(storeShard, context.getStore().openImport(storeShard, position, target.snapshot.runs()));
+        }
+    }
+
+    /** A copy fails too when one of its shards has been deleted or marked as damaged. */
+    Status getStatus() {
+        return status == Status.WAITING && !targets.stream().allMatch(Target::isCurrent) ? Status.FAILED : status;
+    }
+
+    List<RunQuery> getQueries() {
+        return queries;
+    }
+
+    List<ShardReplica> listShards() {
+        return targets.stream().map(Target::shard).toList();
+    }
+
+    long getStartNanos() {
+        return startNanos;
+    }
+
+    /** Returns false before the first page, and after one with a wrong checksum. */
+    boolean hasStoredLastPage() {
+        return hasStoredLastPage;
+    }
+
+    /** Has the peer keep the snapshots while the copy needs them, and close them afterwards. */
+    void sendRenewal() {
+        boolean hasEnded = status == Status.FINISHED || getStatus() == Status.FAILED;
+        int[] shards = hasEnded
+                ? new int[0]
+                : listShards().stream().mapToInt(ShardReplica::getIndex).toArray();
+        context.sendMessage(
+                peer,
+                new SnapshotRenewal(
+                        job.getJobId(), snapshotRequestId, job.getProgress().toMessage(), shards));
+    }
+
+    /** Requires a waiting copy, as does {@link #writePages}. */
+    void failCopy() {
+        status = Status.FAILED;
+    }
+
+    /** {@code pages} answer the first queries. */
+    void writePages(List<RunPage> pages) {
+        status = Status.WRITING;
+        List<RunQuery> answeredQueries = queries;
+        context.computeResult(context.getCopyLoop(), () -> importPages(answeredQueries, pages), step -> {
+            status = step.status;
+            queries = step.queries;
+            if (!pages.isEmpty()
+                    && pages.stream().noneMatch(page -> page.parts().isEmpty())) {
+                hasStoredLastPage = status != Status.FAILED;
+            }
+            if (status == Status.WRITING) {
+                writePages(List.of());
+            } else if (status == Status.FINISHED) {
+                activateShards();
+            }
+            statusListener.run();
+        });
+    }
+
+    private record Step(Status status, List<RunQuery> queries) {}
+
+    /** Runs on the copy loop. */
+    private Step importPages(List<RunQuery> answeredQueries, List<RunPage> pages) {
+        for (int index = 0; index < pages.size(); index++) {
+            if (!tryImportPage(answeredQueries.get(index), pages.get(index))) {
+                return new Step(Status.FAILED, List.of());
+            }
+        }
+        List<RunQuery> nextQueries = importsByShard.values().stream()
+                .flatMap(shardImport -> shardImport.createQueries().stream())
+                .limit(MAX_QUERY_COUNT)
+                .toList();
+        if (importsByShard.values().stream().allMatch(ShardImport::isComplete)) {
+            context.getStore().finishImports(List.copyOf(importsByShard.values()));
+            return new Step(Status.FINISHED, List.of());
+        }
+        return new Step(nextQueries.isEmpty() ? Status.WRITING : Status.WAITING, nextQueries);
+    }
+
+    private boolean tryImportPage(RunQuery query, RunPage page) {
+        if (page.parts().isEmpty()) {
+            return false;
+        }
+        try {
+            Objects.requireNonNull(importsByShard.get(query.shard())).acceptPage(query, page);
+            return true;
+        } catch (StoreException exception) {
+            if (!exception.isCorruption()) {
+                throw exception;
+            }
+            LOGGER.warn(
+                    "Refused a run of shard {} from {}: {}",
+                    ShardReplica.getIndex(query.shard()),
+                    peer,
+                    exception.getMessage());
+            return false;
+        }
+    }
+
+    private void activateShards() {
+        List<ShardReplica> shards =
+                targets.stream().filter(Target::isCurrent).map(Target::shard).toList();
+        shards.forEach(job::finishImport);
+        job.getPins().pinCurrentPositions(shards);
+        job.applyDeferredSegments();
+        context.getMetrics().importedShards.increment(shards.size());
+    }
+}

@@ -1,0 +1,25 @@
+package io.keylane.store;
+
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import java.util.List;
+
+/** The copy of another replica's snapshot. Any thread may use it, one at a time. Methods may block on the disk. */
+public interface ShardImport {
+    long getShard();
+
+    /** Returns whether no run is missing, or the import was discarded. */
+    boolean isComplete();
+
+    /**
+     * Returns a query for each missing run. After a restart, the first calls instead verify a bounded
+     * number of the parts on the disk, and return no query.
+     */
+    List<RunQuery> createQueries();
+
+    /**
+     * Stores an available {@code page}, unless {@code query} does not name the first missing part. A wrong checksum
+     * throws a corruption.
+     */
+    void acceptPage(RunQuery query, RunPage page);
+}

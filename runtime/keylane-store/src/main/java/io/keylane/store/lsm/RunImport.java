@@ -1,0 +1,167 @@
+package io.keylane.store.lsm;
+
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.protocol.message.RunMessage.RunSummary;
+import io.keylane.store.ShardImport;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.run.Run;
+import io.keylane.store.run.RunParts;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The import of one snapshot: the shard's own runs up to the last boundary that it shares with the snapshot, and copies of
+ * the snapshot's later runs. The monitor of {@code copies} guards the mutable state, and is taken before the lock.
+ */
+final class RunImport implements ShardImport {
+    /** Merges and flushes may move the end that a run itself records. */
+    private record BaseRun(Run run, CheckpointId end) {}
+
+    private final StoreContext context;
+    private final Committer committer;
+    private final long shardId;
+    private final ShardPosition position;
+    private final ImportedRuns copies;
+
+    /** Oldest first, as are {@code laterRuns}. The import holds a reference to each. */
+    private final List<BaseRun> baseRuns = new ArrayList<>();
+
+    private final List<RunSummary> laterRuns;
+    private boolean isClosed;
+
+    /** The caller holds the lock. */
+    RunImport(
+            StoreContext context,
+            Committer committer,
+            long shardId,
+            ShardPosition position,
+            List<RunSummary> runs,
+            ImportedRuns copies) {
+        this.context = context;
+        this.committer = committer;
+        this.shardId = shardId;
+        this.position = position;
+        this.copies = copies;
+        Shard shard = context.shards().findShard(shardId);
+        Run[] ownRuns = shard == null || shard.corruption != null ? new Run[0] : shard.view.runs();
+        int sharedCount = runs.size();
+        while (sharedCount > 0 && findEquivalentRun(ownRuns, runs, sharedCount - 1) < 0) {
+            sharedCount--;
+        }
+        laterRuns = runs.subList(sharedCount, runs.size());
+        int newestIndex = sharedCount == 0 ? ownRuns.length : findEquivalentRun(ownRuns, runs, sharedCount - 1);
+        for (int index = ownRuns.length - 1; index >= newestIndex; index--) {
+            Run run = ownRuns[index];
+            run.addReference();
+            baseRuns.add(new BaseRun(
+                    run, index == newestIndex ? runs.get(sharedCount - 1).end() : run.getEndCheckpoint()));
+        }
+    }
+
+    /**
+     * Returns the index from which on {@code ownRuns} represent the same state as {@code runs} through {@code lastIndex},
+     * or -1. Copies of one run qualify with different ends, which flushes without entries give them.
+     */
+    private static int findEquivalentRun(Run[] ownRuns, List<RunSummary> runs, int lastIndex) {
+        RunSummary last = runs.get(lastIndex);
+        // Runs with the same end represent it only together.
+        if (lastIndex + 1 < runs.size() && runs.get(lastIndex + 1).end().equals(last.end())) {
+            return -1;
+        }
+        for (int index = 0; index < ownRuns.length; index++) {
+            CheckpointId end = ownRuns[index].getEndCheckpoint();
+            if ((index == 0 || ownRuns[index - 1].getEndCheckpoint().isAfter(end))
+                    && (end.equals(last.end()) || RunParts.getRunId(ownRuns[index]) == last.runId())) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    @Override
+    public long getShard() {
+        return shardId;
+    }
+
+    ShardPosition getPosition() {
+        return position;
+    }
+
+    Set<Long> listLaterRunIds() {
+        return laterRuns.stream().map(RunSummary::runId).collect(Collectors.toSet());
+    }
+
+    ImportedRuns getCopies() {
+        return copies;
+    }
+
+    @Override
+    public boolean isComplete() {
+        synchronized (copies) {
+            return listMissingParts().isEmpty();
+        }
+    }
+
+    @Override
+    public List<RunQuery> createQueries() {
+        synchronized (copies) {
+            return isClosed || copies.verifyNextParts() ? List.of() : listMissingParts();
+        }
+    }
+
+    /** The partial run comes first, because starting another one would discard it. */
+    private List<RunQuery> listMissingParts() {
+        return laterRuns.stream()
+                .map(RunSummary::runId)
+                .filter(runId -> !isClosed && copies.findRun(runId) == null)
+                .map(runId -> RunQuery.createForParts(shardId, runId, copies.getNextPartIndex(runId)))
+                .sorted(Comparator.comparing(query -> query.partIndex() == 0))
+                .toList();
+    }
+
+    @Override
+    public void acceptPage(RunQuery query, RunPage page) {
+        synchronized (copies) {
+            if (listMissingParts().indexOf(query) == 0) {
+                copies.addPage(query, page);
+                try (var unused = context.lock().acquire()) {
+                    context.lock().checkRunning();
+                    committer.recordChange(List.of());
+                }
+            }
+        }
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Ends the import, and returns its references to the shard's runs, which the caller must release. */
+    List<Run> closeImport() {
+        isClosed = true;
+        return baseRuns.stream().map(BaseRun::run).toList();
+    }
+
+    /** Ends a complete import, and returns its references to all runs, newest first. The caller holds the lock. */
+    Run[] takeRuns() {
+        ArrayDeque<Run> runs = new ArrayDeque<>();
+        for (BaseRun base : baseRuns) {
+            base.run().setEndCheckpoint(base.end());
+            runs.addFirst(base.run());
+        }
+        for (RunSummary summary : laterRuns) {
+            Run run = Objects.requireNonNull(copies.findRun(summary.runId()), () -> "The import lacks " + summary);
+            run.setEndCheckpoint(summary.end());
+            runs.addFirst(run);
+        }
+        isClosed = true;
+        return runs.toArray(new Run[0]);
+    }
+}

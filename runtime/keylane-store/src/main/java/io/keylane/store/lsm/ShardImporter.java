@@ -1,0 +1,107 @@
+package io.keylane.store.lsm;
+
+import io.keylane.protocol.message.RunMessage.RunSummary;
+import io.keylane.store.ShardImport;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.run.Run;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Opens, finishes and discards the imports of a store. Thread-safe; callers must not hold the {@link StoreLock}. */
+final class ShardImporter {
+    private final StoreContext context;
+    private final StoreLock lock;
+    private final Compactor compactor;
+    private final Committer committer;
+    private final Consumer<List<Shard>> flusher;
+
+    /** The lock guards this. An import of an earlier process has only its {@link ImportedRuns}. */
+    private final Map<Long, RunImport> openImports = new HashMap<>();
+
+    /** {@code flusher} is called with the lock, and returns when the shards' memtables are in runs. */
+    ShardImporter(StoreContext context, Compactor compactor, Committer committer, Consumer<List<Shard>> flusher) {
+        this.context = context;
+        this.lock = context.lock();
+        this.compactor = compactor;
+        this.committer = committer;
+        this.flusher = flusher;
+    }
+
+    ShardImport openImport(long shardId, ShardPosition position, List<RunSummary> runs) {
+        ImportedRuns copies = context.imports().computeIfAbsent(shardId, id -> new ImportedRuns(context, id));
+        synchronized (copies) {
+            try (var unused = lock.acquire()) {
+                lock.checkRunning();
+                RunImport newImport = new RunImport(context, committer, shardId, position, runs, copies);
+                closeImport(shardId, copies, newImport.listLaterRunIds());
+                openImports.put(shardId, newImport);
+                return newImport;
+            }
+        }
+    }
+
+    void discardImports(List<Long> shardIds) {
+        for (long shardId : shardIds) {
+            ImportedRuns copies = context.imports().get(shardId);
+            if (copies == null) {
+                continue;
+            }
+            synchronized (copies) {
+                try (var unused = lock.acquire()) {
+                    if (context.imports().remove(shardId, copies)) {
+                        closeImport(shardId, copies, Set.of());
+                    }
+                }
+            }
+        }
+    }
+
+    private void closeImport(long shardId, ImportedRuns copies, Set<Long> retainedRunIds) {
+        RunImport openImport = openImports.remove(shardId);
+        if (openImport != null) {
+            committer.recordChange(openImport.closeImport());
+        }
+        committer.recordChange(copies.retainRuns(retainedRunIds));
+    }
+
+    void finishImports(List<ShardImport> imports) {
+        try (var unused = lock.acquire()) {
+            // Snapshots may be waiting for the memtables of the replaced shards.
+            flusher.accept(imports.stream()
+                    .map(shardImport -> context.shards().findShard(shardImport.getShard()))
+                    .filter(Objects::nonNull)
+                    .toList());
+        }
+        imports.forEach(shardImport -> replaceShard((RunImport) shardImport));
+        try (var unused = lock.acquire()) {
+            committer.waitForCommit();
+        }
+    }
+
+    private void replaceShard(RunImport runImport) {
+        synchronized (runImport.getCopies()) {
+            if (runImport.isClosed()) {
+                return;
+            }
+            try (var unused = lock.acquire()) {
+                Run[] runs = runImport.takeRuns();
+                long shardId = runImport.getShard();
+                context.imports().remove(shardId);
+                openImports.remove(shardId);
+                Shard replacedShard = context.shards().findShard(shardId);
+                if (replacedShard != null) {
+                    context.shards().removeShard(replacedShard);
+                }
+                committer.recordChange(replacedShard == null ? List.of() : Arrays.asList(replacedShard.view.runs()));
+                Shard shard = context.shards().getOrCreateShard(shardId);
+                shard.setRuns(runs, runImport.getPosition());
+                compactor.addCandidate(shard);
+            }
+        }
+    }
+}

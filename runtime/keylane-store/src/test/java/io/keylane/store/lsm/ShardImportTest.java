@@ -1,0 +1,180 @@
+package io.keylane.store.lsm;
+
+import static io.keylane.store.StoreFixtures.copyParts;
+import static io.keylane.store.StoreFixtures.copyShard;
+import static io.keylane.store.StoreFixtures.createPosition;
+import static io.keylane.store.StoreFixtures.flushShard;
+import static io.keylane.store.StoreFixtures.openImport;
+import static io.keylane.store.StoreFixtures.scanShard;
+import static io.keylane.store.StoreFixtures.scanSnapshot;
+import static io.keylane.store.StoreFixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.store.RunExchange.Role;
+import io.keylane.store.ShardImport;
+import io.keylane.store.ShardSnapshot;
+import io.keylane.store.StoreFixtures;
+import io.keylane.store.StoreFixtures.Segment;
+import io.keylane.store.testing.SimulatedStoreDisk;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ShardImportTest {
+    private static final int LARGE_KEY_COUNT = 20_000;
+    private static final long LARGE_RUN_BYTES = 2_000_000;
+
+    private ReplicaStore source = openReplica(new SimulatedStoreDisk());
+    private ReplicaStore target = openReplica(new SimulatedStoreDisk());
+    private long epoch;
+
+    private static ReplicaStore openReplica(SimulatedStoreDisk disk) {
+        return ReplicaStore.open(disk, 512 << 20, ReplicaStore.HASH_SEED, Role.INDEPENDENT);
+    }
+
+    /** Waits for a commit, and then cuts the power. */
+    private static ReplicaStore restartReplica(ReplicaStore replica) {
+        replica.store().finishImports(List.of());
+        SimulatedStoreDisk disk = replica.disk().copyAfterPowerLoss(new SplittableRandom(1));
+        replica.close();
+        return openReplica(disk);
+    }
+
+    @AfterEach
+    void closeStores() {
+        source.close();
+        target.close();
+    }
+
+    private void addRun(int keyCount, ReplicaStore... replicas) {
+        Segment segment = new Segment();
+        epoch++;
+        IntStream.range(0, keyCount).forEach(number -> segment.put("key-" + epoch + "-" + number, "v".repeat(100)));
+        for (ReplicaStore replica : replicas) {
+            // A shard that is read merges at the size ratio.
+            IntStream.range(0, keyCount / 4).forEach(number -> StoreFixtures.readValue(replica.store(), 0, "absent"));
+            replica.store().applySegment(0, createPosition(epoch), segment.encode());
+            flushShard(replica.store(), 0);
+        }
+    }
+
+    /** Returns the copied bytes. */
+    private long copyAndVerify() {
+        long byteCount = copyShard(source.store(), 0, target.store(), 0);
+        target = restartReplica(target);
+        assertThat(target.store().getPosition(0)).isEqualTo(createPosition(epoch));
+        assertThat(scanShard(target.store(), 0).equals(scanShard(source.store(), 0)))
+                .isTrue();
+        assertThat(target.store().listImports()).isEmpty();
+        return byteCount;
+    }
+
+    private long copyHalfAndRestart() {
+        long byteCount;
+        try (ShardSnapshot snapshot = source.store().openSnapshot(0)) {
+            byteCount =
+                    copyParts(snapshot, openImport(target.store(), 0, snapshot), LARGE_RUN_BYTES * (2 * epoch - 1) / 2);
+        }
+        source = restartReplica(source);
+        target = restartReplica(target);
+        assertThat(target.store().listShards()).isEmpty();
+        assertThat(target.store().listImports()).containsExactly(0);
+        return byteCount;
+    }
+
+    @Test
+    void resumesWithinRunAfterBothSidesRestart() {
+        addRun(LARGE_KEY_COUNT, source);
+        addRun(LARGE_KEY_COUNT, source);
+        long wholeBytes = copyShard(source.store(), 0, source.store(), 1);
+
+        assertThat(copyHalfAndRestart() + copyAndVerify()).isEqualTo(wholeBytes);
+    }
+
+    @Test
+    void copiesPartialRunAgainIfItIsDamaged() {
+        addRun(LARGE_KEY_COUNT, source);
+        copyHalfAndRestart();
+        target.disk().writeData(LARGE_RUN_BYTES / 4, new byte[8192], 0, 8192);
+
+        assertThat(copyAndVerify()).isGreaterThan(LARGE_RUN_BYTES);
+    }
+
+    @Test
+    void freesDiscardedImport() {
+        addRun(LARGE_KEY_COUNT, source);
+        addRun(LARGE_KEY_COUNT, source);
+        copyHalfAndRestart();
+        target.store().discardImports(List.of(0L));
+        target.store().finishImports(List.of());
+
+        waitUntil(() -> target.getMeter("disk.used.bytes") == 0);
+        assertThat(target.store().listImports()).isEmpty();
+    }
+
+    @Test
+    void copiesOnlyRunsAfterCommonBoundary() {
+        addRun(LARGE_KEY_COUNT, source, target);
+        // The source's run has no tombstone for this key, so the target must drop its own run.
+        epoch++;
+        for (ReplicaStore replica : List.of(source, target)) {
+            replica.store()
+                    .applySegment(
+                            0,
+                            createPosition(epoch),
+                            new Segment().put("deleted", "value").encode());
+        }
+        flushShard(target.store(), 0);
+        source.store()
+                .applySegment(
+                        0,
+                        createPosition(++epoch),
+                        new Segment().delete("deleted").encode());
+        addRun(100, source);
+
+        assertThat(copyAndVerify()).isLessThan(LARGE_RUN_BYTES / 100);
+    }
+
+    @Test
+    void copiesNothingOfIdleShard() {
+        addRun(LARGE_KEY_COUNT, source);
+        copyAndVerify();
+        addRun(0, source);
+
+        assertThat(copyAndVerify()).isZero();
+    }
+
+    @Test
+    void finishesCopyOfRunsThatSourceHasMerged() {
+        addRun(LARGE_KEY_COUNT, source);
+        try (ShardSnapshot snapshot = source.store().openSnapshot(0)) {
+            ShardImport shardImport = openImport(target.store(), 0, snapshot);
+            copyParts(snapshot, shardImport, 1);
+            IntStream.range(0, CompactionPolicy.getSizeRatio(0)).forEach(index -> addRun(LARGE_KEY_COUNT, source));
+            waitUntil(() -> source.getMeter("compacted.bytes") > 0);
+            addRun(LARGE_KEY_COUNT, source);
+            addRun(LARGE_KEY_COUNT, source);
+            copyParts(snapshot, shardImport, Long.MAX_VALUE);
+            target.store().finishImports(List.of(shardImport));
+
+            assertThat(scanShard(target.store(), 0).equals(scanSnapshot(snapshot)))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void keepsBoundaryOfAbsentReplicaUntilBarrierIsRemoved() {
+        IntStream.range(0, CompactionPolicy.getSizeRatio(0) - 1).forEach(index -> addRun(100, source, target));
+        source.getExchange().setMergeBarriers(Map.of(0L, epoch));
+        addRun(100, source);
+        addRun(100, source);
+
+        assertThat(copyAndVerify()).isLessThan(3 * 100 * 100);
+        assertThat(source.getMeter("compacted.bytes")).isZero();
+        source.getExchange().setMergeBarriers(Map.of());
+        waitUntil(() -> source.getMeter("compacted.bytes") > 0);
+    }
+}
