@@ -43,6 +43,8 @@
     <keylane.parallelism>1</keylane.parallelism>
     <kafka.version>4.4.0</kafka.version>
     <ratis.version>3.3.0</ratis.version>
+    <!-- The version that ratis.version depends on. -->
+    <ratis-thirdparty.version>1.1.0</ratis-thirdparty.version>
     <jmh.version>1.37</jmh.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-.*sources/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF</errorprone.options>
   </properties>

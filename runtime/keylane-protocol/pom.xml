@@ -18,6 +18,12 @@
       <artifactId>keylane-api</artifactId>
     </dependency>
     <dependency>
+      <!-- Has protobuf-java in a relocated package, so that a job can bring any version of its own. -->
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-thirdparty-misc</artifactId>
+      <version>${ratis-thirdparty.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
       <scope>test</scope>

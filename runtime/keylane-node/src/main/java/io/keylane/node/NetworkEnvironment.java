@@ -36,7 +36,7 @@ abstract class NetworkEnvironment implements Environment, AutoCloseable {
         mainLoop = new SocketLoop("main-loop", pollInterval, failureHandler);
         transport = new TcpTransport(nodeName, credentials, tls, mainLoop, TransportSettings.DEFAULTS);
         // Builds the serializers now, rather than on the main loop at the first connection.
-        MessageCodec.getFingerprint();
+        MessageCodec.loadTypes();
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.keylane.coordinator.raft;
 
-import io.keylane.api.serialization.Serializer;
-import io.keylane.api.serialization.Serializers;
+import io.keylane.protocol.tagged.TaggedCodec;
 import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -16,9 +15,9 @@ final class GuardedService implements RaftChannel.Service {
     /** A Ratis vote reply, and whether the voter was verified. */
     record VoteReply(boolean isVerified, byte[] reply) {}
 
-    static final Serializer<VoteReply> VOTE_REPLY_SERIALIZER = Serializers.forStrictRecord(VoteReply.class);
-    static final Serializer<RestartGuard.LogEnd> LOG_END_SERIALIZER =
-            Serializers.forStrictRecord(RestartGuard.LogEnd.class);
+    static final TaggedCodec<VoteReply> VOTE_REPLY_CODEC = TaggedCodec.createForMessages(VoteReply.class);
+    static final TaggedCodec<RestartGuard.LogEnd> LOG_END_CODEC =
+            TaggedCodec.createForMessages(RestartGuard.LogEnd.class);
 
     private final RaftServer.Division division;
     private final RaftServer server;
@@ -33,7 +32,7 @@ final class GuardedService implements RaftChannel.Service {
     @Override
     public byte @Nullable [] serveCall(RaftChannel.CallType type, byte[] request) throws IOException {
         return switch (type) {
-            case GET_LOG_END -> LOG_END_SERIALIZER.toBytes(getLogEnd());
+            case GET_LOG_END -> LOG_END_CODEC.toBytes(getLogEnd());
             case REQUEST_VOTE -> requestVote(RequestVoteRequestProto.parseFrom(request));
             case APPEND_ENTRIES -> appendEntries(AppendEntriesRequestProto.parseFrom(request));
             case INSTALL_SNAPSHOT -> installSnapshot(InstallSnapshotRequestProto.parseFrom(request));
@@ -50,7 +49,7 @@ final class GuardedService implements RaftChannel.Service {
 
     private byte[] requestVote(RequestVoteRequestProto request) throws IOException {
         boolean isVerified = guard.isVerified();
-        return VOTE_REPLY_SERIALIZER.toBytes(
+        return VOTE_REPLY_CODEC.toBytes(
                 new VoteReply(isVerified, server.requestVote(request).toByteArray()));
     }
 

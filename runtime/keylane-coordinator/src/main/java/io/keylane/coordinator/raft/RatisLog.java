@@ -196,7 +196,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             for (String peerName : guard.getUnansweredPeers()) {
                 try {
                     byte[] reply = channel.callPeer(peerName, RaftChannel.CallType.GET_LOG_END, new byte[0]);
-                    guard.recordLogEnd(peerName, GuardedService.LOG_END_SERIALIZER.fromBytes(reply));
+                    guard.recordLogEnd(peerName, GuardedService.LOG_END_CODEC.fromBytes(reply));
                 } catch (InterruptedIOException e) {
                     return;
                 } catch (IOException e) {

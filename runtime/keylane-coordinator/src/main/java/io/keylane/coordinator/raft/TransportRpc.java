@@ -133,7 +133,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     public void close() {}
 
     private GuardedService.VoteReply callVoter(String voterName, RequestVoteRequestProto request) throws IOException {
-        return GuardedService.VOTE_REPLY_SERIALIZER.fromBytes(
+        return GuardedService.VOTE_REPLY_CODEC.fromBytes(
                 channel.callPeer(voterName, RaftChannel.CallType.REQUEST_VOTE, request.toByteArray()));
     }
 

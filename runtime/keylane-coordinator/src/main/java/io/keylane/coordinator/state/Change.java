@@ -7,23 +7,8 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import java.util.List;
 
-/** A transition of one job. */
+/** A transition of one job. The names of these records are stored, as checksums. */
 public sealed interface Change {
-    /** The index of a type is stored, so this list only grows. */
-    List<Class<? extends Change>> TYPES = List.of(
-            CreateJob.class,
-            StartAttempt.class,
-            CompleteCheckpoint.class,
-            DeclineCheckpoints.class,
-            ChangePlacement.class,
-            HaltJob.class,
-            ReleasePin.class,
-            DecommissionNode.class,
-            AddPin.class,
-            StartEdit.class,
-            CommitEdit.class,
-            FinishImport.class,
-            DeleteJob.class);
 
     record CreateJob(String instanceId, Placement placement) implements Change {}
 

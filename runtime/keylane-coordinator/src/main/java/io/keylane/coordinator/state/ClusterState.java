@@ -1,9 +1,5 @@
 package io.keylane.coordinator.state;
 
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.api.serialization.ByteWriter;
-import io.keylane.api.serialization.Serializer;
-import io.keylane.api.serialization.Serializers;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.state.Change.CreateJob;
 import java.util.Collection;
@@ -25,8 +21,6 @@ public final class ClusterState {
             int highestJobId,
             Map<String, Integer> retiredAttempts,
             List<JobSnapshot> jobs) {}
-
-    private static final Serializer<Snapshot> SNAPSHOT_SERIALIZER = Serializers.forStrictRecord(Snapshot.class);
 
     private final Map<String, JobRecord> jobs = new TreeMap<>();
     private final Map<String, CheckpointHistory> histories = new HashMap<>();
@@ -95,17 +89,13 @@ public final class ClusterState {
         List<JobSnapshot> snapshots = jobs.values().stream()
                 .map(job -> new JobSnapshot(job, getHistory(job.name()).listCheckpoints(null, Integer.MAX_VALUE)))
                 .toList();
-        ByteWriter writer = new ByteWriter();
-        Command.writeFormatVersion(writer);
-        SNAPSHOT_SERIALIZER.write(new Snapshot(storageMembership, highestJobId, retiredAttempts, snapshots), writer);
-        return writer.toByteArray();
+        return StoredFormat.SNAPSHOT.encodeValue(
+                new Snapshot(storageMembership, highestJobId, retiredAttempts, snapshots));
     }
 
     public static ClusterState fromBytes(byte[] bytes) {
-        ByteReader reader = new ByteReader(bytes);
-        Command.checkFormatVersion(reader.readByte());
         ClusterState state = new ClusterState();
-        Snapshot stored = SNAPSHOT_SERIALIZER.read(reader);
+        Snapshot stored = StoredFormat.SNAPSHOT.decodeValue(bytes);
         state.storageMembership = stored.storageMembership();
         state.highestJobId = stored.highestJobId();
         state.retiredAttempts.putAll(stored.retiredAttempts());

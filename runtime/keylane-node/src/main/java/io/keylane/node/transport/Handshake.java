@@ -4,7 +4,7 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.node.security.ClusterCredentials;
-import io.keylane.protocol.message.MessageCodec;
+import io.keylane.protocol.message.ProtocolVersions;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
@@ -26,7 +26,6 @@ final class Handshake {
     static final int MAX_FRAME_BYTES = 1024;
 
     private static final int MAGIC = 0x4b4c414e;
-    private static final int WIRE_VERSION = 1;
     private static final int NONCE_BYTES = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -52,8 +51,7 @@ final class Handshake {
         RANDOM.nextBytes(nonce);
         ByteWriter writer = new ByteWriter();
         writer.writeInt(MAGIC);
-        writer.writeInt(WIRE_VERSION);
-        writer.writeInt(MessageCodec.getFingerprint());
+        ProtocolVersions.SUPPORTED.write(writer);
         writer.writeString(credentials.getClusterId());
         writer.writeString(local.nodeName());
         writer.writeLong(local.incarnation());
@@ -102,8 +100,7 @@ final class Handshake {
 
     private Result parseHello(ByteReader reader) {
         checkField("magic number", reader.readInt(), MAGIC);
-        checkField("wire version", reader.readInt(), WIRE_VERSION);
-        checkField("message format fingerprint", reader.readInt(), MessageCodec.getFingerprint());
+        ProtocolVersions.SUPPORTED.negotiate(ProtocolVersions.read(reader));
         checkField("cluster id", readPrintable(reader), credentials.getClusterId());
         Identity peer = new Identity(readPrintable(reader), reader.readLong());
         if (expectedServerName != null) {

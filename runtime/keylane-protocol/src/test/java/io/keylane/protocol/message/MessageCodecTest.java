@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.protocol.testing.RecordedLayout;
+import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -21,22 +23,32 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class MessageCodecTest {
     static List<Class<?>> getMessageClasses() {
-        return MessageCodec.getMessageClasses();
+        return listRecords(Message.class).toList();
+    }
+
+    private static Stream<Class<?>> listRecords(Class<?> type) {
+        return type.isSealed()
+                ? Arrays.stream(type.getPermittedSubclasses()).flatMap(MessageCodecTest::listRecords)
+                : Stream.of(type);
     }
 
     @Test
-    void coversRecordsOfEveryProtocol() {
-        List<Class<?>> declared = Arrays.stream(Message.class.getPermittedSubclasses())
-                .flatMap(type -> Stream.concat(Stream.of(type), Arrays.stream(type.getDeclaredClasses())))
-                .filter(type -> type.isRecord() && Message.class.isAssignableFrom(type))
-                .toList();
-        assertThat(getMessageClasses()).contains(RaftMessage.class).containsAll(declared);
+    void keepsRecordedLayout() throws IOException {
+        RecordedLayout.assertCompatible("message-layout.txt", MessageCodec.CODEC.describeLayout());
+    }
+
+    @Test
+    void negotiatesHighestCommonVersion() {
+        assertThat(new ProtocolVersions(2, 4).negotiate(new ProtocolVersions(3, 5)))
+                .isEqualTo(4);
+        assertThatThrownBy(() -> new ProtocolVersions(2, 3).negotiate(new ProtocolVersions(4, 5)))
+                .hasMessageContainingAll("4 to 5", "2 to 3");
     }
 
     @Test
     void keepsEncodingOfExistingMessage() {
         assertThat(HexFormat.of().formatHex(MessageCodec.encodeMessage(new RaftMessage(1, 2, new byte[] {3}))))
-                .isEqualTo("e319db5a0402040203");
+                .isEqualTo("0b93b6bbc601080210041a010394b6bbc6010c");
     }
 
     @ParameterizedTest

@@ -1,0 +1,52 @@
+# Tagged fields for messages and coordinator state
+
+## Problem
+
+Messages, Raft entries and snapshots used the positional serializer of job state. `JobRecord` and `RecoveryPoint` gained
+three components while the format version stayed 1, and no test held bytes of an earlier build. The handshake compared a
+checksum of all message formats, so any new message forced a stop of the whole cluster.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| `.proto` files and generated classes | A second definition of about 90 records, and conversions between the two. Not built. |
+| Jackson CBOR or Smile | Field names in each entry, and a further Jackson module ahead of a job's own on the class path. Not built. |
+| `protobuf-java` | `lib/` precedes a job's jar, and generated code checks the runtime's version: jobs with their own Protobuf would break. |
+| The relocated `protobuf-java` in `ratis-thirdparty-misc`, driven by the records | Chosen. The distribution already has that jar. |
+
+Nested values are groups, not length-prefixed messages. That needs no size pass and no copy, and a truncated value is
+detected. Field numbers follow the component order, so a record needs no annotations; a recorded layout in the tests
+catches an inserted or retyped component. Its first run caught a required record that had just been added to
+`StorageReport`.
+
+Stored values refuse unknown fields. A follower that skipped one would drop it from its next snapshot and diverge.
+Defaults are omitted, so a later release stays readable until it uses the new field.
+
+## Data messages
+
+The plan was to keep reads and segments positional. Their per-event bytes are opaque arrays, so the measured cost is
+small, and one codec lets these messages evolve too. Thread CPU time to encode and decode, JDK default, one run each:
+
+| Message | Positional | Tagged |
+|---|---|---|
+| `ReadRequest` with 3,000 bytes | 3,015 bytes, 0.23 us | 3,030 bytes, 0.62 us |
+| `StageRequest` with 17 segments of 4,000 bytes | 68,110 bytes, 5.1 us | 68,162 bytes, 9.5 us |
+| Class initialization | 237 ms | 210 ms |
+
+At 1,000 bytes per event, that is under 0.1 us of about 20.
+
+## Migration
+
+`Version1Migration` transcodes bytes to bytes from frozen layouts, and knows no record. Its test reads one random value
+of each type, written by 0.1.0. That test found my one wrong guess: a boxed `Integer` has a header.
+
+## Other users of the positional serializer
+
+The two Raft call records became tagged. `CommitRecord` of the file sink and the window state records stay positional:
+they belong to libraries that jobs link, which must not depend on Ratis. The stored fixtures of 0.1.0 are their check.
+
+## Open risks
+
+There is only one protocol version, so nothing yet selects behavior by the negotiated one. The first release that raises
+it must let the leader wait until all coordinators have it.
