@@ -59,6 +59,44 @@ final class LogTrimmingTest {
         assertThat(cluster.getGauge("a", "staged.memory.bytes")).isZero();
     }
 
+    @Test
+    void trimsFullDiskOnceOutputIsPublished() {
+        job.isPublishing = false;
+        job.runEpochs(100);
+        restartWithFullDisk();
+        assertThat(disk.listFiles()).hasSizeGreaterThan(2 * MAX_TRIMMED_FILE_COUNT);
+
+        job.state.publishedEpoch = job.state.completed.epoch();
+        cluster.runFor(2000);
+        assertTrimmedAndRecovers();
+    }
+
+    @Test
+    void trimsUnflushedLogOfFullDiskOnceBothPeersHaveFlushed() {
+        List.of("a", "b").forEach(name -> cluster.disks.get(name).getStore().setFlushSuspended(true));
+        job.runEpochs(100);
+        restartWithFullDisk();
+        assertThat(disk.listFiles()).hasSizeGreaterThan(2 * MAX_TRIMMED_FILE_COUNT);
+
+        cluster.disks.get("b").getStore().setFlushSuspended(false);
+        cluster.runFor(2000);
+        assertTrimmedAndRecovers();
+    }
+
+    private void restartWithFullDisk() {
+        disk.setFull(true);
+        cluster.restartNode("a");
+        cluster.runFor(2000);
+    }
+
+    private void assertTrimmedAndRecovers() {
+        assertThat(disk.listFiles()).hasSizeLessThanOrEqualTo(MAX_TRIMMED_FILE_COUNT);
+        disk.setFull(false);
+        cluster.restartNode("a");
+        job.runEpochs(5);
+        job.verifyNode("a");
+    }
+
     private void restartWithoutPeers() {
         StorageCluster.REPLICAS.forEach(cluster::cutPower);
         cluster.restartNode("a");

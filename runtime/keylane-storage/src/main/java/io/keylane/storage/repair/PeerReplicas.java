@@ -37,6 +37,9 @@ final class PeerReplicas {
         long commonEpoch;
 
         boolean isAhead;
+
+        /** 0 unless the replica is current, because an import reports runs that it does not have yet. */
+        long durableEpoch;
     }
 
     private final StorageContext context;
@@ -124,6 +127,12 @@ final class PeerReplicas {
                 replica.isCurrent = status.isCurrent();
                 replica.isAhead = status.durableEpoch() > shard.getCommitted().epoch();
                 replica.commonEpoch = replica.isAhead ? replica.commonEpoch : status.durableEpoch();
+                replica.durableEpoch = status.isCurrent() ? status.durableEpoch() : 0;
+                long peerEpoch = replica.durableEpoch;
+                for (Replica other : getReplicas(shard).values()) {
+                    peerEpoch = Math.min(peerEpoch, other.durableEpoch);
+                }
+                shard.setPeerDurableEpoch(peerEpoch);
             }
         }
     }

@@ -50,7 +50,7 @@ public final class JobReplica {
     private long generation;
     private long repairSequenceNumber;
     private long deferredSequenceNumber;
-    private long durablePublishedEpoch = -1;
+
     private LogRecord.@Nullable JobState loggedState;
 
     public JobReplica(StorageContext context, int jobId) {
@@ -290,11 +290,6 @@ public final class JobReplica {
         placementVersion = Math.max(placementVersion, version);
     }
 
-    /** Returns the published epoch that a restart would recover, or -1. */
-    long getDurablePublishedEpoch() {
-        return durablePublishedEpoch;
-    }
-
     /** Starts a log file with the job's state, and returns the number of the one before it. */
     long startLogFile() {
         long lastNumber = log.closeLastFile();
@@ -309,7 +304,6 @@ public final class JobReplica {
         if (!state.equals(loggedState)) {
             loggedState = state;
             log.appendRecord(state);
-            log.runWhenDurable(() -> durablePublishedEpoch = state.progress().publishedEpoch());
         }
     }
 

@@ -12,6 +12,9 @@ import java.util.List;
  * Deletes the oldest files of one job's log. A file is needed until the store has flushed its segments and its output
  * is published. Beyond that, files are kept for peers, up to {@code retainedBytes}.
  *
+ * <p>The limits shrink with the disk's free space, so that a flush always fits. If the disk is full nevertheless, the log
+ * also gives up the segments that all other replicas have flushed.
+ *
  * <p>Thread ownership: the main loop.
  */
 public final class LogTrimmer {
@@ -21,6 +24,9 @@ public final class LogTrimmer {
     private static final long MIN_IMPORT_BYTES = 1L << 20;
 
     private static final int FLUSH_LIMIT_COUNT = 64;
+
+    /** Below this share of a log file's size, the free space is too small for a flush. */
+    private static final int FULL_DISK_DIVISOR = 8;
 
     private final StorageContext context;
     private final JobReplica job;
@@ -34,6 +40,8 @@ public final class LogTrimmer {
     private long nextPollNanos;
     private long nextPollBytes;
     private long deletedBytes;
+    private long freeBytes = Long.MAX_VALUE;
+    private boolean isMeasuringDisk;
 
     public LogTrimmer(StorageContext context, JobReplica job) {
         this.context = context;
@@ -55,6 +63,7 @@ public final class LogTrimmer {
 
     /** Called periodically. */
     public void trimLog() {
+        measureDisk();
         long appendedBytes = deletedBytes + getWeightBytes();
         // A poll visits every shard, so it waits until time has passed or the log has grown.
         boolean isDue = context.getNanos() - nextPollNanos >= 0 || appendedBytes >= nextPollBytes;
@@ -77,9 +86,30 @@ public final class LogTrimmer {
                 }
             }
             suspendLongImports();
-            deleteFiles(findFlushedCheckpoint());
+            deleteFiles();
             requestFlushes();
         });
+    }
+
+    private void measureDisk() {
+        if (isMeasuringDisk) {
+            return;
+        }
+        isMeasuringDisk = true;
+        context.computeResult(context.getCopyLoop(), context.getDisk()::getFreeBytes, byteCount -> {
+            freeBytes = byteCount;
+            // Only whole files can be deleted.
+            List<LogFile> files = log.getFiles();
+            if (!isDiskFull() && !files.isEmpty() && files.get(files.size() - 1).getWeightBytes() > freeBytes / 4) {
+                log.closeLastFile();
+            }
+            context.schedule(context.getSettings().repair().lagNanos(), () -> isMeasuringDisk = false);
+        });
+    }
+
+    /** A disk that refuses writes may be full. */
+    private boolean isDiskFull() {
+        return !log.getFailure().isEmpty() || freeBytes < settings.fileBytes() / FULL_DISK_DIVISOR;
     }
 
     private List<CheckpointId> readDurablePositions(List<ShardReplica> shards) {
@@ -95,31 +125,31 @@ public final class LogTrimmer {
                 Math.max(MIN_IMPORT_BYTES, IMPORT_SIZE_FACTOR * (settings.retainedBytes() + settings.flushBytes()));
         for (ShardReplica shard : job.getShards()) {
             if (shard.state == ShardReplica.State.IMPORTING
-                    && (!log.getFailure().isEmpty() || getBytesAfter(shard.durable) > maxBytes)) {
+                    && (isDiskFull() || getBytesAfter(shard.durable) > Math.min(maxBytes, freeBytes))) {
                 job.suspendLogging(shard);
             }
         }
     }
 
-    /** Returns a checkpoint through which no shard needs its segments. */
-    private CheckpointId findFlushedCheckpoint() {
-        CheckpointId flushed = new CheckpointId(Integer.MAX_VALUE, Long.MAX_VALUE);
-        for (ShardReplica shard : job.getShards()) {
-            if (shard.getTip().isAfter(shard.durable) && flushed.isAfter(shard.durable)) {
-                flushed = shard.durable;
-            }
+    private boolean needsFile(ShardReplica shard, LogFile file) {
+        if (!shard.getTip().isAfter(shard.durable) || !file.getMaxCheckpoint().isAfter(shard.durable)) {
+            return false;
         }
-        return flushed;
+        // If a restart precedes the flush, the shard copies the runs of these segments from a peer.
+        return !isDiskFull()
+                || file.getMaxCheckpoint().isAfter(shard.applied)
+                || file.getMaxEpoch() > shard.peerDurableEpoch;
     }
 
-    private void deleteFiles(CheckpointId flushed) {
+    /** The published epoch need not be in the log: the coordinators have committed it, and repeat it after a restart. */
+    private void deleteFiles() {
         List<LogFile> files = log.getFiles();
         while (log.hasDeletableFile()) {
             LogFile file = files.get(0);
             long remainingBytes = getWeightBytes() - file.getWeightBytes();
             boolean isKeptForPeers = remainingBytes < getRetainedBytes();
-            if (file.getMaxCheckpoint().isAfter(flushed)
-                    || file.getMaxEpoch() > job.getDurablePublishedEpoch()
+            if (job.getShards().stream().anyMatch(shard -> needsFile(shard, file))
+                    || file.getMaxEpoch() > job.getProgress().getPublishedEpoch()
                     || (isKeptForPeers && !isPurging())) {
                 return;
             }
@@ -133,7 +163,9 @@ public final class LogTrimmer {
     private void requestFlushes() {
         List<Long> storeShards = new ArrayList<>();
         for (ShardReplica shard : job.getShards()) {
+            // Before the placement, a flush would start at once, and fail the store before a peer could report.
             if (shard.applied.isAfter(shard.durable)
+                    && (shard.isOwned() || !isDiskFull())
                     && (isPurging() || getBytesAfter(shard.durable) >= getFlushBytes(shard.getIndex()))) {
                 storeShards.add(shard.getStoreShard());
             }
@@ -145,8 +177,8 @@ public final class LogTrimmer {
 
     /** The limits are spread over the last quarter of {@code flushBytes}, so that shards do not flush together. */
     private long getFlushBytes(int shardIndex) {
-        return settings.flushBytes() / 4 * 3
-                + settings.flushBytes() / 4 * (shardIndex % FLUSH_LIMIT_COUNT) / FLUSH_LIMIT_COUNT;
+        long maxBytes = Math.min(settings.flushBytes(), freeBytes / 2);
+        return maxBytes / 4 * 3 + maxBytes / 4 * (shardIndex % FLUSH_LIMIT_COUNT) / FLUSH_LIMIT_COUNT;
     }
 
     /** Returns the size of the files from the first that has a segment after {@code checkpoint} on. */
@@ -158,9 +190,8 @@ public final class LogTrimmer {
         return byteCount;
     }
 
-    /** A disk that refuses writes may be full, so it keeps no tail for peers. */
     private long getRetainedBytes() {
-        return log.getFailure().isEmpty() ? settings.retainedBytes() : 0;
+        return isDiskFull() ? 0 : Math.min(settings.retainedBytes(), freeBytes / 2);
     }
 
     private long getWeightBytes() {

@@ -50,6 +50,9 @@ public final class ShardReplica {
     List<String> peers = List.of();
     long generation;
 
+    /** The other replicas have reported runs through this epoch. */
+    long peerDurableEpoch;
+
     /** What the shard must reach before it answers; null until the placement and a directive have arrived. */
     @Nullable
     CheckpointId catchUpTarget;
@@ -108,6 +111,10 @@ public final class ShardReplica {
     /** Returns the other replicas and the learner; empty unless the placement gives the shard to this node. */
     public List<String> getPeers() {
         return peers;
+    }
+
+    public void setPeerDurableEpoch(long epoch) {
+        peerDurableEpoch = epoch;
     }
 
     public boolean isOwned() {

@@ -23,6 +23,11 @@ public interface Disk {
         return 1;
     }
 
+    /** Returns the space that further appends can use. Any thread may call this. */
+    default long getFreeBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Discards the bytes from {@code size} on, and creates the file if necessary. */
     void truncateFile(String name, long size) throws IOException;
 

@@ -47,6 +47,11 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
+    public long getFreeBytes() {
+        return directory.toFile().getUsableSpace();
+    }
+
+    @Override
     public byte[] readBytes(String name, long offset, int length) throws IOException {
         byte[] bytes = new byte[length];
         try (FileChannel channel = FileChannel.open(directory.resolve(name), READ)) {
