@@ -9,6 +9,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -61,14 +62,29 @@ class PlantedBugTest {
     @ParameterizedTest(name = "{0}")
     @MethodSource("createMutations")
     void detectsPlantedBug(Mutation mutation, String promisePattern, @TempDir Path outputDirectory) throws Exception {
+        assertViolation("runSeed", mutation, promisePattern + ": .*", outputDirectory);
+    }
+
+    /** Runs that end at one checkpoint represent it only together, so a copy must not replace some of them. */
+    @Test
+    void detectsRunsThatKeepAnOutdatedEndCheckpoint(@TempDir Path outputDirectory) throws Exception {
+        Mutation mutation = new Mutation(
+                "store.lsm.Shard",
+                "run.getEndCheckpoint().equals(oldEnd)",
+                "run.getEndCheckpoint().equals(oldEnd) && (run == view.runs()[0] || oldEnd.equals(CheckpointId.INITIAL))");
+        assertViolation("runStoreSeed", mutation, "P2: .*|.* found replicas that differ", outputDirectory);
+    }
+
+    private static void assertViolation(
+            String methodName, Mutation mutation, String messagePattern, Path outputDirectory) throws Exception {
         try (URLClassLoader loader = mutation.createClassLoader(outputDirectory)) {
-            Method runSeed = loader.loadClass(RandomRun.class.getName()).getMethod("runSeed", long.class);
+            Method runSeed = loader.loadClass(RandomRun.class.getName()).getMethod(methodName, long.class);
 
             assertThat(LongStream.range(0, MAX_SEED_COUNT)
                             .parallel()
                             .mapToObj(seed -> findViolation(runSeed, seed))
-                            .anyMatch(message -> message.matches("(?s)" + promisePattern + ": .*")))
-                    .as("a seed breaks the promise %s", promisePattern)
+                            .anyMatch(message -> message.matches("(?s)" + messagePattern)))
+                    .as("a seed fails with %s", messagePattern)
                     .isTrue();
         }
     }
@@ -79,6 +95,7 @@ class PlantedBugTest {
             runSeed.invoke(null, seed);
             return "";
         } catch (InvocationTargetException exception) {
+
             return String.valueOf(exception.getCause().getMessage());
         } catch (IllegalAccessException exception) {
             throw new LinkageError("Cannot call " + runSeed, exception);

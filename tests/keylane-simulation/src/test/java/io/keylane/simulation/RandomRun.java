@@ -4,6 +4,8 @@ import static io.keylane.engine.model.Choices.chooseOne;
 
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.simulation.cluster.ClusterConfiguration;
+import io.keylane.simulation.cluster.StorageHost;
+import io.keylane.simulation.cluster.StoreConfiguration;
 import io.keylane.simulation.cluster.TestCluster;
 import io.keylane.simulation.fault.Fault;
 import io.keylane.simulation.fault.FaultInjector;
@@ -23,6 +25,11 @@ public final class RandomRun {
     private static final Logger LOG = LoggerFactory.getLogger(RandomRun.class);
     private static final int STEP_COUNT = 40;
 
+    /** Shards need dozens of flushes to have runs of several sizes. */
+    private static final int STORE_STEP_COUNT = 120;
+
+    private static final int STEPS_PER_STORE_RESTART = 12;
+
     /** Tiny budgets allow one record per checkpoint. A longer backlog would only lengthen the run after the faults. */
     private static final int MAX_BACKLOG_COUNT = 20;
 
@@ -30,10 +37,22 @@ public final class RandomRun {
 
     /** Returns a hash of the run's events. Throws an {@link AssertionError} if a promise is broken. */
     public static long runSeed(long seed) {
+        return runCluster(seed, false).getSimulation().getTraceHash();
+    }
+
+    /** Runs with the production store instead of the in-memory one, and returns the recovered cluster. */
+    public static TestCluster runStoreSeed(long seed) {
+        return runCluster(seed, true);
+    }
+
+    private static TestCluster runCluster(long seed, boolean usesProductionStore) {
         SimulatedCluster simulation = new SimulatedCluster(seed);
         RandomGenerator random = simulation.createRandom();
         simulation.setMaxActionDelay(Duration.ofNanos(chooseOne(random, 2_000, 50_000, 500_000)));
         TestCluster cluster = new TestCluster(simulation, ClusterConfiguration.createRandom(random));
+        if (usesProductionStore) {
+            cluster.useProductionStore(StoreConfiguration.createRandom(random));
+        }
         FaultInjector injector = new FaultInjector(cluster);
         double enableProbability = chooseOne(random, 0.1, 0.25, 0.7);
         List<Fault> faults = Arrays.stream(Fault.values())
@@ -51,16 +70,20 @@ public final class RandomRun {
         if (random.nextInt(4) != 0) {
             cluster.waitUntil(() -> cluster.getChecker().getCompleted().epoch() > 0, "the job runs");
         }
-        for (int step = 0; step < STEP_COUNT; step++) {
+        int stepCount = usesProductionStore ? STORE_STEP_COUNT : STEP_COUNT;
+        for (int step = 0; step < stepCount; step++) {
             if (cluster.getInput().countUnreadOffsets() < MAX_BACKLOG_COUNT) {
                 cluster.appendRecords(random.nextInt(maxRecordCount + 1));
             }
-            if (isBounded && step >= STEP_COUNT / 2 && endRandom.nextInt(3) == 0) {
+            if (isBounded && step >= stepCount - STEP_COUNT / 2 && endRandom.nextInt(3) == 0) {
                 cluster.getInput()
                         .endPartition(endRandom.nextInt(cluster.getInput().getPartitionCount()));
             }
             simulation.runFor(Duration.ofNanos(random.nextLong(maxStepMillis * 1_000_000L)));
             cluster.checkMemory();
+            if (usesProductionStore && random.nextInt(STEPS_PER_STORE_RESTART) == 0) {
+                restartStorageNode(cluster, random);
+            }
             if (random.nextDouble() < faultProbability) {
                 injector.scheduleFault(faults.get(random.nextInt(faults.size())));
             }
@@ -71,6 +94,15 @@ public final class RandomRun {
             cluster.finishInput();
         }
         cluster.waitUntilRecovered();
-        return simulation.getTraceHash();
+        return cluster;
+    }
+
+    private static void restartStorageNode(TestCluster cluster, RandomGenerator random) {
+        StorageHost host = cluster.getStorageNodes()
+                .get(random.nextInt(cluster.getStorageNodes().size()));
+        if (host.isRunning()) {
+            host.losePower();
+            host.start();
+        }
     }
 }

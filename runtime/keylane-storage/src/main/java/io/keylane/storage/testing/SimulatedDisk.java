@@ -6,6 +6,7 @@ import io.keylane.storage.runtime.StoreProvider;
 import io.keylane.store.StateStore;
 import io.keylane.store.StoreException;
 import io.keylane.store.testing.MemoryStateStore;
+import io.keylane.store.testing.SimulatedStoreDisk;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -49,6 +50,7 @@ public final class SimulatedDisk implements Disk, StoreProvider {
     private Map<String, File> files = new TreeMap<>();
     private Map<String, File> syncedDirectory = new TreeMap<>();
     private MemoryStateStore store = new MemoryStateStore();
+    private SimulatedStoreDisk storeDisk = new SimulatedStoreDisk();
     private SyncMode syncMode = SyncMode.WORKING;
     private boolean isFull;
     private boolean isStoreUnreadable;
@@ -59,6 +61,17 @@ public final class SimulatedDisk implements Disk, StoreProvider {
         return store;
     }
 
+    /** Returns the files for a node that runs the production store instead. */
+    public SimulatedStoreDisk getStoreDisk() {
+        return storeDisk;
+    }
+
+    /** While {@code isFailing}, changes to either kind of store fail. */
+    public void setStoreFailing(boolean isFailing) {
+        store.setFailing(isFailing);
+        storeDisk.failAfter(isFailing ? 0 : Long.MAX_VALUE);
+    }
+
     /** The process ends and the machine keeps running: the page cache survives, the store's memtable does not. */
     public void simulateProcessCrash() {
         store.simulateCrash();
@@ -67,6 +80,7 @@ public final class SimulatedDisk implements Disk, StoreProvider {
     /** Each file keeps a random part of its unsynced bytes, possibly with a hole. Unsynced directory changes are lost. */
     public void simulatePowerLoss(RandomGenerator random) {
         store.simulateCrash();
+        storeDisk = storeDisk.copyAfterPowerLoss(random);
         files = new TreeMap<>();
         syncedDirectory.forEach((name, file) -> {
             int size = random.nextInt(file.syncedSize, file.bytes.getSize() + 1);
@@ -86,6 +100,7 @@ public final class SimulatedDisk implements Disk, StoreProvider {
         syncedDirectory.forEach((name, file) -> copy.files.put(name, file.copyPrefix(file.syncedSize)));
         copy.syncedDirectory = new TreeMap<>(copy.files);
         copy.store = store.copyDurableState();
+        copy.storeDisk = storeDisk.copyAfterPowerLoss(() -> 0);
         return copy;
     }
 
@@ -119,6 +134,8 @@ public final class SimulatedDisk implements Disk, StoreProvider {
     /** Makes each opening of the store report corruption, until it is quarantined. */
     public void corruptWholeStore() {
         isStoreUnreadable = true;
+        storeDisk.corruptManifest(0);
+        storeDisk.corruptManifest(1);
     }
 
     public int getQuarantineCount() {
@@ -137,6 +154,7 @@ public final class SimulatedDisk implements Disk, StoreProvider {
     @Override
     public void quarantineStore() {
         store = new MemoryStateStore();
+        storeDisk = new SimulatedStoreDisk();
         isStoreUnreadable = false;
         quarantineCount++;
     }

@@ -23,6 +23,7 @@ public final class SimulatedStoreDisk implements StoreDisk {
     private long remainingOperationCount = Long.MAX_VALUE;
     private long readCount;
     private long manifestCount;
+    private boolean hasInjectedDamage;
 
     /** Makes all changing operations fail after {@code operationCount} more. */
     public synchronized void failAfter(long operationCount) {
@@ -33,7 +34,8 @@ public final class SimulatedStoreDisk implements StoreDisk {
     public synchronized SimulatedStoreDisk copyAfterPowerLoss(RandomGenerator random) {
         SimulatedStoreDisk copy = new SimulatedStoreDisk();
         copy.data = Arrays.copyOf(syncedData, data.length);
-        copy.length = random.nextBoolean() ? length : syncedLength;
+        copy.hasInjectedDamage = hasInjectedDamage;
+        copy.length = length != syncedLength && random.nextBoolean() ? length : syncedLength;
         for (Write write : unsyncedWrites) {
             for (int offset = 0; offset < write.bytes().length; offset += SECTOR_BYTES) {
                 if (random.nextBoolean()) {
@@ -47,7 +49,13 @@ public final class SimulatedStoreDisk implements StoreDisk {
         return copy;
     }
 
+    /** Returns whether a bit of the data file has been flipped. */
+    public synchronized boolean hasInjectedDamage() {
+        return hasInjectedDamage;
+    }
+
     public synchronized void flipBit(long address, int bit) {
+        hasInjectedDamage = true;
         data[(int) address] ^= (byte) (1 << bit);
         syncedData[(int) address] ^= (byte) (1 << bit);
     }

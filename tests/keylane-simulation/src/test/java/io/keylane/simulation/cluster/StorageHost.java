@@ -13,6 +13,8 @@ import io.keylane.store.ScanRange;
 import io.keylane.store.ShardImport;
 import io.keylane.store.StateStore;
 import io.keylane.store.StoreException;
+import io.keylane.store.lsm.LsmStateStore;
+import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class StorageHost extends Host {
     private static final Set<String> WRITE_METHOD_NAMES = Set.of(
             "appendBytes",
+            "writeData",
             "truncateFile",
             "syncFile",
             "deleteFile",
@@ -42,6 +45,7 @@ public final class StorageHost extends Host {
 
     private final TestCluster cluster;
     private final String zone;
+    private final MeterRegistry storeMeters = new SimpleMeterRegistry();
     private SimulatedDisk disk = new SimulatedDisk();
     private LatencyProfile latency;
     private int writesUntilCrash;
@@ -120,11 +124,42 @@ public final class StorageHost extends Host {
         }
     }
 
+    /** Returns the meters of the production store, over all processes of this host. */
+    public MeterRegistry getStoreMeters() {
+        return storeMeters;
+    }
+
+    private StateStore openProductionStore(StoreConfiguration configuration) {
+        SimulatedStoreDisk storeDisk = disk.getStoreDisk();
+        SimulatedStoreRuntime runtime = new SimulatedStoreRuntime(findNode());
+        storeDisk.setOperationObserver(() -> {});
+        StateStore store = LsmStateStore.open(
+                storeDisk,
+                configuration.cacheBytes(),
+                configuration.hashSeed(),
+                configuration.sizes(),
+                runtime,
+                storeMeters);
+        for (long shard : store.listShards()) {
+            if (configuration.splitsRuns() && !storeDisk.hasInjectedDamage()) {
+                ByteWriter entries = new ByteWriter();
+                store.scanEntries(shard, ALL_ENTRIES, entries);
+                SplitRuns.rewriteShard(store, runtime, shard, entries.toByteArray(), random);
+            }
+            checkShard(store, shard);
+        }
+        storeDisk.setOperationObserver(() -> handleDiskCall("writeData"));
+        return store;
+    }
+
     private void checkShard(StateStore store, long storeShard) {
         ByteWriter entries = new ByteWriter();
         try {
             store.scanEntries(storeShard, ALL_ENTRIES, entries);
-        } catch (StoreException injectedCorruption) {
+        } catch (StoreException exception) {
+            if (store instanceof LsmStateStore && !disk.getStoreDisk().hasInjectedDamage()) {
+                throw new AssertionError("P2: %s cannot read an undamaged disk".formatted(getName()), exception);
+            }
             return;
         }
         CheckpointId checkpoint = store.getPosition(storeShard).checkpoint();
@@ -153,7 +188,8 @@ public final class StorageHost extends Host {
     private final class ObservedStoreProvider implements StoreProvider {
         @Override
         public StateStore openStore() {
-            StateStore store = disk.openStore();
+            StoreConfiguration configuration = cluster.findStoreConfiguration();
+            StateStore store = configuration == null ? disk.openStore() : openProductionStore(configuration);
             return observeCalls(StateStore.class, store, (methodName, arguments) -> {
                 if (methodName.equals("applySegment")) {
                     checkShard(store, (Long) arguments[0]);

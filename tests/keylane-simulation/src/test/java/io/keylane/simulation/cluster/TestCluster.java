@@ -31,6 +31,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +58,7 @@ public final class TestCluster {
     private final List<WorkerHost> workers = new ArrayList<>();
     private boolean failsNextCallback;
     private int exportCount;
+    private @Nullable StoreConfiguration storeConfiguration;
 
     /** Creates the hosts without starting them. */
     public TestCluster(SimulatedCluster simulation, ClusterConfiguration configuration) {
@@ -91,6 +93,15 @@ public final class TestCluster {
         for (int index = 0; index < configuration.workerCount(); index++) {
             addWorker();
         }
+    }
+
+    /** Replaces the in-memory store of the storage nodes. It must precede their start. */
+    public void useProductionStore(StoreConfiguration newConfiguration) {
+        storeConfiguration = newConfiguration;
+    }
+
+    public @Nullable StoreConfiguration findStoreConfiguration() {
+        return storeConfiguration;
     }
 
     public StorageHost addStorageNode() {

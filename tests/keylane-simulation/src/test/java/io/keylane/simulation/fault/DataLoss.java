@@ -7,6 +7,7 @@ import io.keylane.simulation.cluster.CheckedJob;
 import io.keylane.simulation.cluster.StorageHost;
 import io.keylane.simulation.cluster.TestCluster;
 import io.keylane.storage.testing.SimulatedDisk;
+import io.keylane.store.testing.SimulatedStoreDisk;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.random.RandomGenerator;
  * do nothing.
  */
 final class DataLoss {
+    private static final int PAGE_BYTES = 4096;
+
     private final TestCluster cluster;
 
     private final Map<String, SimulatedDisk> oldDisks = new HashMap<>();
@@ -51,11 +54,28 @@ final class DataLoss {
         }
         hasLatentCorruption = true;
         SimulatedDisk disk = host.getDisk();
+        if (disk.getStoreDisk().getDataBytes() > 0) {
+            corruptProductionStore(disk, random);
+            return;
+        }
         long[] shards = disk.getStore().listShards();
         switch (shards.length == 0 ? 0 : random.nextInt(3)) {
             case 0 -> disk.corruptLog(random);
             case 1 -> disk.corruptWholeStore();
             default -> disk.getStore().corruptShard(shards[random.nextInt(shards.length)]);
+        }
+    }
+
+    private static void corruptProductionStore(SimulatedDisk disk, RandomGenerator random) {
+        SimulatedStoreDisk files = disk.getStoreDisk();
+        switch (random.nextInt(6)) {
+            case 0 -> disk.corruptLog(random);
+            case 1 -> disk.corruptWholeStore();
+            case 2 -> files.corruptManifest(random.nextInt(2));
+            // The runs are so small that only the start of a page holds data.
+            default ->
+                random.longs(3, 0, files.getDataBytes() / PAGE_BYTES)
+                        .forEach(page -> files.flipBit(page * PAGE_BYTES + random.nextInt(64), 0));
         }
     }
 

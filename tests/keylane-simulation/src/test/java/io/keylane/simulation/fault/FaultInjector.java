@@ -132,7 +132,7 @@ public final class FaultInjector {
             case CLUSTER_POWER_LOSS -> cutPower();
             case FULL_DISK -> switchOn(chooseStorageNode().getDisk()::setFull);
             case FAILED_SYNC -> failSyncs(chooseStorageNode().getDisk());
-            case FAILED_STORE -> switchOn(chooseStorageNode().getDisk().getStore()::setFailing);
+            case FAILED_STORE -> switchOn(chooseStorageNode().getDisk()::setStoreFailing);
             case EMPTY_DISK -> dataLoss.wipeDisk(chooseStorageNode());
             case OLD_DISK -> dataLoss.rewindDisk(chooseStorageNode());
             case CORRUPT_DISK -> runOnce(() -> dataLoss.corruptDisk(chooseStorageNode(), random));
