@@ -9,6 +9,7 @@ import io.keylane.node.transport.TransportSettings;
 import io.keylane.protocol.message.MessageCodec;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.protocol.runtime.Transport;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -53,7 +54,11 @@ abstract class NetworkEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
-    public TcpTransport getTransport() {
+    public Transport getTransport() {
+        return transport.getChannels();
+    }
+
+    TcpTransport getTcpTransport() {
         return transport;
     }
 

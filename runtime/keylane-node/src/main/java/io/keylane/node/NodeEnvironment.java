@@ -22,7 +22,7 @@ final class NodeEnvironment extends NetworkEnvironment {
             Consumer<Throwable> failureHandler) {
         super(configuredEndpoint.name(), credentials, tls, pollInterval, failureHandler);
         try {
-            int port = getTransport().listen(new InetSocketAddress(bindAddress, configuredEndpoint.port()));
+            int port = getTcpTransport().listen(new InetSocketAddress(bindAddress, configuredEndpoint.port()));
             endpoint = new NodeEndpoint(configuredEndpoint.name(), configuredEndpoint.host(), port);
         } catch (StartupException exception) {
             close();

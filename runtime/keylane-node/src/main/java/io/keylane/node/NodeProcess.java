@@ -8,7 +8,6 @@ import io.keylane.node.config.Configuration;
 import io.keylane.node.security.ClusterCredentials;
 import io.keylane.node.security.TlsContexts;
 import io.keylane.node.transport.NetworkFaults;
-import io.keylane.node.transport.TcpTransport;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.runtime.Environment;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -116,9 +115,8 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
     }
 
     private void startRole(NodeRole role) throws IOException {
-        TcpTransport transport = environment.getTransport();
-        getCoordinators().forEach(transport::registerEndpoint);
-        transport.bindTo(meterRegistry);
+        getCoordinators().forEach(environment.getTransport()::registerEndpoint);
+        environment.getTcpTransport().bindTo(meterRegistry);
         ProcessMeters.registerMeters(meterRegistry);
         addAdminRoute("GET", "/metrics", parameters -> AdminResponse.ofPrometheusText(meterRegistry.scrape()));
         addAdminRoute("POST", "/faults/network", this::injectNetworkFaults);
@@ -139,7 +137,7 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
                     "Network faults require " + CommonSettings.FAULT_INJECTION.name() + "=true");
         }
         NetworkFaults faults = NetworkFaults.parse(parameters);
-        environment.getTransport().setFaults(faults);
+        environment.getTcpTransport().setFaults(faults);
         LOGGER.warn("Injected {}", faults);
         return faults;
     }

@@ -14,6 +14,7 @@ import io.keylane.protocol.message.RunMessage;
 import io.keylane.protocol.message.ScrubMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.Status;
+import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.storage.latency.LatencyProfile;
@@ -144,6 +145,13 @@ public final class StorageNode implements MessageHandler {
     public void handleDisconnect(String nodeName) {
         if (service != null) {
             service.handleDisconnect(nodeName);
+        }
+    }
+
+    @Override
+    public void handleSessionReset(String nodeName, TrafficClass trafficClass) {
+        if (trafficClass == TrafficClass.BULK) {
+            handleDisconnect(nodeName);
         }
     }
 

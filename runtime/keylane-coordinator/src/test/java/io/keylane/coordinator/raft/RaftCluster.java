@@ -6,6 +6,7 @@ import io.keylane.coordinator.log.ReplicatedLog;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RaftMessage;
+import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.MessageHandler;
@@ -232,6 +233,16 @@ final class RaftCluster implements AutoCloseable {
         @Override
         public void handleLeadershipLoss() {
             leaderTerm = 0;
+        }
+
+        @Override
+        public long getBacklogBytes(String nodeName, TrafficClass trafficClass) {
+            return 0;
+        }
+
+        @Override
+        public boolean isConnected(String nodeName, TrafficClass trafficClass) {
+            return nodes.containsKey(nodeName) && !isDropped.test(name, nodeName);
         }
 
         @Override

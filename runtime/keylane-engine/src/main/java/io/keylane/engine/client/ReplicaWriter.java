@@ -1,6 +1,7 @@
 package io.keylane.engine.client;
 
 import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.TrafficClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,6 +22,7 @@ final class ReplicaWriter {
      */
     private static final long TRANSFER_NANOS_PER_BYTE = 250;
 
+    private static final int MAX_HEDGE_BACKLOG_BYTES = 16 << 10;
     private static final long NO_REQUEST = -1;
 
     private final ClientContext context;
@@ -94,18 +96,28 @@ final class ReplicaWriter {
 
     /** Sends the unacknowledged segments of {@code epoch} once more, unless the node also lacks an earlier epoch. */
     void hedgeEpoch(StagedEpoch epoch) {
-        if (assignedIndexes.stream().allMatch(localIndex -> hasAcknowledged(localIndex, epoch.getEpoch() - 1))) {
+        if (getBacklogBytes() < MAX_HEDGE_BACKLOG_BYTES
+                && assignedIndexes.stream().allMatch(localIndex -> hasAcknowledged(localIndex, epoch.getEpoch() - 1))) {
             meters.recordSegmentBytes(
                     sendSegments(epoch, assignedIndexes, context.settings().maxRequestBytes()), true);
         }
     }
 
     void checkTimeout(Iterable<StagedEpoch> epochs, long nowNanos) {
+        if (getBacklogBytes() > 0) {
+            waitStartNanos = nowNanos;
+            return;
+        }
         long waitNanos = timeoutNanos + TRANSFER_NANOS_PER_BYTE * countAwaitedBytes(epochs);
         if (nowNanos - waitStartNanos >= waitNanos && resendSegments(epochs, nowNanos, waitNanos)) {
             waitStartNanos = nowNanos;
             setTimeout(2 * timeoutNanos);
         }
+    }
+
+    /** Returns the bytes behind which a copy of a request would wait. */
+    private long getBacklogBytes() {
+        return context.transport().getBacklogBytes(nodeName, TrafficClass.BULK);
     }
 
     /** Returns the size of the unacknowledged segments of the oldest epoch that has any. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One worker's end of the exchange in one attempt.
  *
  * <pre>
- * local tasks -> sendAligner -> PeerBuffer per worker -> ReliableStream -> receiveAligner -> local tasks
+ * local tasks -> sendAligner -> PeerBuffer per worker -> PeerStream -> receiveAligner -> local tasks
  * </pre>
  *
  * The local worker's buffer feeds {@code receiveAligner} directly. Received chunks bypass that aligner, so that tasks can
@@ -45,7 +45,7 @@ public final class Exchange {
     private final int[] workerIndexesByTask;
     private final int[] localIndexesByTask;
     private final List<PeerBuffer> buffers = new ArrayList<>();
-    private final Map<Integer, ReliableStream> streamsByWorkerIndex = new LinkedHashMap<>();
+    private final Map<Integer, PeerStream> streamsByWorkerIndex = new LinkedHashMap<>();
     private final OutputCredits credits;
     private final EpochAligner sendAligner;
     private final EpochAligner receiveAligner;
@@ -115,10 +115,15 @@ public final class Exchange {
 
     /** Receives a message of this attempt. */
     public void handleMessage(ExchangeMessage message) {
-        ReliableStream stream = streamsByWorkerIndex.get(message.sender().workerIndex());
+        PeerStream stream = streamsByWorkerIndex.get(message.sender().workerIndex());
         if (stream != null) {
-            stream.handleMessage(message);
+            stream.handleFrame((ExchangeMessage.Frame) message);
         }
+    }
+
+    /** Sends the worker {@code nodeName} the frames that it may lack. */
+    public void handleSessionReset(String nodeName) {
+        streamsByWorkerIndex.values().forEach(stream -> stream.handleSessionReset(nodeName));
     }
 
     /** Returns whether the local sources are denied credit. */
@@ -141,7 +146,6 @@ public final class Exchange {
     /** Stops all timers. No other method may be called afterwards. */
     public void close() {
         isClosed = true;
-        streamsByWorkerIndex.values().forEach(ReliableStream::close);
     }
 
     private long getInitialWindowBytes() {
@@ -156,8 +160,8 @@ public final class Exchange {
         }
         Consumer<StreamElement> destination = element -> receiveElement(peerIndex, element);
         if (peerIndex != workerIndex) {
-            var stream = new ReliableStream(
-                    environment, settings, sender, peer.endpoint().name(), destination);
+            var stream = new PeerStream(
+                    environment.getTransport(), sender, peer.endpoint().name(), destination);
             streamsByWorkerIndex.put(peerIndex, stream);
             destination = stream::sendElement;
         }

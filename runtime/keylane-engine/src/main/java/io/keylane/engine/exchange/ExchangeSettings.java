@@ -6,26 +6,16 @@ import java.time.Duration;
  * The budgets and delays of the exchange.
  *
  * @param windowBytes the most unfinished bytes of one worker at one task, whatever window the task announces
- * @param maxFrameBytes the size at which a frame is sent without delay; also the most that one timeout resends
+ * @param maxFrameBytes the size at which a frame is sent without delay
  * @param flushDelayNanos how long chunks and credits wait to be combined into one frame
  * @param watermarkIntervalNanos the shortest time between two watermarks within an epoch
- * @param retransmitTimeoutNanos how long a frame waits for its acknowledgment; doubled after each timeout
- * @param maxRetransmitDelayNanos the upper bound of that back-off
  */
-public record ExchangeSettings(
-        long windowBytes,
-        int maxFrameBytes,
-        long flushDelayNanos,
-        long watermarkIntervalNanos,
-        long retransmitTimeoutNanos,
-        long maxRetransmitDelayNanos) {
+public record ExchangeSettings(long windowBytes, int maxFrameBytes, long flushDelayNanos, long watermarkIntervalNanos) {
     public static final ExchangeSettings DEFAULT = new ExchangeSettings(
             4 << 20,
             1 << 20,
             Duration.ofMillis(4).toNanos(),
-            Duration.ofMillis(20).toNanos(),
-            Duration.ofMillis(100).toNanos(),
-            Duration.ofMillis(500).toNanos());
+            Duration.ofMillis(20).toNanos());
 
     private static final int MAX_UNSCALED_WORKER_COUNT = 8;
 
@@ -36,12 +26,7 @@ public record ExchangeSettings(
     ExchangeSettings scaleToWorkerCount(int workerCount) {
         double factor = Math.max(1, (double) workerCount / MAX_UNSCALED_WORKER_COUNT);
         return new ExchangeSettings(
-                (long) (windowBytes / factor),
-                maxFrameBytes,
-                (long) (flushDelayNanos * factor),
-                (long) (watermarkIntervalNanos * factor),
-                // Acknowledgments then wait long enough for the next barrier to carry them.
-                Math.min((long) (retransmitTimeoutNanos * factor), maxRetransmitDelayNanos),
-                maxRetransmitDelayNanos);
+                (long) (windowBytes / factor), maxFrameBytes, (long) (flushDelayNanos * factor), (long)
+                        (watermarkIntervalNanos * factor));
     }
 }

@@ -13,6 +13,7 @@ import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Environment;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -153,6 +154,12 @@ final class Attempt {
     void handleExchangeMessage(ExchangeMessage message) {
         if (isSameAttempt(message.sender().jobId(), message.sender().attempt())) {
             exchanges.get(message.sender().exchangeIndex()).handleMessage(message);
+        }
+    }
+
+    void handleSessionReset(String nodeName, TrafficClass trafficClass) {
+        if (trafficClass == TrafficClass.EXCHANGE) {
+            exchanges.forEach(exchange -> exchange.handleSessionReset(nodeName));
         }
     }
 

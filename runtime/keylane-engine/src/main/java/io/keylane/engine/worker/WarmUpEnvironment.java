@@ -11,6 +11,7 @@ import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
 import io.keylane.protocol.message.StorageMessage.Status;
+import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.MessageHandler;
@@ -32,6 +33,17 @@ final class WarmUpEnvironment implements Environment, Transport {
         this.environment = environment;
         this.floor = floor;
         this.responseHandler = responseHandler;
+    }
+
+    @Override
+    public long getBacklogBytes(String nodeName, TrafficClass trafficClass) {
+        return 0;
+    }
+
+    @Override
+    public boolean isConnected(String nodeName, TrafficClass trafficClass) {
+        return trafficClass != TrafficClass.REQUEST
+                || environment.getTransport().isConnected(nodeName, trafficClass);
     }
 
     @Override

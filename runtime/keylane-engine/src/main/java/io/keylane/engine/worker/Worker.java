@@ -6,6 +6,7 @@ import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.MessageHandler;
@@ -32,15 +33,15 @@ import org.slf4j.LoggerFactory;
 public final class Worker implements MessageHandler {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
-    /** Frames that are kept for an attempt whose assignment has not arrived. Their senders resend any others. */
-    private static final int MAX_EARLY_FRAME_COUNT = 1024;
-
     private final WorkerContext context;
     private final Transport transport;
     private final CoordinatorLink link;
     private final Consumer<String> onRefusal;
     private final Membership membership;
+
+    /** The frames of an attempt whose assignment has not arrived. The initial credit bounds their records. */
     private final ArrayDeque<ExchangeMessage> earlyFrames = new ArrayDeque<>();
+
     private final WorkerTelemetry telemetry;
     private ControlMessage.WorkerRegistration registration;
     private @Nullable Attempt attempt;
@@ -168,11 +169,16 @@ public final class Worker implements MessageHandler {
         }
     }
 
+    @Override
+    public void handleSessionReset(String nodeName, TrafficClass trafficClass) {
+        if (attempt != null) {
+            attempt.handleSessionReset(nodeName, trafficClass);
+        }
+    }
+
     private void handleExchangeMessage(ExchangeMessage message) {
         if (message.sender().attempt() > lastAssignedAttempt) {
-            if (earlyFrames.size() < MAX_EARLY_FRAME_COUNT) {
-                earlyFrames.addLast(message);
-            }
+            earlyFrames.addLast(message);
         } else if (attempt != null) {
             attempt.handleExchangeMessage(message);
         }

@@ -61,7 +61,8 @@ class StateClientReadTest {
         fixture.client.setReadFloor(floor);
         fixture.client.setReadFloor(ClientFixture.PARENT);
         fixture.issueReads(600);
-        fixture.cluster.runFor(Duration.ofMillis(1));
+        // The connections open first.
+        fixture.cluster.runFor(Duration.ofMillis(2));
 
         for (FakeStorageNode storage : fixture.nodes.subList(0, 3)) {
             assertThat(storage.readCount).isEqualTo(200);

@@ -10,6 +10,9 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.TrafficClass;
+import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.protocol.testing.NetworkConditions;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
@@ -164,7 +167,7 @@ class ExchangeTest {
     }
 
     @Test
-    void resumesAfterPartitionWithBoundedRetransmissions() {
+    void resumesAfterPartitionWithoutResending() {
         startWorkers(2, 1, 1 << 20);
         cluster.getNetwork().isolateNode("worker-1");
         for (int index = 1; index <= 100; index++) {
@@ -172,7 +175,7 @@ class ExchangeTest {
             cluster.runFor(Duration.ofMillis(5));
         }
         cluster.runFor(Duration.ofSeconds(10));
-        assertThat(messageCount).isLessThan(500);
+        assertThat(messageCount).isLessThanOrEqualTo(101);
 
         cluster.getNetwork().healPartitions();
         cluster.runUntil(() -> tasks.get(1).unfinishedChunks.size() == 100, Duration.ofSeconds(5));
@@ -190,9 +193,7 @@ class ExchangeTest {
         cluster.runFor(SETTLE_TIME);
 
         assertThat(tasks).allMatch(task -> task.alignedEpoch == 1 && task.watermark == 50);
-        assertThat(messageCount)
-                .as("one barrier and one acknowledgment per pair")
-                .isEqualTo(2 * 100 * 99);
+        assertThat(messageCount).as("one barrier per pair").isEqualTo(100 * 99);
     }
 
     private void startWorkers(int workerCount, int tasksPerWorker, long budgetBytes) {
@@ -202,12 +203,7 @@ class ExchangeTest {
     private void startWorkers(int workerCount, int tasksPerWorker, long budgetBytes, int maxFrameBytes) {
         ExchangeSettings defaults = ExchangeSettings.DEFAULT;
         var settings = new ExchangeSettings(
-                budgetBytes,
-                maxFrameBytes,
-                defaults.flushDelayNanos(),
-                defaults.watermarkIntervalNanos(),
-                defaults.retransmitTimeoutNanos(),
-                defaults.maxRetransmitDelayNanos());
+                budgetBytes, maxFrameBytes, defaults.flushDelayNanos(), defaults.watermarkIntervalNanos());
         ControlMessage.Assignment assignment = TestAssignments.createAssignment(
                 1, CheckpointId.INITIAL, workerCount, tasksPerWorker, new ControlMessage.Takeover(0, List.of(), 0));
         for (int workerIndex = 0; workerIndex < workerCount; workerIndex++) {
@@ -217,7 +213,17 @@ class ExchangeTest {
             }
             SimulatedNode node = cluster.startNode("worker-" + workerIndex);
             var exchange = new Exchange(node, assignment, workerIndex, 0, localTasks, settings, budgetBytes);
-            node.getTransport().setHandler((senderName, message) -> exchange.handleMessage((ExchangeMessage) message));
+            node.getTransport().setHandler(new MessageHandler() {
+                @Override
+                public void handleMessage(String senderName, Message message) {
+                    exchange.handleMessage((ExchangeMessage) message);
+                }
+
+                @Override
+                public void handleSessionReset(String nodeName, TrafficClass trafficClass) {
+                    exchange.handleSessionReset(nodeName);
+                }
+            });
             localTasks.forEach(task -> task.exchange = exchange);
             tasks.addAll(localTasks);
         }

@@ -11,6 +11,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
+import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.testing.NetworkConditions;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
@@ -44,7 +45,7 @@ class WorkerTest {
     @ParameterizedTest
     @MethodSource("generateSeeds")
     void publishesEachRecordOnceWhenPausedWorkerIsReplacedAndResumes(long seed) {
-        ExchangeSettings tinyExchange = new ExchangeSettings(64, 256, 1_000_000, 1_000_000, 50_000_000, 200_000_000);
+        ExchangeSettings tinyExchange = new ExchangeSettings(64, 256, 1_000_000, 1_000_000);
         var tinyLimits = new TaskLimits(1 << 16, 2048, 4096, 64, 10, 1_000_000, 1_000_000);
         startCluster(
                 seed, new WorkerSettings(tinyLimits, ClientSettings.DEFAULT, tinyExchange, PublisherSettings.DEFAULT));
@@ -167,6 +168,22 @@ class WorkerTest {
         cluster.getNetwork().partition(List.of("worker-0"), List.of("storage-0", "storage-1"));
         cluster.runFor(SETTLE_TIME);
         assertThat(getReport(0).waitReason()).isEqualTo("a storage quorum for task 0");
+    }
+
+    @Test
+    void losesNoRecordWhenPartitionOutlastsExchangeSession() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(2);
+        takeCheckpoint();
+
+        cluster.getNetwork().partition(List.of("worker-0"), List.of("worker-1"));
+        job.appendRecords(100);
+        cluster.runFor(SETTLE_TIME.plusMillis(TrafficClass.EXCHANGE.getSessionTimeoutMillis()));
+        cluster.getNetwork().healPartitions();
+        cluster.runFor(SETTLE_TIME);
+        takeCheckpoint();
+        cluster.runFor(SETTLE_TIME);
+        assertOutput(100);
     }
 
     @Test

@@ -5,7 +5,11 @@ import io.keylane.node.loop.SocketLoop;
 import io.keylane.node.security.ClusterCredentials;
 import io.keylane.node.security.TlsContexts;
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.channel.ConnectionListener;
+import io.keylane.protocol.channel.Network;
+import io.keylane.protocol.channel.Payload;
 import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.TrafficClass;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -17,19 +21,19 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Opens and accepts connections, and checks their liveness. Thread ownership: the main loop, except as noted. */
-final class Connector implements AutoCloseable {
+/** Opens, accepts and authenticates connections. Thread ownership: the main loop, except as noted. */
+final class Connector implements Network, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Connector.class);
     private static final int MAX_READ_BYTES = 256 << 10;
     private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -40,48 +44,72 @@ final class Connector implements AutoCloseable {
     private final @Nullable SslContext serverContext;
     private final SocketLoop loop;
     private final TransportSettings settings;
-    private final Connection.Listener listener;
+    private final BiFunction<SocketConnection, Handshake.Result, ConnectionListener> acceptor;
     private final ExecutorService resolver = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
-    private final Set<Connection> connections = new LinkedHashSet<>();
+
+    /** The last logged reason for each node that cannot be reached. */
+    private final Map<String, String> failureReasons = new HashMap<>();
+
+    private volatile NetworkFaults faults = NetworkFaults.NONE;
     private long nextRefusalLogNanos;
 
-    /** {@code listener} hears only of connections that complete their handshake. */
+    /** {@code acceptor} receives the connections that complete their handshake. */
     Connector(
             String nodeName,
             ClusterCredentials credentials,
             @Nullable TlsContexts tls,
             SocketLoop loop,
             TransportSettings settings,
-            Connection.Listener listener) {
+            BiFunction<SocketConnection, Handshake.Result, ConnectionListener> acceptor) {
         identity = new Handshake.Identity(nodeName, new SecureRandom().nextLong());
         this.credentials = credentials;
         clientContext = tls == null ? null : tls.createClientContext();
         serverContext = tls == null ? null : tls.createServerContext();
         this.loop = loop;
         this.settings = settings;
-        this.listener = listener;
+        this.acceptor = acceptor;
         nextRefusalLogNanos = loop.getNanos();
-        loop.schedule(settings.pingInterval().toNanos(), this::checkConnections);
+    }
+
+    /** Any thread may call it. */
+    void setFaults(NetworkFaults newFaults) {
+        faults = newFaults;
     }
 
     /** Returns the bound port. Blocks, so it is not for the main loop. */
     int listen(InetSocketAddress address) {
         return loop.bindPort(address, CommonSettings.PORT.name(), channel -> {
             String remoteAddress = String.valueOf(channel.remoteAddress());
-            Handshake handshake = new Handshake(credentials, identity, null, false);
-            Attempt attempt = new Attempt(() -> {}, closure -> logRefusal(remoteAddress, closure));
+            Handshake handshake = new Handshake(credentials, identity, null, TrafficClass.CONTROL);
+            ConnectAttempt attempt = new ConnectAttempt(() -> {}, closure -> logRefusal(remoteAddress, closure));
             initializeChannel(channel, serverContext, handshake, attempt);
         });
     }
 
-    /** Later calls exactly one of {@code successHandler} and {@code failureHandler}. */
-    void connect(
-            NodeEndpoint endpoint,
-            boolean isBulk,
-            Runnable successHandler,
-            Consumer<Connection.Closure> failureHandler) {
-        Attempt attempt = new Attempt(successHandler, failureHandler);
-        Handshake handshake = new Handshake(credentials, identity, endpoint.name(), isBulk);
+    @Override
+    public Payload encodeMessage(Message message) {
+        return new EncodedMessage(Frames.encodeMessage(message));
+    }
+
+    @Override
+    public void openConnection(
+            NodeEndpoint endpoint, TrafficClass trafficClass, Consumer<Network.ConnectResult> resultHandler) {
+        ConnectAttempt attempt =
+                new ConnectAttempt(() -> resultHandler.accept(Network.ConnectResult.CONNECTED), closure -> {
+                    if (!closure.reason().equals(failureReasons.put(endpoint.name(), closure.reason()))) {
+                        LOGGER.info(
+                                "Cannot connect to {} at {}:{}: {}",
+                                endpoint.name(),
+                                endpoint.host(),
+                                endpoint.port(),
+                                closure.reason());
+                    }
+                    resultHandler.accept(
+                            closure.isTimeout() || faults.isCut(endpoint.name())
+                                    ? Network.ConnectResult.TIMED_OUT
+                                    : Network.ConnectResult.REFUSED);
+                });
+        Handshake handshake = new Handshake(credentials, identity, endpoint.name(), trafficClass);
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(endpoint.host());
         if (literal != null) {
             InetSocketAddress address = new InetSocketAddress(literal, endpoint.port());
@@ -101,12 +129,12 @@ final class Connector implements AutoCloseable {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The listener handles the result.
-    private void openChannel(InetSocketAddress address, Handshake handshake, Attempt attempt) {
+    private void openChannel(InetSocketAddress address, Handshake handshake, ConnectAttempt attempt) {
         if (address.isUnresolved()) {
-            attempt.reportFailure(new Connection.Closure("The host name does not resolve", true));
+            attempt.reportFailure(new SocketConnection.Closure("The host name does not resolve", true));
         } else if (clientContext == null && !address.getAddress().isLoopbackAddress()) {
             attempt.reportFailure(
-                    new Connection.Closure("An address beyond loopback requires cluster.tls=true", false));
+                    new SocketConnection.Closure("An address beyond loopback requires cluster.tls=true", false));
         } else {
             loop.createBootstrap()
                     .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int)
@@ -120,7 +148,7 @@ final class Connector implements AutoCloseable {
                     .addListener(future -> {
                         Throwable cause = future.cause();
                         if (cause != null) {
-                            Connection.Closure closure = new Connection.Closure(
+                            SocketConnection.Closure closure = new SocketConnection.Closure(
                                     String.valueOf(cause.getMessage()), cause instanceof ConnectTimeoutException);
                             loop.execute(() -> attempt.reportFailure(closure));
                         }
@@ -129,26 +157,21 @@ final class Connector implements AutoCloseable {
     }
 
     private void initializeChannel(
-            Channel channel, @Nullable SslContext context, Handshake handshake, Attempt attempt) {
+            Channel channel, @Nullable SslContext context, Handshake handshake, ConnectAttempt attempt) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 << 10, MAX_READ_BYTES));
         if (context != null) {
             SslHandler tlsHandler = context.newHandler(channel.alloc());
-            // Connection has the timeout for both handshakes.
+            // handshakeTimeout covers both handshakes.
             tlsHandler.setHandshakeTimeoutMillis(0);
             channel.pipeline().addLast(tlsHandler);
         }
-        attempt.connection = new Connection(channel, loop, settings, handshake, attempt);
-        connections.add(attempt.connection);
+        attempt.connection = new SocketConnection(channel, loop, handshake, attempt);
+        loop.schedule(settings.handshakeTimeout().toNanos(), attempt.connection::expireHandshake);
         channel.pipeline().addLast(attempt.connection);
     }
 
-    private void checkConnections() {
-        List.copyOf(connections).forEach(Connection::checkLiveness);
-        loop.schedule(settings.pingInterval().toNanos(), this::checkConnections);
-    }
-
-    private void logRefusal(String remoteAddress, Connection.Closure closure) {
+    private void logRefusal(String remoteAddress, SocketConnection.Closure closure) {
         if (loop.getNanos() - nextRefusalLogNanos >= 0) {
             nextRefusalLogNanos = loop.getNanos() + REFUSAL_LOG_INTERVAL_NANOS;
             LOGGER.warn("Connection from {} ended before authentication: {}", remoteAddress, closure.reason());
@@ -156,17 +179,17 @@ final class Connector implements AutoCloseable {
     }
 
     /** Follows one connection from before it exists, and reports the outcome of its handshake once. */
-    private final class Attempt implements Connection.Listener {
+    private final class ConnectAttempt implements SocketConnection.Listener {
         private final Runnable successHandler;
-        private final Consumer<Connection.Closure> failureHandler;
-        private @Nullable Connection connection;
+        private final Consumer<SocketConnection.Closure> failureHandler;
+        private @Nullable SocketConnection connection;
 
-        Attempt(Runnable successHandler, Consumer<Connection.Closure> failureHandler) {
+        ConnectAttempt(Runnable successHandler, Consumer<SocketConnection.Closure> failureHandler) {
             this.successHandler = successHandler;
             this.failureHandler = failureHandler;
         }
 
-        void reportFailure(Connection.Closure closure) {
+        void reportFailure(SocketConnection.Closure closure) {
             if (connection != null) {
                 connection.close(closure);
             } else {
@@ -175,23 +198,28 @@ final class Connector implements AutoCloseable {
         }
 
         @Override
-        public void handleEstablished(Connection established, Handshake.Result result) {
-            listener.handleEstablished(established, result);
+        public ConnectionListener handleEstablished(SocketConnection established, Handshake.Result result) {
+            failureReasons.remove(result.peer().nodeName());
+            ConnectionListener packetListener = acceptor.apply(established, result);
             successHandler.run();
+            return packetListener;
         }
 
         @Override
-        public void handleMessage(String senderName, Message message) {
-            listener.handleMessage(senderName, message);
+        public NetworkFaults getFaults() {
+            return faults;
         }
 
         @Override
-        public void handleClosed(Connection closed, Handshake.@Nullable Result result, Connection.Closure closure) {
-            connections.remove(closed);
+        public void handleClosed(Handshake.@Nullable Result result, SocketConnection.Closure closure) {
             if (result == null) {
                 failureHandler.accept(closure);
             } else {
-                listener.handleClosed(closed, result, closure);
+                LOGGER.info(
+                        "A {} connection to {} has ended: {}",
+                        result.trafficClass(),
+                        result.peer().nodeName(),
+                        closure.reason());
             }
         }
     }

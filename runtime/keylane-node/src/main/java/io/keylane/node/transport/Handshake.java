@@ -5,8 +5,10 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.node.security.ClusterCredentials;
 import io.keylane.protocol.message.ProtocolVersions;
+import io.keylane.protocol.message.TrafficClass;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,20 +35,24 @@ final class Handshake {
     record Identity(String nodeName, long incarnation) {}
 
     /** The authenticated peer of a connection, and the traffic class that the client chose. */
-    record Result(Identity peer, boolean isBulk) {}
+    record Result(Identity peer, TrafficClass trafficClass) {}
 
     private final ClusterCredentials credentials;
     private final @Nullable String expectedServerName;
     private final byte[] localHello;
-    private final boolean isLocalBulk;
+    private final TrafficClass localClass;
     private byte[] peerHello = new byte[0];
     private @Nullable Result unverifiedResult;
 
-    /** {@code expectedServerName} is null on the server side, where {@code isBulk} is ignored. */
-    Handshake(ClusterCredentials credentials, Identity local, @Nullable String expectedServerName, boolean isBulk) {
+    /** {@code expectedServerName} is null on the server side, where {@code trafficClass} is ignored. */
+    Handshake(
+            ClusterCredentials credentials,
+            Identity local,
+            @Nullable String expectedServerName,
+            TrafficClass trafficClass) {
         this.credentials = credentials;
         this.expectedServerName = expectedServerName;
-        isLocalBulk = isBulk;
+        localClass = trafficClass;
         byte[] nonce = new byte[NONCE_BYTES];
         RANDOM.nextBytes(nonce);
         ByteWriter writer = new ByteWriter();
@@ -55,7 +61,7 @@ final class Handshake {
         writer.writeString(credentials.getClusterId());
         writer.writeString(local.nodeName());
         writer.writeLong(local.incarnation());
-        writer.writeByte(isBulk ? 1 : 0);
+        writer.writeString(trafficClass.name());
         writer.writeBytes(nonce);
         localHello = writer.toByteArray();
     }
@@ -106,9 +112,13 @@ final class Handshake {
         if (expectedServerName != null) {
             checkField("node name", peer.nodeName(), expectedServerName);
         }
-        boolean isPeerBulk = reader.readByte() != 0;
+        String className = readPrintable(reader);
+        TrafficClass peerClass = Arrays.stream(TrafficClass.values())
+                .filter(candidate -> candidate.name().equals(className))
+                .findFirst()
+                .orElseThrow(() -> new MalformedBytesException("The peer's traffic class is unknown: " + className));
         checkField("nonce length", reader.getRemainingBytes(), NONCE_BYTES);
-        return new Result(peer, isClient() ? isLocalBulk : isPeerBulk);
+        return new Result(peer, isClient() ? localClass : peerClass);
     }
 
     /** Keeps the control characters of an unauthenticated peer out of the log. */

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** An injected partition: the nodes to which, and from which, a transport silently drops all messages. */
+/** An injected partition: the nodes to which, and from which, a transport silently drops all packets. */
 public record NetworkFaults(Set<String> dropTo, Set<String> dropFrom) {
     public static final NetworkFaults NONE = new NetworkFaults(Set.of(), Set.of());
 
@@ -20,6 +20,10 @@ public record NetworkFaults(Set<String> dropTo, Set<String> dropFrom) {
         return new NetworkFaults(
                 parseNames(parameters.getOrDefault("drop-to", "")),
                 parseNames(parameters.getOrDefault("drop-from", "")));
+    }
+
+    boolean isCut(String nodeName) {
+        return dropTo.contains(nodeName) || dropFrom.contains(nodeName);
     }
 
     private static Set<String> parseNames(String text) {

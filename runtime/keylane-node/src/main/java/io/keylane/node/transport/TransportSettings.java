@@ -5,25 +5,10 @@ import java.time.Duration;
 /**
  * The limits of a transport.
  *
- * @param sendBufferBytes a peer's buffer for small messages admits another one while it holds less than this
- * @param bulkSendBufferBytes the same for bulk messages
- * @param maxSilentPingIntervals the number of consecutive ping intervals without input, or without a completed
- *     handshake, after which a connection is closed. A pause of this process counts as one interval.
+ * @param maxBacklogBytes the most direct memory that the unsent messages of all channels may hold
+ * @param connectTimeout shorter than TCP's first retransmission of a SYN, so that a healed partition is noticed sooner
  */
-public record TransportSettings(
-        long sendBufferBytes,
-        long bulkSendBufferBytes,
-        Duration connectTimeout,
-        Duration minReconnectDelay,
-        Duration maxReconnectDelay,
-        Duration pingInterval,
-        int maxSilentPingIntervals) {
+public record TransportSettings(long maxBacklogBytes, Duration connectTimeout, Duration handshakeTimeout) {
     public static final TransportSettings DEFAULTS = new TransportSettings(
-            16 << 20,
-            64 << 20,
-            Duration.ofSeconds(1),
-            Duration.ofMillis(5),
-            Duration.ofMillis(100),
-            Duration.ofMillis(500),
-            12);
+            Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 2), Duration.ofMillis(500), Duration.ofSeconds(6));
 }

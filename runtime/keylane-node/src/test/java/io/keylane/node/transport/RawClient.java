@@ -3,6 +3,7 @@ package io.keylane.node.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.node.security.ClusterCredentials;
+import io.keylane.protocol.message.TrafficClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.DataInputStream;
@@ -12,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
 /** A blocking connection that can send what a transport would not. */
@@ -34,7 +36,8 @@ final class RawClient implements AutoCloseable {
     }
 
     void authenticate(ClusterCredentials credentials, String name, String serverName) throws IOException {
-        Handshake handshake = new Handshake(credentials, new Handshake.Identity(name, 1), serverName, false);
+        Handshake handshake =
+                new Handshake(credentials, new Handshake.Identity(name, 1), serverName, TrafficClass.CONTROL);
         Consumer<byte[]> output = payload -> sendBytes(toBytes(Frames.encodePayload(payload)));
         handshake.start(output);
         assertThat(handshake.handleFrame(readPayload(), output)).isNull();
@@ -47,6 +50,11 @@ final class RawClient implements AutoCloseable {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    void sendPacketHeader(long sequenceNumber) {
+        sendBytes(toBytes(Frames.encodePayload(
+                ByteBuffer.allocate(2 * Long.BYTES).putLong(sequenceNumber).array())));
     }
 
     void endOutput() throws IOException {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.RaftMessage;
 import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -33,25 +34,25 @@ class TcpTransportTest extends TransportFixture {
             assertThat(takeNext(server.callIds)).isEqualTo(callId);
         }
         server.transport.sendMessage("client", TestNode.createCall(7));
-        server.transport.sendMessage("client", TestNode.createBulkMessage(new byte[1]));
+        client.transport.sendMessage("server", TestNode.createBulkMessage(new byte[1]));
+        server.transport.sendMessage("client", takeNext(server.otherMessages));
         assertThat(takeNext(client.callIds)).isEqualTo(7);
-        assertThat(takeNext(client.otherMessages).isBulk()).isTrue();
+        assertThat(takeNext(client.otherMessages).getTrafficClass()).isEqualTo(TrafficClass.BULK);
     }
 
     @ParameterizedTest(name = "tls={0}")
     @ValueSource(booleans = {false, true})
-    void deliversMessageLargerThanSendBuffer(boolean isTlsEnabled) throws Exception {
+    void deliversMessageLargerThanWindow(boolean isTlsEnabled) throws Exception {
         TestNode client = startNode("client", isTlsEnabled);
         TestNode server = startNode("server", isTlsEnabled);
-        byte[] entries = new byte[(int) TransportSettings.DEFAULTS.bulkSendBufferBytes() + 1];
+        byte[] entries = new byte[(64 << 20) + 1];
         new Random(1).nextBytes(entries);
         client.transport.registerEndpoint(new NodeEndpoint("server", "localhost", server.endpoint.port()));
         client.transport.sendMessage("server", TestNode.createBulkMessage(entries));
         var request = (StorageMessage.StageRequest) takeNext(server.otherMessages);
         assertThat(Arrays.mismatch(request.segments().get(0).entries(), entries))
                 .isEqualTo(-1);
-        server.transport.sendMessage("client", TestNode.createCall(1));
-        assertThat(takeNext(client.callIds)).isEqualTo(1);
+        waitUntil(() -> client.transport.getBacklogBytes("server", TrafficClass.BULK) == 0);
     }
 
     @Test
@@ -87,8 +88,9 @@ class TcpTransportTest extends TransportFixture {
         takeNext(server.callIds);
         server.close();
         assertThat(takeNext(client.disconnects)).isEqualTo("server");
+        assertThat(takeNext(client.resets)).isEqualTo("server");
         client.sendCall(server, 2);
-        assertThat(takeNext(client.disconnects)).isEqualTo("server");
+        assertThat(takeNext(client.resets)).isEqualTo("server");
 
         TestNode restarted = startNode("server", server.endpoint.port(), credentials, null);
         client.sendCall(restarted, 3);
@@ -112,9 +114,7 @@ class TcpTransportTest extends TransportFixture {
 
     @Test
     void closesSilentConnectionsWithoutDisconnectHint() throws Exception {
-        Duration interval = Duration.ofMillis(100);
-        TransportSettings settings =
-                new TransportSettings(1 << 20, 1 << 20, interval, interval, interval, interval, 20);
+        var settings = new TransportSettings(1 << 20, Duration.ofSeconds(1), Duration.ofSeconds(2));
         TestNode server = addNode(new TestNode("server", 0, credentials, null, settings));
         TestNode idle = addNode(new TestNode("idle", 0, credentials, null, settings));
         idle.sendCall(server, 1);
@@ -131,11 +131,12 @@ class TcpTransportTest extends TransportFixture {
     }
 
     @Test
-    void dropsMessagesWhileReceiverIsBlockedAndThenResumes() throws Exception {
-        TestNode client = startNode("client", false);
+    void resetsSessionAtBacklogLimitAndThenResumes() throws Exception {
+        var settings = new TransportSettings(16 << 20, Duration.ofSeconds(1), Duration.ofSeconds(6));
+        TestNode client = addNode(new TestNode("client", 0, credentials, null, settings));
         TestNode server = startNode("server", false);
         MeterRegistry registry = new SimpleMeterRegistry();
-        client.transport.bindTo(registry);
+        client.sockets.bindTo(registry);
         client.sendCall(server, 1);
         takeNext(server.callIds);
         Semaphore resumption = new Semaphore(0);
@@ -143,6 +144,8 @@ class TcpTransportTest extends TransportFixture {
         for (int index = 0; index < 200; index++) {
             client.transport.sendMessage("server", new RaftMessage(0, 2, new byte[1 << 20]));
         }
+        assertThat(takeNext(client.resets)).isEqualTo("server");
+        waitUntil(() -> client.transport.getBacklogBytes("server", TrafficClass.CONTROL) <= 24 << 20);
         resumption.release();
         assertThat(registry.get("keylane.transport.dropped.messages")
                         .functionCounter()
@@ -155,22 +158,33 @@ class TcpTransportTest extends TransportFixture {
     }
 
     @Test
-    void dropsInjectedDirectionSilently() throws Exception {
+    void replaysMessagesAfterInjectedPartition() throws Exception {
         TestNode client = startNode("client", false);
         TestNode server = startNode("server", false);
-        client.transport.setFaults(NetworkFaults.parse(Map.of("drop-to", "other, server")));
-        client.sendCall(server, 1);
-        server.sendCall(client, 2);
-        assertThat(takeNext(client.callIds)).isEqualTo(2);
+        client.transport.registerEndpoint(server.endpoint);
+        waitUntil(() -> client.transport.isConnected("server", TrafficClass.BULK));
 
-        client.transport.setFaults(NetworkFaults.parse(Map.of("drop-from", "server")));
-        client.sendCall(server, 3);
-        assertThat(takeNext(server.callIds)).isEqualTo(3);
+        client.sockets.setFaults(NetworkFaults.parse(Map.of("drop-to", "other, server")));
+        client.transport.sendMessage("server", TestNode.createBulkMessage(new byte[7]));
+        waitUntil(() -> !client.transport.isConnected("server", TrafficClass.BULK)
+                || !server.transport.isConnected("client", TrafficClass.BULK));
+        assertThat(server.otherMessages).isEmpty();
+
+        client.sockets.setFaults(NetworkFaults.NONE);
+        var request = (StorageMessage.StageRequest) takeNext(server.otherMessages);
+        assertThat(request.segments().get(0).entries()).hasSize(7);
         assertThat(client.disconnects).isEmpty();
+        assertThat(client.resets).isEmpty();
+    }
+
+    @Test
+    void dropsInjectedInputSilently() throws Exception {
+        TestNode server = startNode("server", false);
 
         try (RawClient peer = new RawClient(server)) {
-            server.transport.setFaults(NetworkFaults.parse(Map.of("drop-from", "peer")));
+            server.sockets.setFaults(NetworkFaults.parse(Map.of("drop-from", "peer")));
             peer.authenticate(credentials, "peer", "server");
+            peer.sendPacketHeader(1);
             peer.sendBytes(RawClient.toBytes(Frames.encodeMessage(TestNode.createCall(4))));
             peer.endOutput();
             peer.waitForClose();
@@ -195,6 +209,9 @@ class TcpTransportTest extends TransportFixture {
             try (RawClient client = new RawClient(server)) {
                 if (random.nextBoolean()) {
                     client.authenticate(credentials, "fuzzer", "server");
+                    if (random.nextBoolean()) {
+                        client.sendPacketHeader(index + 1);
+                    }
                 }
                 client.sendBytes(inputs.get(random.nextInt(inputs.size())));
                 client.waitForClose();

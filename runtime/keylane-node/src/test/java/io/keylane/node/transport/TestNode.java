@@ -11,7 +11,9 @@ import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RaftMessage;
 import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.MessageHandler;
+import io.keylane.protocol.runtime.Transport;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -27,17 +29,19 @@ final class TestNode implements MessageHandler, AutoCloseable {
     final BlockingQueue<Long> callIds = new LinkedBlockingQueue<>();
     final BlockingQueue<Message> otherMessages = new LinkedBlockingQueue<>();
     final BlockingQueue<String> disconnects = new LinkedBlockingQueue<>();
+    final BlockingQueue<String> resets = new LinkedBlockingQueue<>();
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
     final SocketLoop loop;
-    final TcpTransport transport;
+    final TcpTransport sockets;
+    final Transport transport;
     final NodeEndpoint endpoint;
 
     TestNode(String name, int port, ClusterCredentials credentials, TlsContexts tls, TransportSettings settings) {
         loop = new SocketLoop(name, failures::add);
-        transport = new TcpTransport(name, credentials, tls, loop, settings);
+        sockets = new TcpTransport(name, credentials, tls, loop, settings);
+        transport = sockets.getChannels();
         transport.setHandler(this);
-        endpoint =
-                new NodeEndpoint(name, "127.0.0.1", transport.listen(new InetSocketAddress(NetUtil.LOCALHOST4, port)));
+        endpoint = new NodeEndpoint(name, "127.0.0.1", sockets.listen(new InetSocketAddress(NetUtil.LOCALHOST4, port)));
     }
 
     static Message createCall(long callId) {
@@ -73,8 +77,13 @@ final class TestNode implements MessageHandler, AutoCloseable {
     }
 
     @Override
+    public void handleSessionReset(String nodeName, TrafficClass trafficClass) {
+        resets.add(nodeName);
+    }
+
+    @Override
     public void close() {
-        transport.close();
+        sockets.close();
         assertThat(failures).isEmpty();
     }
 }

@@ -8,6 +8,7 @@ import io.keylane.node.security.ClusterAuthority;
 import io.keylane.node.security.ClusterCredentials;
 import io.keylane.node.security.UntrustedClients;
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.message.TrafficClass;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.SocketException;
@@ -102,14 +103,15 @@ class TransportSecurityTest extends TransportFixture {
     @Test
     void refusesReplayedHandshake() {
         Handshake.Identity serverIdentity = new Handshake.Identity("server", 2);
-        Handshake client = new Handshake(credentials, new Handshake.Identity("client", 1), "server", false);
-        Handshake server = new Handshake(credentials, serverIdentity, null, false);
+        Handshake client =
+                new Handshake(credentials, new Handshake.Identity("client", 1), "server", TrafficClass.CONTROL);
+        Handshake server = new Handshake(credentials, serverIdentity, null, TrafficClass.CONTROL);
         List<byte[]> clientFrames = new ArrayList<>();
         client.start(clientFrames::add);
         server.handleFrame(clientFrames.get(0), hello -> client.handleFrame(hello, clientFrames::add));
         assertThat(server.handleFrame(clientFrames.get(1), proof -> {})).isNotNull();
 
-        Handshake secondServer = new Handshake(credentials, serverIdentity, null, false);
+        Handshake secondServer = new Handshake(credentials, serverIdentity, null, TrafficClass.CONTROL);
         secondServer.handleFrame(clientFrames.get(0), hello -> {});
         assertThatThrownBy(() -> secondServer.handleFrame(clientFrames.get(1), proof -> {}))
                 .hasMessageContaining("secret");

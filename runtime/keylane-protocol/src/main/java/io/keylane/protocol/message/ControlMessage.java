@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * them forward.
  */
 public sealed interface ControlMessage extends Message {
+    @Override
+    default TrafficClass getTrafficClass() {
+        return TrafficClass.CONTROL;
+    }
+
     /**
      * Declares a worker's job. Sent until the worker receives a directive or a refusal, and on a
      * {@link RegistrationRequest}.

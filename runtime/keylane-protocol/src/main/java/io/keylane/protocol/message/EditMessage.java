@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * a single commit. No key or value passes through the coordinators.
  */
 public sealed interface EditMessage extends Message {
+    @Override
+    default TrafficClass getTrafficClass() {
+        return TrafficClass.CONTROL;
+    }
+
     /**
      * Makes an edit an import.
      *

@@ -2,12 +2,14 @@ package io.keylane.protocol.message;
 
 import java.util.List;
 
-/** Messages between the workers of one attempt. Each pair of workers has one reliable ordered stream per direction. */
+/** Messages between the workers of one attempt. Each pair of workers has one stream of frames per direction. */
 public sealed interface ExchangeMessage extends Message {
     Sender sender();
 
-    /** Returns the number of frames that the sender has received in order from the receiver of this message. */
-    long receivedFrameCount();
+    @Override
+    default TrafficClass getTrafficClass() {
+        return TrafficClass.EXCHANGE;
+    }
 
     /** Identifies a worker by its index in the assignment of an attempt, and one exchange of a chained job. */
     record Sender(int jobId, int attempt, int workerIndex, int exchangeIndex) {}
@@ -31,15 +33,11 @@ public sealed interface ExchangeMessage extends Message {
             long[] finishedBytes,
             long[] windowBytes) {}
 
-    /** Carries the element with index {@code sequenceNumber}, counted from 0. It is resent until it is acknowledged. */
+    /**
+     * Carries the element with index {@code sequenceNumber}, counted from 0.
+     *
+     * @param receivedFrameCount the frames that the sender has received from the receiver of this one
+     */
     record Frame(Sender sender, long receivedFrameCount, long sequenceNumber, StreamElement element)
-            implements ExchangeMessage {
-        @Override
-        public boolean isBulk() {
-            return true;
-        }
-    }
-
-    /** Sent if no frame has carried the acknowledgment in time. */
-    record FrameAcknowledgment(Sender sender, long receivedFrameCount) implements ExchangeMessage {}
+            implements ExchangeMessage {}
 }

@@ -1,6 +1,6 @@
 package io.keylane.protocol.message;
 
-/** A message between two nodes. Every protocol tolerates loss, duplication and reordering. */
+/** A message between two nodes. A response has the traffic class of its request. */
 public sealed interface Message
         permits ControlMessage,
                 EditMessage,
@@ -11,8 +11,7 @@ public sealed interface Message
                 RunMessage,
                 ScrubMessage,
                 StorageMessage {
-    /** Returns whether the message travels on a separate connection, so that it does not delay small messages. */
-    default boolean isBulk() {
-        return false;
+    default TrafficClass getTrafficClass() {
+        return TrafficClass.REQUEST;
     }
 }

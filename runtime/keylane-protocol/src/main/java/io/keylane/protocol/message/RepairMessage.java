@@ -19,8 +19,8 @@ public sealed interface RepairMessage extends Message {
     JobProgress progress();
 
     @Override
-    default boolean isBulk() {
-        return true;
+    default TrafficClass getTrafficClass() {
+        return TrafficClass.BULK;
     }
 
     /** {@code commits} has the highest known committed checkpoint of each recent attempt, in ascending order. */

@@ -8,6 +8,11 @@ import java.util.List;
  * shard. A shard here is its number in the store, which includes the job.
  */
 public sealed interface RunMessage extends Message {
+    @Override
+    default TrafficClass getTrafficClass() {
+        return TrafficClass.BULK;
+    }
+
     default Purpose purpose() {
         return Purpose.SHARING;
     }
@@ -79,10 +84,5 @@ public sealed interface RunMessage extends Message {
     }
 
     /** Has one page for each of the first queries, in order. */
-    record RunResponse(long requestId, Purpose purpose, List<RunPage> pages) implements RunMessage {
-        @Override
-        public boolean isBulk() {
-            return true;
-        }
-    }
+    record RunResponse(long requestId, Purpose purpose, List<RunPage> pages) implements RunMessage {}
 }

@@ -47,8 +47,8 @@ public sealed interface StorageMessage extends Message {
             List<Segment> segments)
             implements StorageMessage {
         @Override
-        public boolean isBulk() {
-            return true;
+        public TrafficClass getTrafficClass() {
+            return TrafficClass.BULK;
         }
     }
 
@@ -57,7 +57,12 @@ public sealed interface StorageMessage extends Message {
      * ancestors, durably. The request's other shards are not acknowledged, though a later response may list them.
      */
     record StageResponse(Client client, long requestId, CheckpointId checkpoint, Status status, int[] durableShards)
-            implements StorageMessage {}
+            implements StorageMessage {
+        @Override
+        public TrafficClass getTrafficClass() {
+            return TrafficClass.BULK;
+        }
+    }
 
     /**
      * Reads committed entries.
@@ -97,7 +102,12 @@ public sealed interface StorageMessage extends Message {
 
     /** Reads the outboxes of {@code shard} in the epochs after {@code afterEpoch}, up to the committed {@code through}. */
     record OutboxRequest(Client client, long requestId, int shard, long afterEpoch, CheckpointId through)
-            implements StorageMessage {}
+            implements StorageMessage {
+        @Override
+        public TrafficClass getTrafficClass() {
+            return TrafficClass.BULK;
+        }
+    }
 
     record Outbox(long epoch, byte[] bytes) {}
 
@@ -108,8 +118,8 @@ public sealed interface StorageMessage extends Message {
     record OutboxResponse(Client client, long requestId, Status status, long throughEpoch, List<Outbox> outboxes)
             implements StorageMessage {
         @Override
-        public boolean isBulk() {
-            return true;
+        public TrafficClass getTrafficClass() {
+            return TrafficClass.BULK;
         }
     }
 }

@@ -1,6 +1,11 @@
 package io.keylane.protocol.testing;
 
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.channel.Network.ConnectResult;
 import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.MessageCodec;
+import io.keylane.protocol.message.TrafficClass;
+import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -9,11 +14,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Carries messages between simulated nodes. It starts with {@link NetworkConditions#RELIABLE} and no partition. */
+/**
+ * Carries the connections of simulated nodes. It starts with {@link NetworkConditions#RELIABLE}, unlimited bandwidth and
+ * no partition.
+ */
 public final class SimulatedNetwork {
-    /** Observes, replaces or drops each message when it is sent. */
+    public static final long UNLIMITED_RATE = Long.MAX_VALUE;
+    private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+    /** Observes, replaces or drops each message before it enters its channel. A drop causes no session reset. */
     public interface Interceptor {
         /** Returns the message to send, or null to drop it. */
         @Nullable
@@ -22,14 +37,13 @@ public final class SimulatedNetwork {
 
     private record Link(String senderName, String receiverName) {}
 
-    private record Connection(Link link, boolean isBulk) {}
-
     private final SimulatedCluster cluster;
     private final SplittableRandom random;
     private final List<Interceptor> interceptors = new ArrayList<>();
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Set<String> isolatedNames = new HashSet<>();
-    private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
+    private final Map<String, SimulatedUplink> uplinks = new HashMap<>();
+    private final ByteWriter encodingBuffer = new ByteWriter();
     private NetworkConditions conditions = NetworkConditions.RELIABLE;
     private boolean requiresEndpoints;
 
@@ -42,7 +56,17 @@ public final class SimulatedNetwork {
         this.conditions = conditions;
     }
 
-    /** Drops messages to a node whose endpoint the sender has not registered and that has sent it nothing. */
+    /** Limits what the machine of {@code name} sends to all others together, also after a restart. */
+    public void setUplinkRate(String name, long bytesPerSecond) {
+        getUplink(name).setRate(bytesPerSecond);
+    }
+
+    /** Returns the bytes that have left the machine of {@code name}, with headers, pings and replays. */
+    public long getSentBytes(String name) {
+        return getUplink(name).getSentBytes();
+    }
+
+    /** Lets a node open connections only to the endpoints that it has registered. */
     public void requireEndpoints() {
         requiresEndpoints = true;
     }
@@ -56,7 +80,7 @@ public final class SimulatedNetwork {
         interceptors.remove(interceptor);
     }
 
-    /** Drops what {@code senderNames} send to {@code receiverNames}, including the messages in flight. */
+    /** Blocks what {@code senderNames} send to {@code receiverNames}, including the packets in flight. */
     public void partitionOneWay(Collection<String> senderNames, Collection<String> receiverNames) {
         for (String senderName : senderNames) {
             receiverNames.forEach(receiverName -> blockedLinks.add(new Link(senderName, receiverName)));
@@ -68,7 +92,7 @@ public final class SimulatedNetwork {
         partitionOneWay(secondNames, firstNames);
     }
 
-    /** Drops all messages between {@code name} and other nodes. */
+    /** Blocks all packets between {@code name} and other nodes. */
     public void isolateNode(String name) {
         isolatedNames.add(name);
     }
@@ -78,7 +102,7 @@ public final class SimulatedNetwork {
         isolatedNames.clear();
     }
 
-    /** Returns whether no partition drops what {@code senderName} sends to {@code receiverName}. */
+    /** Returns whether no partition blocks what {@code senderName} sends to {@code receiverName}. */
     public boolean isReachable(String senderName, String receiverName) {
         return senderName.equals(receiverName)
                 || !(isolatedNames.contains(senderName)
@@ -86,62 +110,64 @@ public final class SimulatedNetwork {
                         || blockedLinks.contains(new Link(senderName, receiverName)));
     }
 
-    /** Delivers a message now, without interceptors and random faults; for example one that a test held back. */
+    /** Delivers a message now, without interceptors and channels; for example one that a test held back. */
     public void deliverMessage(String senderName, String receiverName, Message message) {
-        if (!isReachable(senderName, receiverName)) {
-            return;
-        }
         SimulatedNode receiver = cluster.findRunningNode(receiverName);
-        if (receiver != null) {
-            receiver.receiveMessage(senderName, message);
-        } else if (cluster.refusesConnections(receiverName)) {
-            sendDisconnectHint(receiverName, senderName);
+        if (receiver != null && isReachable(senderName, receiverName)) {
+            receiver.getMainLoop().execute(() -> receiver.getChannels().deliverMessage(senderName, message));
         }
     }
 
-    void sendMessage(SimulatedNode sender, String receiverName, Message original) {
-        if (requiresEndpoints && !sender.canAddress(receiverName)) {
-            return;
-        }
+    boolean requiresEndpoints() {
+        return requiresEndpoints;
+    }
+
+    @Nullable
+    Message interceptMessage(String senderName, String receiverName, Message original) {
         Message message = original;
         for (int index = 0; index < interceptors.size() && message != null; index++) {
-            message = interceptors.get(index).interceptMessage(sender.getName(), receiverName, message);
+            message = interceptors.get(index).interceptMessage(senderName, receiverName, message);
         }
-        if (message != null && random.nextDouble() >= conditions.lossProbability()) {
-            scheduleDelivery(new Link(sender.getName(), receiverName), message);
-        }
+        return message;
     }
 
-    void sendDisconnectHint(String endedName, String receiverName) {
+    /** The server's kernel accepts a connection at once, but the handshake needs the main loops of both processes. */
+    void openConnection(
+            SimulatedNode client, String serverName, TrafficClass trafficClass, Consumer<ConnectResult> resultHandler) {
+        EventLoop clientLoop = client.getMainLoop();
         cluster.schedule(drawDelayNanos(), () -> {
-            SimulatedNode receiver = cluster.findRunningNode(receiverName);
-            if (receiver != null && isReachable(endedName, receiverName)) {
-                receiver.callHandler(handler -> handler.handleDisconnect(endedName));
+            SimulatedNode server = cluster.findRunningNode(serverName);
+            boolean isOpen = isReachable(client.getName(), serverName) && isReachable(serverName, client.getName());
+            if (isOpen && cluster.refusesConnections(serverName)) {
+                clientLoop.schedule(drawDelayNanos(), () -> resultHandler.accept(ConnectResult.REFUSED));
+            } else if (!isOpen || server == null || client.isCrashed()) {
+                clientLoop.schedule(CONNECT_TIMEOUT_NANOS, () -> resultHandler.accept(ConnectResult.TIMED_OUT));
+            } else {
+                var clientEnd = new SimulatedConnection(cluster, client, server, trafficClass, null);
+                clientEnd.startHandshake(HANDSHAKE_TIMEOUT_NANOS, resultHandler);
             }
         });
     }
 
-    private void scheduleDelivery(Link link, Message message) {
-        if (!isReachable(link.senderName(), link.receiverName())) {
-            return;
-        }
-        Runnable delivery = () -> deliverMessage(link.senderName(), link.receiverName(), message);
-        long nowNanos = cluster.getNanos();
-        long arrivalNanos =
-                lastArrivalNanos.merge(new Connection(link, message.isBulk()), nowNanos + drawDelayNanos(), Math::max);
-        long delayNanos = arrivalNanos - nowNanos;
-        boolean isReordered = random.nextDouble() < conditions.reorderProbability();
-        cluster.schedule(isReordered ? delayNanos + drawReorderDelayNanos() : delayNanos, delivery);
-        if (random.nextDouble() < conditions.duplicateProbability()) {
-            cluster.schedule(delayNanos + drawReorderDelayNanos(), delivery);
-        }
+    int measureMessage(Message message) {
+        encodingBuffer.truncate(0);
+        MessageCodec.writeMessage(message, encodingBuffer);
+        return encodingBuffer.getSize();
     }
 
-    private long drawDelayNanos() {
+    SimulatedUplink getUplink(String name) {
+        return uplinks.computeIfAbsent(name, unused -> new SimulatedUplink(cluster));
+    }
+
+    long drawDelayNanos() {
         return random.nextLong(conditions.minDelayNanos(), conditions.maxDelayNanos() + 1);
     }
 
-    private long drawReorderDelayNanos() {
-        return random.nextLong(conditions.maxReorderDelayNanos() + 1);
+    long drawStallNanos() {
+        return drawFault(NetworkConditions::stallProbability) ? random.nextLong(conditions.maxStallNanos() + 1) : 0;
+    }
+
+    boolean drawFault(ToDoubleFunction<NetworkConditions> getProbability) {
+        return random.nextDouble() < getProbability.applyAsDouble(conditions);
     }
 }

@@ -1,21 +1,24 @@
 package io.keylane.protocol.testing;
 
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.channel.ChannelTransport;
+import io.keylane.protocol.channel.Network;
+import io.keylane.protocol.channel.Payload;
+import io.keylane.protocol.channel.TransportCounters;
 import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.protocol.runtime.Transport;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** One process of a node, from its start to its crash. */
 public final class SimulatedNode implements Environment {
@@ -25,6 +28,7 @@ public final class SimulatedNode implements Environment {
     }
 
     public static final long START_EPOCH_MILLIS = 1_700_000_000_000L;
+    private static final long MAX_BACKLOG_BYTES = 256 << 20;
 
     private final SimulatedCluster cluster;
     private final String name;
@@ -33,9 +37,9 @@ public final class SimulatedNode implements Environment {
     private final List<SimulatedLoop> loops = new ArrayList<>();
     private final EventLoop mainLoop;
     private final Transport transport = new NodeTransport();
-    private final Set<String> addressableNames = new HashSet<>();
-    private final Set<String> connectedNames = new TreeSet<>();
-    private @Nullable MessageHandler handler;
+    private final ChannelTransport channels;
+    private final long incarnation;
+    private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
     private ToLongFunction<String> loopDelayNanos = loopName -> 0;
     private boolean isPaused;
     private boolean isCrashed;
@@ -47,6 +51,8 @@ public final class SimulatedNode implements Environment {
         this.random = random;
         this.clockOriginNanos = random.nextLong(-1L << 60, 1L << 60);
         this.mainLoop = createLoop("main");
+        this.incarnation = clockOriginNanos;
+        this.channels = new ChannelTransport(name, mainLoop, new NodeNetwork(), MAX_BACKLOG_BYTES);
     }
 
     /** Returns the endpoint that a node of this name has in every simulation. */
@@ -101,7 +107,7 @@ public final class SimulatedNode implements Environment {
     public void crash() {
         isCrashed = true;
         refusesConnections = true;
-        connectedNames.forEach(peerName -> cluster.getNetwork().sendDisconnectHint(name, peerName));
+        List.copyOf(connections).forEach(connection -> connection.close("The process has ended"));
     }
 
     /** Ends the process, as a power loss does: no peer is told. */
@@ -115,6 +121,10 @@ public final class SimulatedNode implements Environment {
 
     public boolean isCrashed() {
         return isCrashed;
+    }
+
+    public TransportCounters getTransportCounters() {
+        return channels.getCounters();
     }
 
     String getName() {
@@ -133,8 +143,17 @@ public final class SimulatedNode implements Environment {
         return refusesConnections;
     }
 
-    boolean canAddress(String peerName) {
-        return peerName.equals(name) || addressableNames.contains(peerName);
+    long getIncarnation() {
+        return incarnation;
+    }
+
+    ChannelTransport getChannels() {
+        return channels;
+    }
+
+    /** Returns the mutable set of the open connections. */
+    Set<SimulatedConnection> getConnections() {
+        return connections;
     }
 
     void runAction(Runnable action) {
@@ -147,36 +166,55 @@ public final class SimulatedNode implements Environment {
         }
     }
 
-    void receiveMessage(String senderName, Message message) {
-        addressableNames.add(senderName);
-        connectedNames.add(senderName);
-        callHandler(receiver -> receiver.handleMessage(senderName, message));
+    private final class NodeNetwork implements Network {
+        @Override
+        public Payload encodeMessage(Message message) {
+            return new SimulatedConnection.MessagePayload(
+                    message, cluster.getNetwork().measureMessage(message));
+        }
+
+        @Override
+        public void openConnection(
+                NodeEndpoint endpoint, TrafficClass trafficClass, Consumer<Network.ConnectResult> resultHandler) {
+            cluster.getNetwork().openConnection(SimulatedNode.this, endpoint.name(), trafficClass, resultHandler);
+        }
     }
 
-    void callHandler(Consumer<MessageHandler> call) {
-        mainLoop.execute(() -> {
-            if (handler != null) {
-                call.accept(handler);
-            }
-        });
-    }
-
+    /** Adds the network's interceptors and implicit endpoints to {@code channels}. */
     private final class NodeTransport implements Transport {
         @Override
-        public void setHandler(MessageHandler messageHandler) {
-            handler = messageHandler;
+        public void setHandler(MessageHandler handler) {
+            channels.setHandler(handler);
         }
 
         @Override
         public void registerEndpoint(NodeEndpoint endpoint) {
-            addressableNames.add(endpoint.name());
+            channels.registerEndpoint(endpoint);
         }
 
         @Override
-        public void sendMessage(String nodeName, Message message) {
-            if (!isCrashed) {
-                connectedNames.add(nodeName);
-                cluster.getNetwork().sendMessage(SimulatedNode.this, nodeName, message);
+        public void sendMessage(String nodeName, Message original) {
+            Message message = isCrashed ? null : cluster.getNetwork().interceptMessage(name, nodeName, original);
+            if (message != null) {
+                registerImplicitEndpoint(nodeName);
+                channels.sendMessage(nodeName, message);
+            }
+        }
+
+        @Override
+        public long getBacklogBytes(String nodeName, TrafficClass trafficClass) {
+            return channels.getBacklogBytes(nodeName, trafficClass);
+        }
+
+        @Override
+        public boolean isConnected(String nodeName, TrafficClass trafficClass) {
+            registerImplicitEndpoint(nodeName);
+            return channels.isConnected(nodeName, trafficClass);
+        }
+
+        private void registerImplicitEndpoint(String nodeName) {
+            if (!cluster.getNetwork().requiresEndpoints()) {
+                channels.registerEndpoint(createEndpoint(nodeName));
             }
         }
     }

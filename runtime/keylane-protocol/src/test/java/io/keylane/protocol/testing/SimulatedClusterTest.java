@@ -46,8 +46,9 @@ class SimulatedClusterTest {
         assertThat(callIds)
                 .isEqualTo(receiveMessages(7, NetworkConditions.UNRELIABLE))
                 .isNotEqualTo(receiveMessages(8, NetworkConditions.UNRELIABLE))
-                .isNotEqualTo(callIds.stream().sorted().toList());
-        assertThat(callIds.stream().distinct().count()).isLessThan(200).isLessThan(callIds.size());
+                .isSorted()
+                .doesNotHaveDuplicates()
+                .hasSizeLessThan(200);
     }
 
     @Test
@@ -84,12 +85,14 @@ class SimulatedClusterTest {
 
     @Test
     void dropsOneDirectionInOneWayPartition() {
+        sendMessage(second, "first", 0);
+        cluster.runFor(SECOND);
         cluster.getNetwork().partitionOneWay(List.of("first"), List.of("second"));
         sendMessage(first, "second", 1);
         sendMessage(second, "first", 2);
         cluster.runFor(SECOND);
         assertThat(secondReceiver.callIds).isEmpty();
-        assertThat(firstReceiver.callIds).containsExactly(2L);
+        assertThat(firstReceiver.callIds).containsExactly(0L, 2L);
     }
 
     @Test
@@ -104,7 +107,7 @@ class SimulatedClusterTest {
         cluster.runFor(SECOND);
         restarted.crash();
         cluster.runFor(SECOND);
-        assertThat(firstReceiver.disconnectedNames).containsExactly("second");
+        assertThat(firstReceiver.disconnectedNames).containsOnly("second");
         assertThat(secondReceiver.callIds).isEmpty();
     }
 
@@ -113,7 +116,10 @@ class SimulatedClusterTest {
         cluster.getNetwork().setConditions(conditions);
         SimulatedNode sender = cluster.startNode("sender");
         Receiver receiver = new Receiver(cluster.startNode("receiver"));
-        LongStream.range(0, 200).forEach(callId -> sendMessage(sender, "receiver", callId));
+        for (long callId = 0; callId < 200; callId++) {
+            sendMessage(sender, "receiver", callId);
+            cluster.runFor(Duration.ofMillis(callId % 3));
+        }
         cluster.runFor(SECOND);
         return receiver.callIds;
     }

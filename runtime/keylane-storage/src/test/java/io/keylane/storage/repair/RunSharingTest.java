@@ -174,9 +174,10 @@ class RunSharingTest {
 
         simulation.getNetwork().healPartitions();
         runMaintenance(11);
+        assertThat(stores.get(0).answeredCount).as("the abandoned request").isOne();
         consumer.missingPageCount = 1;
         runMaintenance(1);
         assertThat(consumer.abandonedCount).isOne();
-        assertThat(stores.get(0).answeredCount).isOne();
+        assertThat(stores.get(0).answeredCount).isEqualTo(2);
     }
 }

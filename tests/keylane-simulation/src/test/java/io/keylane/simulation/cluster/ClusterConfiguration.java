@@ -111,9 +111,7 @@ public record ClusterConfiguration(
                                 chooseOne(random, 1, 300, LARGE_BYTES),
                                 chooseOne(random, 1, 100, LARGE_BYTES),
                                 chooseOne(random, 0, 2) * MILLISECOND,
-                                chooseOne(random, 0, 20) * MILLISECOND,
-                                chooseOne(random, 10, 100) * MILLISECOND,
-                                300 * MILLISECOND),
+                                chooseOne(random, 0, 20) * MILLISECOND),
                         new PublisherSettings(
                                 chooseOne(random, 1, 500, LARGE_BYTES),
                                 chooseOne(random, 1, 5000, LARGE_BYTES, LARGE_BYTES)))

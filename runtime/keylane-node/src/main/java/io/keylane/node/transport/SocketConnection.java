@@ -3,77 +3,96 @@ package io.keylane.node.transport;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.node.loop.SocketLoop;
-import io.keylane.protocol.message.Message;
+import io.keylane.protocol.channel.Connection;
+import io.keylane.protocol.channel.ConnectionListener;
+import io.keylane.protocol.channel.Payload;
 import io.keylane.protocol.message.MessageCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.nio.ByteBuffer;
+import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TCP connection: first the {@link Handshake}, then messages and pings (empty frames) in both directions.
+ * One TCP connection: first the {@link Handshake}, then packets in both directions. A packet is a frame with the
+ * sequence number and the acknowledged number (8 bytes each), followed by a message frame unless the former is 0.
  * Invalid input closes it and nothing else. Thread ownership: the main loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which channelInactive reports.
-final class Connection extends ChannelInboundHandlerAdapter {
-    private static final byte[] PING = new byte[0];
+final class SocketConnection extends ChannelInboundHandlerAdapter implements Connection {
+    private static final int PACKET_HEADER_BYTES = 2 * Long.BYTES;
 
     /** Why a connection ended. A timeout is no evidence that the peer's process has ended. */
     record Closure(String reason, boolean isTimeout) {}
 
     interface Listener {
-        void handleEstablished(Connection connection, Handshake.Result result);
+        ConnectionListener handleEstablished(SocketConnection connection, Handshake.Result result);
 
-        void handleMessage(String senderName, Message message);
+        NetworkFaults getFaults();
 
         /** Called once. {@code result} is null if the handshake did not complete. */
-        void handleClosed(Connection connection, Handshake.@Nullable Result result, Closure closure);
+        void handleClosed(Handshake.@Nullable Result result, Closure closure);
     }
 
     private final Channel channel;
     private final SocketLoop loop;
-    private final TransportSettings settings;
+
     private final Handshake handshake;
     private final Listener listener;
     private final FrameDecoder decoder = new FrameDecoder();
     private Handshake.@Nullable Result result;
-    private int silentIntervalCount;
-    private boolean hasSentInInterval;
+    private @Nullable ConnectionListener packetListener;
+
+    /** The sequence number of the message in the next frame, or 0 if that is a packet header. */
+    private long nextSequenceNumber;
+
+    // After an injected fault has dropped a packet, the rest of that direction is dropped too, until the channel times
+    // out.
+    private boolean isInputCut;
+    private boolean isOutputCut;
+
     private boolean isTransferring;
     private boolean isClosed;
 
-    Connection(Channel channel, SocketLoop loop, TransportSettings settings, Handshake handshake, Listener listener) {
+    SocketConnection(Channel channel, SocketLoop loop, Handshake handshake, Listener listener) {
         this.channel = channel;
         this.loop = loop;
-        this.settings = settings;
+
         this.handshake = handshake;
         this.listener = listener;
     }
 
-    /** Takes ownership of {@code frame}. It leaves at the next {@link #flush}. */
-    ChannelFuture writeFrame(ByteBuf frame) {
-        hasSentInInterval = true;
-        return channel.write(frame);
+    @Override
+    public void writePacket(long sequenceNumber, long acknowledgedNumber, @Nullable Payload payload) {
+        isOutputCut = isOutputCut || listener.getFaults().dropTo().contains(getPeerName());
+        if (!isOutputCut) {
+            ByteBuffer header = ByteBuffer.allocate(PACKET_HEADER_BYTES)
+                    .putLong(sequenceNumber)
+                    .putLong(acknowledgedNumber);
+            channel.write(Frames.encodePayload(header.array()));
+            if (payload instanceof EncodedMessage message) {
+                channel.write(message.frame().retainedSlice());
+            }
+        }
     }
 
-    void flush() {
+    @Override
+    public void flush() {
         channel.flush();
     }
 
-    /** Called once per ping interval. */
-    void checkLiveness() {
-        if (++silentIntervalCount > settings.maxSilentPingIntervals()) {
-            String reason = result == null ? "Handshake timed out" : "The peer sent no ping";
-            close(new Closure(reason, true));
-            return;
+    @Override
+    public void close(String reason) {
+        close(new Closure(reason, true));
+    }
+
+    void expireHandshake() {
+        if (result == null) {
+            close("Handshake timed out");
         }
-        if (result != null && !hasSentInInterval && channel.isWritable()) {
-            sendPayload(PING);
-        }
-        hasSentInInterval = false;
     }
 
     void close(Closure closure) {
@@ -81,7 +100,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
             isClosed = true;
             updateTransfer();
             if (!loop.isShutDown()) {
-                listener.handleClosed(this, result, closure);
+                listener.handleClosed(result, closure);
+                if (packetListener != null) {
+                    packetListener.handleClose(closure.isTimeout() || checkInputCut());
+                }
             }
             channel.close();
         }
@@ -98,6 +120,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         try {
             while (input.isReadable() && !isClosed && !loop.isShutDown()) {
                 readFrame(input);
+            }
+            if (packetListener != null && decoder.hasPartialFrame() && !checkInputCut()) {
+                packetListener.handlePartialPacket();
             }
         } catch (MalformedBytesException exception) {
             close(new Closure(String.valueOf(exception.getMessage()), false));
@@ -148,32 +173,45 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Netty would only log an exception from the listener. */
+    /** Netty may call back within a write, and would only log an exception from the listeners. */
     private void closeFromCallback(String reason) {
-        try {
-            close(new Closure(reason, false));
-        } catch (Throwable failure) {
-            loop.reportFailure(failure);
-        }
+        loop.execute(() -> close(new Closure(reason, false)));
     }
 
     private void readFrame(ByteBuf input) {
-        if (result == null) {
+        if (packetListener == null) {
             ByteReader frame = decoder.readFrame(input, Handshake.MAX_FRAME_BYTES);
             if (frame != null) {
                 result = handshake.handleFrame(frame.readBytes(frame.getRemainingBytes()), this::sendPayload);
             }
             if (result != null) {
-                silentIntervalCount = 0;
-                listener.handleEstablished(this, result);
+                packetListener = listener.handleEstablished(this, result);
             }
             return;
         }
-        silentIntervalCount = 0;
-        ByteReader frame = decoder.readFrame(input, Frames.MAX_MESSAGE_BYTES);
-        if (frame != null && frame.getRemainingBytes() > 0) {
-            listener.handleMessage(result.peer().nodeName(), MessageCodec.readMessage(frame));
+        ByteReader frame =
+                decoder.readFrame(input, nextSequenceNumber == 0 ? PACKET_HEADER_BYTES : Frames.MAX_MESSAGE_BYTES);
+        if (frame == null || checkInputCut()) {
+            return;
         }
+        if (nextSequenceNumber == 0) {
+            nextSequenceNumber = frame.readLong();
+            packetListener.handleAcknowledgment(frame.readLong());
+        } else {
+            long sequenceNumber = nextSequenceNumber;
+            nextSequenceNumber = 0;
+            packetListener.handlePayload(
+                    sequenceNumber, frame.getRemainingBytes(), () -> MessageCodec.readMessage(frame));
+        }
+    }
+
+    private boolean checkInputCut() {
+        isInputCut = isInputCut || listener.getFaults().dropFrom().contains(getPeerName());
+        return isInputCut;
+    }
+
+    private String getPeerName() {
+        return Objects.requireNonNull(result).peer().nodeName();
     }
 
     private void sendPayload(byte[] payload) {
