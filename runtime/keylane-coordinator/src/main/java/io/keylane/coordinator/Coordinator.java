@@ -93,7 +93,7 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
     public void applyCommand(byte[] bytes) {
         Command command = Command.fromBytes(bytes);
         if (state.applyCommand(command) && leader != null) {
-            leader.handleCommit(command);
+            leader.handleCommit(command, bytes);
         }
     }
 

@@ -50,8 +50,8 @@ public final class CoordinatorConfiguration {
             SettingParsers.createDurationParser("500ms", "10m"));
     public static final Setting<Duration> SHARD_MOVE_DELAY = new Setting<>(
             "coordinator.shard-move-delay",
-            "30s",
-            "The time for which a storage node is dead or has a failed disk before its shards move to other nodes.",
+            "10m",
+            "The time for which a storage node is dead before its shards move. A whole zone gets 12 times as long, and a failed disk at most 30 s.",
             SettingParsers.createDurationParser("1s", "1440m"));
     public static final Setting<Integer> SHARD_MOVES_PER_NODE = new Setting<>(
             "coordinator.shard-moves-per-node",

@@ -100,7 +100,7 @@ public record CoordinatorSettings(
                 Duration.ofSeconds(1),
                 Duration.ofMillis(100),
                 Duration.ofSeconds(10),
-                Duration.ofSeconds(30),
+                Duration.ofMinutes(10),
                 Duration.ofSeconds(60));
 
         public Timeouts withFailureDetection(Duration newSilence, Duration newShardMoveDelay) {

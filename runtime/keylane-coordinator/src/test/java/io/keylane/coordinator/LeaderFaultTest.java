@@ -11,6 +11,7 @@ import io.keylane.coordinator.state.Command;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.testing.SimulatedLog;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.ControlMessage.Assignment;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
@@ -114,7 +115,15 @@ final class LeaderFaultTest {
         staleLeader.handleMessage(
                 "storage-0",
                 new StorageReport(
-                        SimulatedNode.createEndpoint("storage-0"), "", 1, List.of(ahead), 0, "", ScrubReport.EMPTY));
+                        SimulatedNode.createEndpoint("storage-0"),
+                        "",
+                        1,
+                        List.of(ahead),
+                        0,
+                        "",
+                        ScrubReport.EMPTY,
+                        List.of(),
+                        DiskUsage.UNKNOWN));
         cluster.runUntil(() -> !proposals.isEmpty(), 1000);
 
         assertThat(proposals.get(0).change()).isInstanceOf(HaltJob.class);

@@ -28,13 +28,18 @@ final class ScriptedCluster {
     private final Map<String, Coordinator> coordinators = new TreeMap<>();
 
     ScriptedCluster(long seed, int storageNodeCount) {
+        this(seed, storageNodeCount, CoordinatorSettings.Timeouts.DEFAULTS.shardMoveDelay());
+    }
+
+    ScriptedCluster(long seed, int storageNodeCount, Duration shardMoveDelay) {
+        CoordinatorSettings.Timeouts defaults = CoordinatorSettings.Timeouts.DEFAULTS;
         simulation = new SimulatedCluster(seed);
         settings = new CoordinatorSettings(
                 16,
                 WORKER_NAMES.size(),
                 storageNodeCount,
                 CoordinatorSettings.Checkpoints.DEFAULTS,
-                CoordinatorSettings.Timeouts.DEFAULTS);
+                defaults.withFailureDetection(defaults.silence(), shardMoveDelay));
         startCoordinatorsWithEmptyLog();
         for (int index = 0; index < storageNodeCount; index++) {
             storageNodes.add(new ScriptedStorageNode(simulation.startNode("storage-" + index), COORDINATOR_NAMES));

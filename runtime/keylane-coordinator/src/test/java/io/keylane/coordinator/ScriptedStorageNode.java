@@ -1,6 +1,7 @@
 package io.keylane.coordinator;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import io.keylane.protocol.message.ControlMessage.StorageDirective;
@@ -23,6 +24,7 @@ final class ScriptedStorageNode implements MessageHandler {
     final Map<Integer, StorageJobDirective> directives = new TreeMap<>();
     int[] laggingShards = {};
     String diskFailure = "";
+    String zone = "";
 
     private final Environment environment;
     private final List<String> coordinatorNames;
@@ -68,8 +70,16 @@ final class ScriptedStorageNode implements MessageHandler {
                     job == null ? CheckpointId.INITIAL : job.completed(),
                     laggingShards));
         });
-        StorageReport report =
-                new StorageReport(environment.getEndpoint(), "", 1, jobs, 0, diskFailure, ScrubReport.EMPTY);
+        StorageReport report = new StorageReport(
+                environment.getEndpoint(),
+                zone,
+                1,
+                jobs,
+                0,
+                diskFailure,
+                ScrubReport.EMPTY,
+                List.of(),
+                DiskUsage.UNKNOWN);
         coordinatorNames.forEach(name -> environment.getTransport().sendMessage(name, report));
         environment.getMainLoop().schedule(REPORT_INTERVAL_NANOS, this::sendReports);
     }

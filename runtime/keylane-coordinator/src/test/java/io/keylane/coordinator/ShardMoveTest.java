@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.Placement.ShardMove;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,9 +14,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ShardMoveTest {
-    private final ScriptedCluster cluster = new ScriptedCluster(3, 5);
+    private final ScriptedCluster cluster = new ScriptedCluster(3, 5, Duration.ofSeconds(30));
     private final List<ScriptedWorker> workers = cluster.startWorkers();
 
     @BeforeEach
@@ -42,6 +45,24 @@ final class ShardMoveTest {
         cluster.runForMillis(2000);
         assertMovedOff(0);
         assertThat(cluster.getJob().attempt().number()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsTwelveTimesAsLongForWholeZone(boolean changesLeader) {
+        IntStream.range(0, 5).forEach(node -> cluster.storageNodes.get(node).zone = "zone-" + node % 3);
+        cluster.runForMillis(10_000);
+        cluster.crashNode("storage-0");
+        cluster.crashNode("storage-3");
+        if (changesLeader) {
+            cluster.runForMillis(100);
+            cluster.log.changeLeader();
+        }
+        int version = cluster.getJob().placement().version();
+        cluster.runForMillis(355_000);
+        assertThat(cluster.getJob().placement().version()).isEqualTo(version);
+        cluster.runForMillis(20_000);
+        assertMovedOff(0, 3);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.keylane.storage;
 
 import io.keylane.node.Quarantine;
+import io.keylane.protocol.DiskUsage;
 import io.keylane.storage.runtime.StoreProvider;
 import io.keylane.store.StateStore;
 import io.keylane.store.StateStores;
@@ -20,6 +21,16 @@ record DirectoryStoreProvider(Path directory, long cacheBytes, long hashSeed, Me
     @Override
     public StateStore openStore() {
         return StateStores.open(directory, cacheBytes, hashSeed, meters);
+    }
+
+    /** The store reuses the free extents of its data file. */
+    @Override
+    public DiskUsage measureDiskUsage() {
+        long usedBytes =
+                (long) meters.get("keylane.store.disk.used.bytes").gauge().value();
+        long fileBytes =
+                (long) meters.get("keylane.store.disk.file.bytes").gauge().value();
+        return new DiskUsage(usedBytes, directory.toFile().getUsableSpace() + Math.max(0, fileBytes - usedBytes));
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.keylane.storage;
 
+import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import io.keylane.protocol.message.ControlMessage.StorageDirective;
@@ -33,6 +35,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +52,9 @@ import org.slf4j.LoggerFactory;
 public final class StorageNode implements MessageHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageNode.class);
     private static final int CORRUPTION_COUNT_BEFORE_QUARANTINE = 2;
+    private static final long DISK_USAGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private record RecoveredDisk(List<JobReplica> jobs, CoordinatorBackups backups) {}
 
     private final Environment environment;
     private final List<NodeEndpoint> coordinators;
@@ -62,6 +68,8 @@ public final class StorageNode implements MessageHandler {
     private CompletableFuture<Boolean> contextClosed = CompletableFuture.completedFuture(true);
     private @Nullable StorageContext context;
     private @Nullable StorageService service;
+    private @Nullable CoordinatorBackups backups;
+    private DiskUsage diskUsage = DiskUsage.UNKNOWN;
     private String storeFailure = "";
     private int corruptionCount;
     private boolean isStopped;
@@ -130,6 +138,11 @@ public final class StorageNode implements MessageHandler {
             service.handleReplicaReport(senderName, report);
         } else if (service != null && message instanceof EditMessage edit) {
             service.handleEditMessage(senderName, edit);
+            if (backups != null && edit instanceof EditMessage.JobDeletion deletion) {
+                backups.deleteBackup(deletion.jobId());
+            }
+        } else if (backups != null && message instanceof BackupMessage backup) {
+            backups.handleMessage(senderName, backup);
         } else if (service != null && message instanceof ScrubMessage scrub) {
             service.getScrubber().handleMessage(senderName, scrub);
         } else if (service != null && message instanceof RunMessage runMessage) {
@@ -166,23 +179,35 @@ public final class StorageNode implements MessageHandler {
         metrics.stagedMemoryBytes.set(0);
         StorageContext newContext = new StorageContext(environment, settings, metrics, disk, this::handleStoreFailure);
         context = newContext;
-        newContext.computeResult(newContext.getLogLoop(), () -> recoverJobs(newContext, quarantinesStore), jobs -> {
-            LOGGER.info("Opened the store and the logs of {} jobs", jobs.size());
-            storeFailure = "";
-            corruptionCount = 0;
-            service = new StorageService(newContext, scheduler, jobs);
-            sendReport();
+        newContext.computeResult(
+                newContext.getLogLoop(), () -> recoverDisk(newContext, quarantinesStore), recovered -> {
+                    List<JobReplica> jobs = recovered.jobs();
+                    backups = recovered.backups();
+                    backups.saveIdleBackups();
+                    measureDiskUsage(newContext);
+                    LOGGER.info("Opened the store and the logs of {} jobs", jobs.size());
+                    storeFailure = "";
+                    corruptionCount = 0;
+                    service = new StorageService(newContext, scheduler, jobs);
+                    sendReport();
+                });
+    }
+
+    private void measureDiskUsage(StorageContext openContext) {
+        openContext.computeResult(openContext.getCopyLoop(), storeProvider::measureDiskUsage, usage -> {
+            diskUsage = usage;
+            openContext.schedule(DISK_USAGE_INTERVAL_NANOS, () -> measureDiskUsage(openContext));
         });
     }
 
     /** Runs on the log loop. */
-    private List<JobReplica> recoverJobs(StorageContext newContext, boolean quarantinesStore) {
+    private RecoveredDisk recoverDisk(StorageContext newContext, boolean quarantinesStore) {
         try {
             if (quarantinesStore) {
                 storeProvider.quarantineStore();
             }
             newContext.openStore(storeProvider);
-            return JobRecovery.recoverJobs(newContext);
+            return new RecoveredDisk(JobRecovery.recoverJobs(newContext), new CoordinatorBackups(newContext));
         } catch (IOException exception) {
             throw new UncheckedIOException("Cannot open the data directory: " + exception, exception);
         }
@@ -212,6 +237,7 @@ public final class StorageNode implements MessageHandler {
         }
         context = null;
         service = null;
+        backups = null;
     }
 
     private void sendPeriodicReport() {
@@ -236,7 +262,9 @@ public final class StorageNode implements MessageHandler {
                 jobs,
                 (long) metrics.repairedBytes.count(),
                 service == null ? storeFailure : service.getLogFailure(),
-                service == null ? ScrubReport.EMPTY : service.getScrubber().createReport());
+                service == null ? ScrubReport.EMPTY : service.getScrubber().createReport(),
+                backups == null ? List.of() : backups.listPositions(),
+                diskUsage);
         coordinators.forEach(coordinator -> environment.getTransport().sendMessage(coordinator.name(), report));
     }
 }

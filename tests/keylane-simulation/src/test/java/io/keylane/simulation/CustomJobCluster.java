@@ -50,6 +50,7 @@ final class CustomJobCluster implements Job {
     /** What the workers that start from now on run. */
     KeyedFunction<String, Event, String> function;
 
+    private final StorageSettings storage;
     private final FakeDestination destination = new FakeDestination();
     private final SimulatedLog log = new SimulatedLog(simulation, COORDINATOR_NAMES);
 
@@ -57,10 +58,30 @@ final class CustomJobCluster implements Job {
     CustomJobCluster(KeyedFunction<String, Event, String> function, int partitionCount, StorageSettings storage) {
         this.function = function;
         this.input = new InputLog<>(partitionCount);
+        this.storage = storage;
+        startCoordinators();
+        for (String name : STORAGE_NAMES) {
+            disks.add(new SimulatedDisk());
+            storageMeters.add(new SimpleMeterRegistry());
+            startStorageNode(name);
+        }
+    }
+
+    void loseCoordinatorEntries(int entryCount) {
+        COORDINATOR_NAMES.forEach(name -> simulation.findRunningNode(name).crash());
+        log.loseEntries(entryCount);
+    }
+
+    void restartStorageAfterPowerLoss() {
+        STORAGE_NAMES.forEach(name -> simulation.findRunningNode(name).crashSilently());
+        disks.forEach(disk -> disk.simulatePowerLoss(simulation.createRandom()));
+        STORAGE_NAMES.forEach(this::startStorageNode);
+    }
+
+    void startCoordinators() {
         var settings = new CoordinatorSettings(
                 4, 1, 3, CoordinatorSettings.Checkpoints.DEFAULTS, CoordinatorSettings.Timeouts.DEFAULTS);
         COORDINATOR_NAMES.forEach(name -> log.startCoordinator(simulation.startNode(name), settings));
-        STORAGE_NAMES.forEach(name -> startStorageNode(simulation.startNode(name), storage));
     }
 
     @Override
@@ -113,13 +134,13 @@ final class CustomJobCluster implements Job {
                         .allMatch(position -> position.offset() == input.getEndOffset(position.partition())));
     }
 
-    private void startStorageNode(SimulatedNode node, StorageSettings settings) {
-        SimulatedDisk disk = new SimulatedDisk();
-        MeterRegistry meters = new SimpleMeterRegistry();
-        StorageNode storageNode = new StorageNode(node, COORDINATORS, "", settings, disk, disk, meters);
+    private void startStorageNode(String name) {
+        int index = STORAGE_NAMES.indexOf(name);
+        SimulatedNode node = simulation.startNode(name);
+        SimulatedDisk disk = disks.get(index);
+        StorageNode storageNode =
+                new StorageNode(node, COORDINATORS, "", storage, disk, disk, storageMeters.get(index));
         storageNode.setLatencyProfile(LatencyProfile.parse("remote"));
         node.getMainLoop().execute(storageNode::start);
-        disks.add(disk);
-        storageMeters.add(meters);
     }
 }

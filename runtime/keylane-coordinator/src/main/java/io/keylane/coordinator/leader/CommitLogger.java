@@ -33,6 +33,11 @@ final class CommitLogger {
                     job.name(),
                     job.getCompleted(),
                     workerNames);
+        } else if (change instanceof Change.RestoreJob) {
+            LOG.warn(
+                    "The log had lost commits of job='{}'; restored it at checkpoint={} from a storage node's backup",
+                    job.name(),
+                    job.getCompleted());
         } else if (change instanceof HaltJob) {
             Failure failure = job.lifecycle().failure();
             LOG.warn(

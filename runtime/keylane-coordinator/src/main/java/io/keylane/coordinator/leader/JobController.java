@@ -37,6 +37,7 @@ final class JobController {
     final AttemptScheduler scheduler;
     final PinLeases pins;
     final EditScheduler edits;
+    final JobBackups backups;
 
     /** Is completed by the leader, which drops this controller with the job. */
     @Nullable
@@ -60,6 +61,7 @@ final class JobController {
         this.workers = new WorkerRegistry(context);
         this.scheduler = new AttemptScheduler(context, workers, storage);
         this.pins = new PinLeases(context);
+        this.backups = new JobBackups(context);
         this.messenger = new WorkerMessenger(context, workers);
         this.placements = new PlacementScheduler(context, storage);
         this.edits = new EditScheduler(context, storage, jobName);
@@ -212,7 +214,12 @@ final class JobController {
 
     /** Rare changes come first, so that a steady supply of checkpoints cannot starve them. */
     private @Nullable Change planChange(JobRecord job) {
-        if (job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
+        Change restoration = backups.planRestoration(job);
+        if (restoration != null || backups.isRequestPending() || job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
+            return restoration;
+        }
+        // A new leader first waits for the storage reports that may name a backup.
+        if (!context.clock.hasElapsed(0, context.timeouts.disconnect()) && logLoss.findLogLoss(job) != null) {
             return null;
         }
         CheckpointTracker checkpoints = getTracker(job);

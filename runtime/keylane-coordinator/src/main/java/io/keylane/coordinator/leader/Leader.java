@@ -15,6 +15,7 @@ import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.PhaseReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
@@ -70,6 +71,15 @@ public final class Leader implements MessageHandler {
     public void handleMessage(String senderName, Message message) {
         if (message instanceof StorageReport report) {
             storage.handleReport(report);
+            context.state
+                    .getJobs()
+                    .forEach(
+                            job -> controllers.getController(job.name()).backups.handleReport(report, job));
+        } else if (message instanceof BackupMessage.Backup backup) {
+            context.state.getJobs().stream()
+                    .filter(job -> job.jobId() == backup.position().jobId())
+                    .forEach(
+                            job -> controllers.getController(job.name()).backups.handleBackup(senderName, backup, job));
         } else if (message instanceof WorkerReport report) {
             JobController controller = controllers.claimWorker(senderName, report.jobName());
             monitors.getPhases(report.jobName())
@@ -96,7 +106,7 @@ public final class Leader implements MessageHandler {
     }
 
     /** Reacts to a command that has just taken effect. */
-    public void handleCommit(Command command) {
+    public void handleCommit(Command command, byte[] encodedCommand) {
         if (command.change() instanceof DecommissionNode) {
             storageAdmin.update();
             return;
@@ -109,7 +119,12 @@ public final class Leader implements MessageHandler {
             }
             return;
         }
+        if (command.change() instanceof Change.RestoreJob) {
+            // What the controller has learned belongs to the replaced state.
+            dropController(command.jobName());
+        }
         JobController controller = controllers.getController(command.jobName());
+        controller.backups.handleCommit(getJob(controller), encodedCommand);
         if (command.change() instanceof Change.CompleteCheckpoint completion) {
             monitors.handleCompletion(controller, getJob(controller), completion);
         }

@@ -1,5 +1,6 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.planning.PlacementPlanner;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.ChangePlacement;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class PlacementScheduler {
     /** Placement changes are at least this many ticks apart, so that one version covers many shards. */
     private static final int PLACEMENT_PERIOD_TICKS = 10;
+
+    /** While checkpoints take longer, a node copies one working replica at a time. */
+    private static final long SLOW_CHECKPOINT_MILLIS = 500;
 
     private final LeaderContext context;
     private final StorageRegistry storage;
@@ -38,6 +42,13 @@ final class PlacementScheduler {
                 job.placement(),
                 storage.getViews(job),
                 job.recoveryPoint().placementVersion(),
-                context.settings.balancing().maxMovesPerNode());
+                isJobDelayed(context, job) ? 1 : context.settings.balancing().maxMovesPerNode());
+    }
+
+    private static boolean isJobDelayed(LeaderContext context, JobRecord job) {
+        CheckpointSummary last = context.state.getHistory(job.name()).findLastCompleted();
+        return job.lifecycle().isActive()
+                && (job.decidedEpoch() > job.getCompleted().epoch()
+                        || (last != null && last.durationMillis() > SLOW_CHECKPOINT_MILLIS));
     }
 }

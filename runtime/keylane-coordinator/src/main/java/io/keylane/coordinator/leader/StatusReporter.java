@@ -15,6 +15,8 @@ import io.keylane.protocol.message.ControlMessage.StorageReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a job and the cluster for {@code GET /status}. */
@@ -155,8 +157,28 @@ final class StatusReporter {
         return new Condition(
                 JobState.RUNNING,
                 shards.underReplicatedCount() == 0
-                        ? ""
+                        ? describeSharedHosts(job.placement())
                         : "%d shards are under-replicated".formatted(shards.underReplicatedCount()));
+    }
+
+    /** Returns an empty string if no host has a quorum of a shard. Nodes on loopback are a test cluster. */
+    private static String describeSharedHosts(Placement placement) {
+        long shardCount = IntStream.range(0, placement.getShardCount())
+                .filter(shard -> {
+                    List<String> hosts = IntStream.range(0, Placement.REPLICA_COUNT)
+                            .mapToObj(index -> placement
+                                    .nodes()
+                                    .get(placement.getReplica(shard, index))
+                                    .host())
+                            .filter(host ->
+                                    !host.startsWith("127.") && !host.equals("localhost") && !host.equals("::1"))
+                            .toList();
+                    return Set.copyOf(hosts).size() < hosts.size();
+                })
+                .count();
+        return shardCount == 0
+                ? ""
+                : "%d shards have two replicas on one host; add storage nodes on other hosts".formatted(shardCount);
     }
 
     private static ShardHealth countUnhealthyShards(Placement placement, List<StorageNodeView> nodes) {

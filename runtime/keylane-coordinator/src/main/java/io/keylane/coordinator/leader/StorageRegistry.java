@@ -5,19 +5,23 @@ import io.keylane.coordinator.planning.StorageNodeView;
 import io.keylane.coordinator.planning.TaskAssigner;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
+import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.EditMessage.JobDeletion;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -26,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The storage nodes that the leader knows from reports or placements, and the directives to them. */
 final class StorageRegistry {
+    /** A zone whose nodes are all down usually returns, and its shards would fill the other zones. */
+    private static final int ZONE_DELAY_FACTOR = 12;
+
+    /** A process that reports a failed disk is not rebooting. */
+    private static final Duration MAX_DISK_FAILURE_DELAY = Duration.ofSeconds(30);
+
     private final class Node {
         final FailureDetector detector = new FailureDetector(context);
         NodeEndpoint endpoint;
@@ -35,6 +45,9 @@ final class StorageRegistry {
 
         long lastAvailableNanos = context.clock.getNanos();
 
+        /** When the node's whole zone was last down. Its nodes return one by one. */
+        long lastZoneOutageNanos;
+
         Node(NodeEndpoint endpoint) {
             this.endpoint = endpoint;
         }
@@ -43,9 +56,32 @@ final class StorageRegistry {
             if (detector.isAlive() && (report == null || report.diskFailure().isEmpty())) {
                 return report == null ? StorageNodeView.Health.UNKNOWN : StorageNodeView.Health.AVAILABLE;
             }
-            return context.clock.hasElapsed(lastAvailableNanos, context.timeouts.shardMoveDelay())
-                    ? StorageNodeView.Health.LOST
-                    : StorageNodeView.Health.UNAVAILABLE;
+            return isLost() ? StorageNodeView.Health.LOST : StorageNodeView.Health.UNAVAILABLE;
+        }
+
+        private boolean isLost() {
+            Duration delay = context.timeouts.shardMoveDelay();
+            if (isZoneDown()) {
+                lastZoneOutageNanos = context.clock.getNanos();
+            }
+            return context.clock.hasElapsed(Math.max(lastAvailableNanos, lastZoneOutageNanos), delay)
+                    || context.clock.hasElapsed(lastAvailableNanos, delay.multipliedBy(ZONE_DELAY_FACTOR))
+                    || (detector.isAlive() && context.clock.hasElapsed(lastAvailableNanos, MAX_DISK_FAILURE_DELAY));
+        }
+
+        /** The nodes that have never reported to this leader count as one zone, which may have had the last leader. */
+        private boolean isZoneDown() {
+            List<Node> members = nodes.values().stream()
+                    .filter(other -> Objects.equals(other.findZone(), findZone()))
+                    .filter(other -> !context.state.getStorageMembership().isDecommissioned(other.endpoint.name()))
+                    .toList();
+            return !"".equals(findZone())
+                    && members.size() > 1
+                    && members.stream().noneMatch(member -> member.detector.isAlive());
+        }
+
+        private @Nullable String findZone() {
+            return report == null ? null : report.zone();
         }
     }
 
@@ -69,11 +105,12 @@ final class StorageRegistry {
         }
         sendPlacements(report);
         sendDirective(report);
-        for (StorageJobReport jobReport : report.jobs()) {
-            if (context.state.isDeleted(jobReport.jobId())) {
-                context.sendMessage(report.endpoint().name(), new JobDeletion(jobReport.jobId()));
-            }
-        }
+        IntStream.concat(
+                        report.jobs().stream().mapToInt(StorageJobReport::jobId),
+                        report.backups().stream().mapToInt(BackupMessage.BackupPosition::jobId))
+                .distinct()
+                .filter(context.state::isDeleted)
+                .forEach(jobId -> context.sendMessage(report.endpoint().name(), new JobDeletion(jobId)));
     }
 
     void handleDisconnect(String nodeName) {
@@ -180,7 +217,8 @@ final class StorageRegistry {
                 jobReport == null ? 0 : jobReport.placementVersion(),
                 jobReport == null
                         ? Set.of()
-                        : Arrays.stream(jobReport.laggingShards()).boxed().collect(Collectors.toSet()));
+                        : Arrays.stream(jobReport.laggingShards()).boxed().collect(Collectors.toSet()),
+                node.report == null ? DiskUsage.UNKNOWN : node.report.diskUsage());
     }
 
     private static @Nullable StorageJobReport findJobReport(@Nullable StorageReport report, JobRecord job) {

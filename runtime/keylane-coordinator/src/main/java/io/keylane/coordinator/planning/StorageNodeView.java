@@ -1,5 +1,6 @@
 package io.keylane.coordinator.planning;
 
+import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.NodeEndpoint;
 import java.util.Set;
 
@@ -14,7 +15,8 @@ public record StorageNodeView(
         Health health,
         boolean isDecommissioned,
         int placementVersion,
-        Set<Integer> laggingShards) {
+        Set<Integer> laggingShards,
+        DiskUsage diskUsage) {
     /** Whether a node can hold replicas. */
     public enum Health {
         AVAILABLE,

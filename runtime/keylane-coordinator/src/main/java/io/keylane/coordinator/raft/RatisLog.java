@@ -85,6 +85,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** Loads the log and joins the peers. A corrupt log is set aside: the restart rule makes an empty one safe. */
     public void open() throws IOException {
         try {
+            TornTailRepair.repairDirectory(
+                    directory.resolve(GROUP_ID.getUuid().toString()),
+                    directory.resolveSibling(directory.getFileName() + "-torn-segment"));
             startServer();
         } catch (IOException | RuntimeException e) {
             if (isAccessFailure(e)) {

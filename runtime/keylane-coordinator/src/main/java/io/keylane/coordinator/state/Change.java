@@ -62,6 +62,9 @@ public sealed interface Change {
 
     record DeleteJob() implements Change {}
 
+    /** Replaces a job whose commands the log has lost with a backup from a storage node. */
+    record RestoreJob(JobRecord job) implements Change {}
+
     /** Changes the {@link StorageMembership}, whose revision its command expects. That command names no job. */
     record DecommissionNode(String nodeName, boolean isDecommissioned) implements Change {}
 }

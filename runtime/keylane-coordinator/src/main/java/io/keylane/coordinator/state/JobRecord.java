@@ -120,7 +120,7 @@ public record JobRecord(
     /** Returns whether {@code change} keeps attempts, checkpoints and placements moving forward. */
     boolean permitsChange(Change change) {
         if (lifecycle.phase() == Lifecycle.Phase.LOG_LOST) {
-            return false;
+            return change instanceof Change.RestoreJob;
         } else if (change instanceof StartAttempt start) {
             return start.attempt().number() == attempt.number() + 1;
         } else if (change instanceof CompleteCheckpoint completion) {
@@ -141,6 +141,14 @@ public record JobRecord(
     }
 
     JobRecord applyChange(Change change) {
+        if (change instanceof Change.RestoreJob restoration) {
+            JobRecord restored = restoration.job();
+            return restored.applyChange(change, Math.max(revision, restored.revision) + 1);
+        }
+        return applyChange(change, revision + 1);
+    }
+
+    private JobRecord applyChange(Change change, long newRevision) {
         StateCatalog newCatalog = catalog;
         StateCatalog newStoredCatalog = storedCatalog;
         String newEditProgress = editProgress;
@@ -193,7 +201,7 @@ public record JobRecord(
                 jobId,
                 name,
                 instanceId,
-                revision + 1,
+                newRevision,
                 newCatalog,
                 newStoredCatalog,
                 newEditProgress,

@@ -23,7 +23,7 @@ public record Lifecycle(Phase phase, @Nullable Failure failure, int failureCount
         STOPPED,
         /** A new worker process starts the next attempt. */
         FAILED,
-        /** The log lacks commands that other nodes have acted on. Terminal. */
+        /** The log lacks commands that other nodes have acted on. Only a backup ends this phase. */
         LOG_LOST
     }
 

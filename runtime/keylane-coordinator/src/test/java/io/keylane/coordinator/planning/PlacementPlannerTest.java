@@ -3,6 +3,7 @@ package io.keylane.coordinator.planning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.planning.StorageNodeView.Health;
+import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.Placement.ShardMove;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PlacementPlannerTest {
     private static final int SHARD_COUNT = 1024;
@@ -26,6 +28,8 @@ final class PlacementPlannerTest {
     private final Set<Integer> decommissionedNodes = new HashSet<>();
     private int nodeCount;
     private int zoneCount = 1;
+    private int nodesPerHost = 1;
+    private DiskUsage diskUsage = DiskUsage.UNKNOWN;
     private Placement placement;
 
     @ParameterizedTest
@@ -73,6 +77,28 @@ final class PlacementPlannerTest {
                             .distinct())
                     .hasSizeLessThanOrEqualTo(6);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 9})
+    void spreadsReplicasOverHostsWithoutZones(int initialNodeCount) {
+        nodesPerHost = 3;
+        createPlacement(initialNodeCount, 1);
+        nodeCount = 9;
+        finishMoves(MAX_MOVES_PER_NODE);
+        assertThat(IntStream.range(0, SHARD_COUNT))
+                .allSatisfy(shard -> assertThat(IntStream.range(0, Placement.REPLICA_COUNT)
+                                .map(index -> placement.getReplica(shard, index) / nodesPerHost))
+                        .doesNotHaveDuplicates());
+    }
+
+    @Test
+    void replacesOnlyAsManyLostReplicasAsFit() {
+        createPlacement(6, 3);
+        // Each node has 512 shards of 1,000 bytes, and space for 10 more with a quarter of the total free.
+        diskUsage = new DiskUsage(512_000, 10_000 + 522_000 / 4);
+        healthByNode.putAll(Map.of(0, Health.LOST, 3, Health.LOST));
+        assertThat(advancePlacement().moves()).hasSize(4 * 10);
     }
 
     @Test
@@ -151,12 +177,13 @@ final class PlacementPlannerTest {
     private List<StorageNodeView> createViews(int version) {
         return IntStream.range(0, nodeCount)
                 .mapToObj(node -> new StorageNodeView(
-                        new NodeEndpoint("storage-" + node, "", 0),
+                        new NodeEndpoint("storage-" + node, "host-" + node / nodesPerHost, 0),
                         "zone-" + node % zoneCount,
                         healthByNode.getOrDefault(node, Health.AVAILABLE),
                         decommissionedNodes.contains(node),
                         version,
-                        Set.of()))
+                        Set.of(),
+                        diskUsage))
                 .toList();
     }
 

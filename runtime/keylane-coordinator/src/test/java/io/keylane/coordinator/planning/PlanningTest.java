@@ -2,6 +2,7 @@ package io.keylane.coordinator.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
@@ -56,7 +57,8 @@ final class PlanningTest {
                         StorageNodeView.Health.AVAILABLE,
                         false,
                         0,
-                        Set.of()))
+                        Set.of(),
+                        DiskUsage.UNKNOWN))
                 .toList();
         Placement placement =
                 PlacementPlanner.createPlacement(TaskAssigner.sortKeyGroups(1024, createPositions(8)), nodes);

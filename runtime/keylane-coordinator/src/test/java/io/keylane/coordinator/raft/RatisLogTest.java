@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -29,6 +31,15 @@ final class RatisLogTest {
     private enum Disk {
         OLD,
         EMPTY
+    }
+
+    /** What a power loss leaves of the writes that were not synced. */
+    private enum TornWrite {
+        HALF_ENTRY,
+        GARBAGE,
+        MISSING_FIRST_SECTOR,
+        NEXT_SEGMENT_WITHOUT_RENAME,
+        METADATA_FILES
     }
 
     @TempDir
@@ -207,6 +218,43 @@ final class RatisLogTest {
         assertThat(cluster.waitForConvergence()).containsAll(committed);
         try (Stream<Path> paths = Files.list(directory)) {
             assertThat(paths).anyMatch(path -> path.getFileName().toString().startsWith(follower + "-corrupt-"));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(TornWrite.class)
+    void keepsCommandsAfterTornWriteOnAllNodes(TornWrite write) throws IOException {
+        cluster.commitCommands(45);
+        List<String> committed = cluster.waitForConvergence();
+        for (String name : RaftCluster.NAMES) {
+            cluster.stopNode(name);
+            try (Stream<Path> paths = Files.walk(cluster.getDirectory(name))) {
+                for (Path path : paths.toList()) {
+                    tearFile(path, write);
+                }
+            }
+        }
+        cluster.startAll();
+        assertThat(cluster.waitForConvergence()).containsAll(committed);
+    }
+
+    private static void tearFile(Path path, TornWrite write) throws IOException {
+        String name = path.getFileName().toString();
+        if (write == TornWrite.METADATA_FILES && name.matches("raft-meta.*|snapshot.*")) {
+            Files.write(path.resolveSibling(name + ".tmp"), new byte[3]);
+            if (name.matches(".*\\.(conf|md5)")) {
+                Files.write(path, new byte[0]);
+            }
+        } else if (name.startsWith("log_inprogress_")) {
+            byte[] tail = new byte[2048];
+            switch (write) {
+                case HALF_ENTRY -> Arrays.fill(tail, 0, 50, (byte) 100);
+                case GARBAGE -> Arrays.fill(tail, (byte) -1);
+                case MISSING_FIRST_SECTOR -> Arrays.fill(tail, 512, 600, (byte) 100);
+                case NEXT_SEGMENT_WITHOUT_RENAME -> Files.writeString(path.resolveSibling(name + "0"), "Ra?");
+                case METADATA_FILES -> {}
+            }
+            Files.write(path, tail, StandardOpenOption.APPEND);
         }
     }
 

@@ -53,7 +53,7 @@ public final class SimulatedLog {
     private final SplittableRandom random;
     private final Map<String, Member> members = new TreeMap<>();
     private final List<byte[]> entries = new ArrayList<>();
-    private final ClusterState committedState = new ClusterState();
+    private ClusterState committedState = new ClusterState();
     private final List<Consumer<Command>> commitObservers = new ArrayList<>();
     private Conditions conditions = Conditions.RELIABLE;
     private byte[] snapshot = new byte[0];
@@ -91,6 +91,15 @@ public final class SimulatedLog {
     /** Returns the state after all committed commands. */
     public ClusterState getCommittedState() {
         return committedState;
+    }
+
+    /** Drops the last entries, as the loss of the two coordinators that had them does. All must be down. */
+    public void loseEntries(int entryCount) {
+        entries.subList(Math.max(0, entries.size() - entryCount), entries.size())
+                .clear();
+        committedState = new ClusterState();
+        entries.forEach(entry -> committedState.applyCommand(Command.fromBytes(entry)));
+        snapshotEntryCount = 0;
     }
 
     /** Returns the name of the last elected leader, or null. It may have crashed since. */

@@ -1,6 +1,7 @@
 package io.keylane.protocol.message;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.GraphVertex;
 import io.keylane.protocol.KeyReport;
@@ -228,7 +229,9 @@ public sealed interface ControlMessage extends Message {
             List<StorageJobReport> jobs,
             long repairedBytes,
             String diskFailure,
-            ScrubReport scrub)
+            ScrubReport scrub,
+            List<BackupMessage.BackupPosition> backups,
+            DiskUsage diskUsage)
             implements ControlMessage {}
 
     /**

@@ -2,7 +2,8 @@ package io.keylane.protocol.message;
 
 /** A message between two nodes. A response has the traffic class of its request. */
 public sealed interface Message
-        permits ControlMessage,
+        permits BackupMessage,
+                ControlMessage,
                 EditMessage,
                 ExchangeMessage,
                 RaftMessage,

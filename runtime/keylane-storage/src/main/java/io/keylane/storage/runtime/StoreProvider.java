@@ -1,11 +1,17 @@
 package io.keylane.storage.runtime;
 
+import io.keylane.protocol.DiskUsage;
 import io.keylane.store.StateStore;
 import java.io.IOException;
 
 /** Opens a node's store, at the start and again after each failure. Methods may block. */
 public interface StoreProvider {
     StateStore openStore();
+
+    /** Requires an open store. */
+    default DiskUsage measureDiskUsage() {
+        return DiskUsage.UNKNOWN;
+    }
 
     /** Removes the closed store, which cannot be opened, so that the next one is empty and has space to be rebuilt. */
     void quarantineStore() throws IOException;

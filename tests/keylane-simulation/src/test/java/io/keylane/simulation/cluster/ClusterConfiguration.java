@@ -40,7 +40,7 @@ public record ClusterConfiguration(
     private static final long MILLISECOND = 1_000_000;
     private static final int LARGE_BYTES = 1 << 24;
 
-    /** Returns two workers with two tasks each and three storage nodes, with the default settings of the product. */
+    /** Returns two workers with two tasks each and three storage nodes, with default settings but a shard move delay of 30 s. */
     public static ClusterConfiguration createDefault() {
         return new ClusterConfiguration(
                 new Program(1, List.of("first", "second"), 10, 3, 3, 10, 500, 0.3, 10, 200, 0.2, 0, Features.NONE),
@@ -55,7 +55,12 @@ public record ClusterConfiguration(
                 WorkerSettings.createDefault(TaskLimits.createDefault(LARGE_BYTES)),
                 StorageSettings.DEFAULT,
                 new CoordinatorSettings(
-                        8, 1, 3, CoordinatorSettings.Checkpoints.DEFAULTS, CoordinatorSettings.Timeouts.DEFAULTS));
+                        8,
+                        1,
+                        3,
+                        CoordinatorSettings.Checkpoints.DEFAULTS,
+                        CoordinatorSettings.Timeouts.DEFAULTS.withFailureDetection(
+                                CoordinatorSettings.Timeouts.DEFAULTS.silence(), Duration.ofSeconds(30))));
     }
 
     /** Returns budgets from one byte up, and timeouts that are short enough for many recoveries in a few seconds. */

@@ -1,0 +1,136 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.coordinator.state.Change;
+import io.keylane.coordinator.state.Command;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.JobRestoration;
+import io.keylane.coordinator.state.Lifecycle;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.BackupMessage;
+import io.keylane.protocol.message.BackupMessage.Backup;
+import io.keylane.protocol.message.BackupMessage.BackupEntry;
+import io.keylane.protocol.message.BackupMessage.BackupPosition;
+import io.keylane.protocol.message.BackupMessage.BackupRequest;
+import io.keylane.protocol.message.ControlMessage.StorageReport;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends each commit of one job to the replicas of its shard 0, before any other node learns of it, and restores the job
+ * from them if the log has lost commits.
+ */
+final class JobBackups {
+    private static final Logger LOG = LoggerFactory.getLogger(JobBackups.class);
+
+    /** The commands after which a backup is replaced by the job's whole state. */
+    private static final int MAX_ENTRY_COUNT = 256;
+
+    private final LeaderContext context;
+
+    /** The job's revision when each node last reported. A node that is still below it has missed an entry. */
+    private final Map<String, Long> expectedRevisions = new HashMap<>();
+
+    private final Set<BackupPosition> receivedPositions = new HashSet<>();
+    private @Nullable JobRecord restoredJob;
+    private long requestDeadlineNanos;
+
+    JobBackups(LeaderContext context) {
+        this.context = context;
+    }
+
+    /** {@code job} is the result of {@code command}. */
+    void handleCommit(JobRecord job, byte[] command) {
+        if (job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
+            return;
+        }
+        BackupMessage message = job.revision() % MAX_ENTRY_COUNT == 0
+                ? createBackup(job)
+                : new BackupEntry(context.term, getPosition(job), command);
+        listHolders(job).forEach(nodeName -> context.sendMessage(nodeName, message));
+    }
+
+    void handleReport(StorageReport report, JobRecord job) {
+        String nodeName = report.endpoint().name();
+        BackupPosition position = report.backups().stream()
+                .filter(candidate -> candidate.jobId() == job.jobId())
+                .findFirst()
+                .orElse(null);
+        if (position != null && position.isAfter(getPosition(job))) {
+            if (!receivedPositions.contains(position)) {
+                requestDeadlineNanos =
+                        context.clock.getNanos() + context.timeouts.silence().toNanos();
+                context.sendMessage(nodeName, new BackupRequest(job.jobId()));
+            }
+        } else if (listHolders(job).contains(nodeName)
+                && report.diskFailure().isEmpty()
+                && job.lifecycle().phase() != Lifecycle.Phase.LOG_LOST) {
+            Long expectedRevision = expectedRevisions.put(nodeName, job.revision());
+            if (position == null || expectedRevision == null || position.revision() < expectedRevision) {
+                context.sendMessage(nodeName, createBackup(job));
+            }
+        }
+    }
+
+    void handleBackup(String nodeName, Backup backup, JobRecord job) {
+        receivedPositions.add(backup.position());
+        requestDeadlineNanos = 0;
+        JobRecord candidate = JobRestoration.replayCommands(
+                backup.entries().stream().map(Command::fromBytes).toList());
+        if (!backup.position().isAfter(getPosition(restoredJob == null ? job : restoredJob))) {
+            return;
+        }
+        if (JobRestoration.isSuccessor(candidate, job)) {
+            restoredJob = candidate;
+        } else {
+            LOG.error(
+                    "The backup of job='{}' on '{}' does not continue the log: {}",
+                    job.name(),
+                    nodeName,
+                    backup.position());
+        }
+    }
+
+    /** Returns whether a newer backup has been requested, so that the job must not change. */
+    boolean isRequestPending() {
+        return context.clock.getNanos() < requestDeadlineNanos;
+    }
+
+    /** A backup may be ahead only because a later leader exists. The command's expected revision is then stale. */
+    @Nullable
+    Change planRestoration(JobRecord job) {
+        return restoredJob != null
+                        && getPosition(restoredJob).isAfter(getPosition(job))
+                        && JobRestoration.isSuccessor(restoredJob, job)
+                ? new Change.RestoreJob(restoredJob)
+                : null;
+    }
+
+    private Backup createBackup(JobRecord job) {
+        Command command = new Command(job.name(), job.revision(), new Change.RestoreJob(job));
+        return new Backup(context.term, getPosition(job), List.of(command.toBytes()));
+    }
+
+    private static BackupPosition getPosition(JobRecord job) {
+        return new BackupPosition(
+                job.jobId(),
+                job.revision(),
+                job.attempt().number(),
+                job.getCompleted(),
+                job.placement().version());
+    }
+
+    private static List<String> listHolders(JobRecord job) {
+        Placement placement = job.placement();
+        return IntStream.range(0, Placement.REPLICA_COUNT)
+                .mapToObj(index ->
+                        placement.nodes().get(placement.getReplica(0, index)).name())
+                .toList();
+    }
+}

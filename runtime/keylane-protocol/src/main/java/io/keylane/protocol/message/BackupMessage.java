@@ -1,0 +1,36 @@
+package io.keylane.protocol.message;
+
+import io.keylane.protocol.CheckpointId;
+import java.util.List;
+
+/**
+ * Messages with which three storage nodes keep a backup of each job's replicated state. A commit needs only two
+ * coordinators, so the one that survives the loss of the others may lack it. Entries are opaque to storage nodes.
+ */
+public sealed interface BackupMessage extends Message {
+    /** How far a job's state has advanced. */
+    record BackupPosition(int jobId, long revision, int attempt, CheckpointId completed, int placementVersion) {
+        /** Ignores {@code revision}, which a log with lost entries uses again. */
+        public boolean isAfter(BackupPosition other) {
+            return includes(other) && !other.includes(this);
+        }
+
+        public boolean includes(BackupPosition other) {
+            return attempt >= other.attempt
+                    && !other.completed.isAfter(completed)
+                    && placementVersion >= other.placementVersion;
+        }
+    }
+
+    /**
+     * A whole backup: the leader's replacement for it, or the answer to a {@link BackupRequest}.
+     *
+     * @param entries the job's state at some revision, and then each later command, up to {@code position}
+     */
+    record Backup(long term, BackupPosition position, List<byte[]> entries) implements BackupMessage {}
+
+    /** A committed command. It extends only a backup of the same term that ends at the previous revision. */
+    record BackupEntry(long term, BackupPosition position, byte[] entry) implements BackupMessage {}
+
+    record BackupRequest(int jobId) implements BackupMessage {}
+}
