@@ -13,7 +13,7 @@ public interface ShardImport {
 
     /**
      * Returns a query for each missing run. After a restart, the first calls instead verify a bounded
-     * number of the parts on the disk, and return no query.
+     * number of the parts on the disk, and return no query. Neither do those during the rewrite of a restore.
      */
     List<RunQuery> createQueries();
 

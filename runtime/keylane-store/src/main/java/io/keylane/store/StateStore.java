@@ -83,6 +83,14 @@ public interface StateStore extends AutoCloseable {
     ShardImport openImport(long shard, ShardPosition position, List<RunSummary> runs);
 
     /**
+     * Like {@link #openImport}, for an empty shard and {@code runs} of any job, hash seed and readable format version.
+     * The import is complete when the store has rewritten them.
+     */
+    default ShardImport openRestore(long shard, ShardPosition position, List<RunSummary> runs) {
+        return openImport(shard, position, runs);
+    }
+
+    /**
      * Replaces each shard with its complete import, unless that was discarded, and returns when this is durable. Any
      * thread may call this. The shards must get no segment or snapshot between {@link #openImport} and the return.
      */

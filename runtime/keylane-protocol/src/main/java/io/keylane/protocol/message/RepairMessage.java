@@ -1,10 +1,14 @@
 package io.keylane.protocol.message;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RunMessage.RunFormat;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.protocol.message.StorageMessage.Outbox;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages between storage nodes. A lagging replica pulls one bounded page at a time, for many shards at once. Each
@@ -24,7 +28,9 @@ public sealed interface RepairMessage extends Message {
     }
 
     /** {@code commits} has the highest known committed checkpoint of each recent attempt, in ascending order. */
-    record JobProgress(List<CheckpointId> commits, long publishedEpoch) {}
+    record JobProgress(List<CheckpointId> commits, long publishedEpoch) {
+        public static final JobProgress NONE = new JobProgress(List.of(), 0);
+    }
 
     /** The segments of several shards at one checkpoint. */
     record SegmentBatch(CheckpointId checkpoint, CheckpointId parent, long watermark, List<Segment> segments) {}
@@ -64,8 +70,13 @@ public sealed interface RepairMessage extends Message {
         }
     }
 
-    /** Omits the shards of which the peer has no such snapshot. */
-    record SnapshotResponse(int jobId, long requestId, JobProgress progress, List<SnapshotSummary> snapshots)
+    /**
+     * Omits the shards of which the peer has no such snapshot.
+     *
+     * @param isRestore whether the runs come from a savepoint, and so must be rewritten
+     */
+    record SnapshotResponse(
+            int jobId, long requestId, JobProgress progress, List<SnapshotSummary> snapshots, boolean isRestore)
             implements RepairMessage {}
 
     /** Keeps the snapshots of {@code shards} that the request {@code requestId} opened, and closes its others. */
@@ -85,4 +96,29 @@ public sealed interface RepairMessage extends Message {
     /** A range may have a higher {@code afterEpoch} than requested, or be missing. */
     record OutboxCopyResponse(int jobId, long requestId, JobProgress progress, List<OutboxRange> ranges)
             implements RepairMessage {}
+
+    /** A tool asks for the parts that {@code query} names, or else for the runs, of {@code shard} at a pinned checkpoint. */
+    record BackupRequest(
+            int jobId,
+            long requestId,
+            JobProgress progress,
+            CheckpointId pin,
+            int shard,
+            @Nullable RunQuery query) implements RepairMessage {}
+
+    /** {@code format} is null if the node has no intact snapshot at the pin, and {@code page} without a query. */
+    record BackupResponse(
+            int jobId,
+            long requestId,
+            JobProgress progress,
+            @Nullable RunFormat format,
+            List<RunSummary> runs,
+            @Nullable RunPage page)
+            implements RepairMessage {}
+
+    /** A tool that restores a savepoint answers snapshot and run requests for {@code shards}, as a peer would. It repeats this. */
+    record RestoreOffer(int jobId, long requestId, JobProgress progress, int[] shards) implements RepairMessage {}
+
+    /** Answers an offer with all shards that the node holds at the job's highest commit. */
+    record RestoreStatus(int jobId, long requestId, JobProgress progress, int[] shards) implements RepairMessage {}
 }

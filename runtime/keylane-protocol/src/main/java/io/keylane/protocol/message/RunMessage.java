@@ -74,6 +74,9 @@ public sealed interface RunMessage extends Message {
             long runId,
             int directoryBytes,
             List<byte[]> parts) {
+        /** A response ends at this size. A larger one would delay the main loops, and with them reads and acknowledgments. */
+        public static final int MAX_BYTES = 2 << 20;
+
         public long countBytes() {
             return parts.stream().mapToLong(part -> part.length).sum();
         }

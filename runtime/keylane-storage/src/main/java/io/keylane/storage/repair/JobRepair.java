@@ -2,8 +2,12 @@ package io.keylane.storage.repair;
 
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.RepairMessage;
+import io.keylane.protocol.message.RepairMessage.BackupRequest;
+import io.keylane.protocol.message.RepairMessage.JobProgress;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyRequest;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyResponse;
+import io.keylane.protocol.message.RepairMessage.RestoreOffer;
+import io.keylane.protocol.message.RepairMessage.RestoreStatus;
 import io.keylane.protocol.message.RepairMessage.SegmentRequest;
 import io.keylane.protocol.message.RepairMessage.SegmentResponse;
 import io.keylane.protocol.message.RepairMessage.SnapshotRenewal;
@@ -19,6 +23,7 @@ import io.keylane.storage.replica.SegmentStager;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -29,6 +34,7 @@ import java.util.Map;
  * <p>Thread ownership: the main loop.
  */
 public final class JobRepair {
+    private final StorageContext context;
     private final JobReplica job;
     private final JobControl control;
     private final List<ShardRepair> repairs = new ArrayList<>();
@@ -37,9 +43,11 @@ public final class JobRepair {
     private final LogServer logServer;
     private final SnapshotClient snapshotClient;
     private final SnapshotServer snapshotServer;
+    private final BackupServer backupServer;
 
     public JobRepair(
             StorageContext context, JobReplica job, JobControl control, SegmentStager stager, NodeThrottles throttles) {
+        this.context = context;
         this.job = job;
         this.control = control;
         this.peers = new PeerReplicas(context, job, control);
@@ -47,6 +55,7 @@ public final class JobRepair {
         this.logServer = new LogServer(context, job);
         this.snapshotClient = new SnapshotClient(context, job, peers, logClient, throttles.incoming, repairs);
         this.snapshotServer = new SnapshotServer(context, job, throttles.outgoing);
+        this.backupServer = new BackupServer(context, job, throttles.backups);
     }
 
     public void handleMessage(String peer, RepairMessage message) {
@@ -65,7 +74,26 @@ public final class JobRepair {
             snapshotClient.handleSnapshots(peer, response);
         } else if (message instanceof SnapshotRenewal renewal) {
             snapshotServer.handleRenewal(peer, renewal);
+        } else if (message instanceof BackupRequest request) {
+            backupServer.handleRequest(peer, request);
+        } else if (message instanceof RestoreOffer offer) {
+            handleRestoreOffer(peer, offer);
         }
+    }
+
+    private void handleRestoreOffer(String tool, RestoreOffer offer) {
+        peers.recordRestore();
+        repairs.forEach(repair -> repair.restoreTool = null);
+        Arrays.stream(offer.shards())
+                .filter(shard -> shard < repairs.size())
+                .forEach(shard -> repairs.get(shard).restoreTool = tool);
+        int[] restoredShards = job.getShards().stream()
+                .filter(shard -> shard.getState() == ShardReplica.State.LIVE
+                        && shard.getApplied().equals(job.getProgress().getHighestCommit()))
+                .mapToInt(ShardReplica::getIndex)
+                .toArray();
+        context.sendMessage(
+                tool, new RestoreStatus(job.getJobId(), offer.requestId(), JobProgress.NONE, restoredShards));
     }
 
     /** Ignores a message of another job. */

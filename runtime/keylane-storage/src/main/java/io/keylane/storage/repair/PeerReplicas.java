@@ -1,5 +1,6 @@
 package io.keylane.storage.repair;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ReplicaReport;
 import io.keylane.protocol.message.ReplicaReport.ReplicaStatus;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exchanges {@link ReplicaReport}s with the other holders of one job's shards. They show whether a quorum needs this node,
@@ -49,6 +51,7 @@ final class PeerReplicas {
     private final List<Map<String, Replica>> replicasByShard = new ArrayList<>();
     private final Map<Integer, String> learnersByShard = new HashMap<>();
     private long nextReportNanos;
+    private @Nullable CheckpointId restoredCheckpoint;
 
     PeerReplicas(StorageContext context, JobReplica job, JobControl control) {
         this.context = context;
@@ -137,10 +140,16 @@ final class PeerReplicas {
         }
     }
 
+    /** Until its next commit, the job waits for a restore, which must yield to the node's other jobs. */
+    void recordRestore() {
+        restoredCheckpoint = job.getProgress().getHighestCommit();
+    }
+
     /** Returns whether checkpoints have stopped, and cannot complete until this node has repaired {@code shard}. */
     boolean isNeededForQuorum(ShardReplica shard) {
         String learner = learnersByShard.get(shard.getIndex());
         return control.isStalled()
+                && !job.getProgress().getHighestCommit().equals(restoredCheckpoint)
                 && !context.getEnvironment().getEndpoint().name().equals(learner)
                 && getReplicas(shard).entrySet().stream()
                         .anyMatch(entry ->

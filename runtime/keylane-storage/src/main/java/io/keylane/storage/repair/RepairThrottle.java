@@ -19,6 +19,10 @@ final class RepairThrottle {
         return nowNanos - nextRequestNanos >= 0;
     }
 
+    long getDelayNanos(long nowNanos) {
+        return Math.max(0, nextRequestNanos - nowNanos);
+    }
+
     void recordBytes(long byteCount, long nowNanos) {
         long creditNanos = Math.min(nowNanos - nextRequestNanos, MAX_CREDIT_NANOS);
         nextRequestNanos = nowNanos - creditNanos + (long) ((double) byteCount * nanosPerByte);

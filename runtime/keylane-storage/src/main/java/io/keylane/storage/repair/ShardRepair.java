@@ -1,6 +1,8 @@
 package io.keylane.storage.repair;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.storage.replica.ShardReplica;
+import org.jspecify.annotations.Nullable;
 
 /** The choice of peers and a method for one shard. It keeps a peer that helps, and rotates otherwise. */
 final class ShardRepair {
@@ -18,6 +20,10 @@ final class ShardRepair {
      */
     boolean hasRemainingSegments;
 
+    /** The tool that offers this replica from a savepoint, until a copy from it fails. */
+    @Nullable
+    String restoreTool;
+
     private int logPeerIndex;
     private int snapshotPeerIndex;
     private int logFailureCount;
@@ -34,7 +40,11 @@ final class ShardRepair {
     }
 
     String getSnapshotPeer() {
-        return getPeer(snapshotPeerIndex);
+        return restoreTool != null && isEmpty() ? restoreTool : getPeer(snapshotPeerIndex);
+    }
+
+    boolean isEmpty() {
+        return shard.getApplied().equals(CheckpointId.INITIAL);
     }
 
     private String getPeer(int index) {
@@ -45,6 +55,7 @@ final class ShardRepair {
     boolean needsSnapshot() {
         return shard.isOwned()
                 && (shard.getState() != ShardReplica.State.LIVE
+                        || (restoreTool != null && isEmpty())
                         || (hasSnapshotOffer
                                 && logFailureCount >= shard.getPeers().size()));
     }
@@ -72,6 +83,7 @@ final class ShardRepair {
     void recordSnapshotFailure() {
         recordSuccess();
         isBackingOff = true;
+        restoreTool = null;
         snapshotPeerIndex++;
     }
 }

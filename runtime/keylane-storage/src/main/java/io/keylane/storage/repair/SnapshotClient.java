@@ -267,7 +267,7 @@ final class SnapshotClient {
             batchShardCount = Math.min(MAX_BATCH_SHARD_COUNT, nextCount);
             SnapshotCopy copy = new SnapshotCopy(context, job, peer, response.requestId(), this::advanceCopies);
             copiesByPeer.put(peer, copy);
-            copy.startCopy(selected);
+            copy.startCopy(selected, response.isRestore());
             logClient.continueChains();
         }
     }

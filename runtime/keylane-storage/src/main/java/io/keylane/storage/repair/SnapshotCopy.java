@@ -4,6 +4,7 @@ import io.keylane.protocol.message.RepairMessage.SnapshotRenewal;
 import io.keylane.protocol.message.RepairMessage.SnapshotSummary;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.protocol.message.RunMessage.RunSummary;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class SnapshotCopy {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotCopy.class);
     private static final int MAX_QUERY_COUNT = 512;
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     enum Status {
         /** The store is working. */
@@ -69,7 +72,7 @@ final class SnapshotCopy {
     }
 
     /** A damaged shard is deleted first, so that none of its runs is reused. */
-    void startCopy(List<SnapshotSummary> snapshots) {
+    void startCopy(List<SnapshotSummary> snapshots, boolean isRestore) {
         List<Long> damagedShards = new ArrayList<>();
         for (SnapshotSummary snapshot : snapshots) {
             ShardReplica shard = job.getShards().get(snapshot.shard());
@@ -79,18 +82,24 @@ final class SnapshotCopy {
             job.beginImport(shard, snapshot.checkpoint());
             targets.add(new Target(shard, shard.getGeneration(), snapshot));
         }
-        context.runTask(context.getApplyLoop(), () -> openImports(damagedShards), () -> writePages(List.of()));
+        context.runTask(
+                context.getApplyLoop(), () -> openImports(damagedShards, isRestore), () -> writePages(List.of()));
     }
 
     /** Runs on the apply loop, after the last segments of the old shards. */
-    private void openImports(List<Long> damagedShards) {
+    private void openImports(List<Long> damagedShards, boolean isRestore) {
         if (!damagedShards.isEmpty()) {
             context.getStore().deleteShards(damagedShards);
         }
         for (Target target : targets) {
             long storeShard = target.shard.getStoreShard();
             ShardPosition position = new ShardPosition(target.snapshot.checkpoint(), target.snapshot.watermark());
-            importsByShard.put(storeShard, context.getStore().openImport(storeShard, position, target.snapshot.runs()));
+            List<RunSummary> runs = target.snapshot.runs();
+            importsByShard.put(
+                    storeShard,
+                    isRestore
+                            ? context.getStore().openRestore(storeShard, position, runs)
+                            : context.getStore().openImport(storeShard, position, runs));
         }
     }
 
@@ -145,7 +154,7 @@ final class SnapshotCopy {
                 hasStoredLastPage = status != Status.FAILED;
             }
             if (status == Status.WRITING) {
-                writePages(List.of());
+                context.schedule(POLL_NANOS, () -> writePages(List.of()));
             } else if (status == Status.FINISHED) {
                 activateShards();
             }

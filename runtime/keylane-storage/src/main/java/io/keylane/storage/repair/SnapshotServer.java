@@ -42,9 +42,6 @@ final class SnapshotServer {
     /** A session without a renewal ends after this many repair timeouts. */
     private static final int SESSION_TIMEOUT_FACTOR = 20;
 
-    /** A larger response would delay the main loops of both nodes, and with them reads and acknowledgments. */
-    private static final int MAX_PAGE_BYTES = 2 << 20;
-
     private record Source(ShardReplica shard, long generation, ShardSnapshot snapshot) {}
 
     private static final class Session {
@@ -119,7 +116,7 @@ final class SnapshotServer {
                 snapshots -> context.sendMessage(
                         peer,
                         new SnapshotResponse(
-                                job.getJobId(), requestId, job.getProgress().toMessage(), snapshots)));
+                                job.getJobId(), requestId, job.getProgress().toMessage(), snapshots, false)));
     }
 
     /** Runs on the copy loop. */
@@ -183,7 +180,7 @@ final class SnapshotServer {
     private List<RunPage> readPages(Map<Integer, Source> sources, List<RunQuery> queries) {
         List<RunPage> pages = new ArrayList<>();
         long remainingBytes =
-                Math.min(MAX_PAGE_BYTES, context.getSettings().repair().pageBytes());
+                Math.min(RunPage.MAX_BYTES, context.getSettings().repair().pageBytes());
         while (remainingBytes > 0 && pages.size() < queries.size()) {
             RunQuery query = queries.get(pages.size());
             RunPage page = readPage(sources.get(ShardReplica.getIndex(query.shard())), query, remainingBytes);

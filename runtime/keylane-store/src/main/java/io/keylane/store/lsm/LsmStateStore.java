@@ -252,6 +252,13 @@ public final class LsmStateStore implements StateStore {
     }
 
     @Override
+    public ShardImport openRestore(long shardId, ShardPosition position, List<RunSummary> runs) {
+        RunImport restore = importer.openImport(shardId, position, runs);
+        restore.setRewrite(new RunRewrite(context, compactor, shardId, position));
+        return restore;
+    }
+
+    @Override
     public void finishImports(List<ShardImport> imports) {
         importer.finishImports(imports);
     }

@@ -10,11 +10,13 @@ import io.keylane.store.run.Run;
 import io.keylane.store.run.RunParts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The import of one snapshot: the shard's own runs up to the last boundary that it shares with the snapshot, and copies of
@@ -34,6 +36,7 @@ final class RunImport implements ShardImport {
     private final List<BaseRun> baseRuns = new ArrayList<>();
 
     private final List<RunSummary> laterRuns;
+    private @Nullable RunRewrite rewrite;
     private boolean isClosed;
 
     /** The caller holds the lock. */
@@ -90,6 +93,13 @@ final class RunImport implements ShardImport {
         return shardId;
     }
 
+    /** Precedes all other calls, for an import without base runs. */
+    void setRewrite(RunRewrite newRewrite) {
+        synchronized (copies) {
+            rewrite = newRewrite;
+        }
+    }
+
     ShardPosition getPosition() {
         return position;
     }
@@ -105,14 +115,34 @@ final class RunImport implements ShardImport {
     @Override
     public boolean isComplete() {
         synchronized (copies) {
-            return listMissingParts().isEmpty();
+            if (isClosed || rewrite == null) {
+                return listMissingParts().isEmpty();
+            }
+            try (var unused = context.lock().acquire()) {
+                return rewrite.isComplete();
+            }
         }
     }
 
     @Override
     public List<RunQuery> createQueries() {
         synchronized (copies) {
-            return isClosed || copies.verifyNextParts() ? List.of() : listMissingParts();
+            if (isClosed || copies.verifyNextParts()) {
+                return List.of();
+            }
+            List<RunQuery> queries = listMissingParts();
+            if (queries.isEmpty() && rewrite != null) {
+                try (var unused = context.lock().acquire()) {
+                    if (rewrite.hasFailed()) {
+                        // The disk has damaged a copy, so all are copied again.
+                        committer.recordChange(Arrays.asList(rewrite.takeRuns()));
+                        committer.recordChange(copies.retainRuns(Set.of()));
+                    } else {
+                        rewrite.requestMerge(listRuns());
+                    }
+                }
+            }
+            return queries;
         }
     }
 
@@ -146,11 +176,23 @@ final class RunImport implements ShardImport {
     /** Ends the import, and returns its references to the shard's runs, which the caller must release. */
     List<Run> closeImport() {
         isClosed = true;
-        return baseRuns.stream().map(BaseRun::run).toList();
+        return rewrite != null
+                ? List.of(rewrite.takeRuns())
+                : baseRuns.stream().map(BaseRun::run).toList();
     }
 
     /** Ends a complete import, and returns its references to all runs, newest first. The caller holds the lock. */
     Run[] takeRuns() {
+        isClosed = true;
+        if (rewrite == null) {
+            return listRuns();
+        }
+        committer.recordChange(copies.retainRuns(Set.of()));
+        return rewrite.takeRuns();
+    }
+
+    /** Gives each run its end, and returns them newest first. */
+    private Run[] listRuns() {
         ArrayDeque<Run> runs = new ArrayDeque<>();
         for (BaseRun base : baseRuns) {
             base.run().setEndCheckpoint(base.end());
@@ -161,7 +203,6 @@ final class RunImport implements ShardImport {
             run.setEndCheckpoint(summary.end());
             runs.addFirst(run);
         }
-        isClosed = true;
         return runs.toArray(new Run[0]);
     }
 }

@@ -32,7 +32,7 @@ final class ShardImporter {
         this.flusher = flusher;
     }
 
-    ShardImport openImport(long shardId, ShardPosition position, List<RunSummary> runs) {
+    RunImport openImport(long shardId, ShardPosition position, List<RunSummary> runs) {
         ImportedRuns copies = context.imports().computeIfAbsent(shardId, id -> new ImportedRuns(context, id));
         synchronized (copies) {
             try (var unused = lock.acquire()) {

@@ -1,9 +1,6 @@
 package io.keylane.store.run;
 
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.store.StoreException;
-import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +14,7 @@ public final class RunCopy {
     private final DataFile file;
     private final IndexCache indexes;
     private final int salt;
+    private final PartVerifier verifier;
     private final RunDirectory source;
     private final ByteWriter buffer;
     private final ByteWriter smallFilters = new ByteWriter();
@@ -24,7 +22,6 @@ public final class RunCopy {
     private final List<Section.Layout> sections = new ArrayList<>();
     private final List<long[]> filters = new ArrayList<>();
     private long retainableFilterBytes;
-    private int nextPartIndex = 1;
 
     /**
      * Starts with the first part, whose directory has {@code directoryBytes}. Beyond {@code maxFilterBytes}, filters
@@ -43,9 +40,8 @@ public final class RunCopy {
         this.salt = salt;
         this.buffer = buffer;
         retainableFilterBytes = maxFilterBytes;
-        Checksums.verifyChecksum(firstPart, 0, Math.min(directoryBytes, firstPart.length), salt, 0);
-        source = RunDirectory.readFrom(new ByteReader(firstPart), salt);
-        checkLength(firstPart, source.getExtentBytes(directoryBytes));
+        verifier = new PartVerifier(salt, firstPart, directoryBytes);
+        source = verifier.directory;
         smallFilters.writeBytes(firstPart, directoryBytes, firstPart.length - directoryBytes);
         for (int number = 0, offset = directoryBytes; number < source.sections().size(); number++) {
             Section.Layout section = source.sections().get(number);
@@ -56,12 +52,11 @@ public final class RunCopy {
     }
 
     public int getNextPartIndex() {
-        return nextPartIndex;
+        return verifier.getNextPartIndex();
     }
 
     public boolean isComplete() {
-        return tables.size() == source.tables().length
-                && sections.size() == source.sections().size();
+        return verifier.isComplete();
     }
 
     /** Writes the next part of an incomplete copy, and returns its address. */
@@ -76,16 +71,13 @@ public final class RunCopy {
 
     /** Calls {@code storeAction}, which returns the address, only if {@code part} is intact. */
     private long addPart(byte[] part, LongSupplier storeAction) {
-        long address = tables.size() < source.tables().length
-                ? addTable(source.tables()[tables.size()], part, storeAction)
+        byte[] index = verifier.verifyNextPart(part);
+        return tables.size() < source.tables().length
+                ? addTable(source.tables()[tables.size()], index, storeAction)
                 : addLargeSection(source.sections().get(sections.size()), part, storeAction);
-        nextPartIndex++;
-        return address;
     }
 
-    private long addTable(Table original, byte[] part, LongSupplier storeAction) {
-        checkLength(part, original.byteCount);
-        byte[] index = original.verifyContents(part);
+    private long addTable(Table original, byte[] index, LongSupplier storeAction) {
         Table table = new Table(
                 storeAction.getAsLong(),
                 original.dataBytes,
@@ -97,7 +89,7 @@ public final class RunCopy {
     }
 
     private long addLargeSection(Section.Layout original, byte[] part, LongSupplier storeAction) {
-        checkLength(part, original.getDiskBytes());
+
         filters.set(sections.size(), readFilter(part, 0, sections.size()));
         long address = storeAction.getAsLong();
         sections.add(new Section.Layout(
@@ -116,8 +108,7 @@ public final class RunCopy {
 
     private long[] readFilter(byte[] part, int offset, int sectionNumber) {
         Section.Layout section = source.sections().get(sectionNumber);
-        Checksums.verifyChecksum(
-                part, offset, section.getDiskBytes(), Section.computeSalt(salt, sectionNumber), section.address());
+
         retainableFilterBytes -= section.getDiskBytes();
         return retainableFilterBytes < 0
                 ? BloomFilter.MATCH_ALL
@@ -131,13 +122,6 @@ public final class RunCopy {
         buffer.writeBytes(part);
         file.writePages(address, buffer);
         return address;
-    }
-
-    private static void checkLength(byte[] part, long expectedBytes) {
-        if (part.length != expectedBytes) {
-            throw StoreException.createCorruption(
-                    "a copied part has length=%d, expected %d".formatted(part.length, expectedBytes));
-        }
     }
 
     /** Requires a complete copy. */

@@ -177,4 +177,26 @@ class ShardImportTest {
         source.getExchange().setMergeBarriers(Map.of());
         waitUntil(() -> source.getMeter("compacted.bytes") > 0);
     }
+
+    @Test
+    void rewritesRestoredRunsOfAnotherHashSeed() {
+        source.close();
+        source = ReplicaStore.open(new SimulatedStoreDisk(), 512 << 20, ReplicaStore.HASH_SEED + 1, Role.INDEPENDENT);
+        addRun(LARGE_KEY_COUNT, source);
+        source.store()
+                .applySegment(
+                        0,
+                        createPosition(++epoch),
+                        new Segment().delete("key-1-0").encode());
+        try (ShardSnapshot snapshot = source.store().openSnapshot(0)) {
+            ShardImport restore = target.store().openRestore(0, createPosition(1), snapshot.listRuns());
+            copyParts(snapshot, restore, Long.MAX_VALUE);
+            target.store().finishImports(List.of(restore));
+        }
+
+        assertThat(StoreFixtures.readValue(target.store(), 0, "key-1-0")).isNull();
+        assertThat(IntStream.range(1, 1000))
+                .allMatch(number -> StoreFixtures.readValue(target.store(), 0, "key-1-" + number) != null);
+        waitUntil(() -> target.getMeter("runs") == 1);
+    }
 }
