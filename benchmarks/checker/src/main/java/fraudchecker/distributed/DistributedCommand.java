@@ -3,6 +3,7 @@ package fraudchecker.distributed;
 import fraudchecker.distributed.load.HostSampler;
 import fraudchecker.distributed.load.ShareGenerator;
 import fraudchecker.distributed.load.ShareModel;
+import fraudchecker.distributed.load.ShareRelay;
 import fraudchecker.distributed.load.ShareWatcher;
 import fraudchecker.distributed.load.StageTopic;
 import fraudchecker.distributed.log.HostEntry;
@@ -11,6 +12,7 @@ import fraudchecker.distributed.log.Share;
 import fraudchecker.distributed.log.Stage;
 import fraudchecker.distributed.report.DigestComparison;
 import fraudchecker.distributed.report.IntervalSummary;
+import fraudchecker.distributed.report.IntervalTable;
 import fraudchecker.distributed.report.RunLogs;
 import fraudchecker.kafka.TopicAdmin;
 import fraudchecker.kafka.TopicOptions;
@@ -51,24 +53,32 @@ public final class DistributedCommand {
                             names = "--output-retention",
                             defaultValue = "120",
                             description = "In seconds. No watcher may lag more.")
-                    long outputSeconds)
+                    long outputSeconds,
+            @Option(names = "--broker-count", defaultValue = "1", description = "The brokers that must be running.")
+                    int brokerCount,
+            @Option(names = "--output-set", paramLabel = "NAME=VALUE", description = "A setting of the output topics.")
+                    @Nullable
+                    Map<String, String> outputSettings)
             throws Exception {
         Topics topics = topicOptions.getTopics();
         Map<String, Map<String, String>> configs = new HashMap<>();
         for (String topic : topics.getJobTopics()) {
             long retentionMs = (topic.equals(topics.getPayments()) ? inputSeconds : outputSeconds) * 1000;
             // Only closed segments are deleted. The jitter keeps the partitions from closing theirs at the same time.
-            configs.put(
-                    topic,
-                    Map.of(
-                            "retention.ms",
-                            Long.toString(retentionMs),
-                            "segment.ms",
-                            Long.toString(retentionMs / 2),
-                            "segment.jitter.ms",
-                            Long.toString(retentionMs / 4)));
+            Map<String, String> config = new HashMap<>(Map.of(
+                    "retention.ms",
+                    Long.toString(retentionMs),
+                    "segment.ms",
+                    Long.toString(retentionMs / 2),
+                    "segment.jitter.ms",
+                    Long.toString(retentionMs / 4)));
+            if (outputSettings != null && !topic.equals(topics.getPayments())) {
+                config.putAll(outputSettings);
+            }
+            configs.put(topic, config);
         }
         try (TopicAdmin admin = new TopicAdmin(topics)) {
+            admin.waitForBrokers(brokerCount);
             admin.createTopics(workloadOptions.loadWorkload().partitionCount(), configs);
         }
         Json.printLine(Map.of("topics", topics.getJobTopics()));
@@ -132,6 +142,33 @@ public final class DistributedCommand {
         return 0;
     }
 
+    @Command(name = "relay", description = "Copies one share of the payments to the scores, until it is killed.")
+    int relayPayments(
+            @Mixin TopicOptions topicOptions,
+            @Mixin WorkloadOptions workloadOptions,
+            @Mixin ShareOptions shareOptions,
+            @Option(names = "--linger-ms", defaultValue = "10", description = "The producer's batching delay.")
+                    int lingerMs)
+            throws IOException {
+        new ShareRelay(
+                        topicOptions.getTopics(),
+                        workloadOptions.loadWorkload().partitionCount(),
+                        shareOptions.getShare(),
+                        lingerMs)
+                .copyRecords();
+        return 0;
+    }
+
+    @Command(name = "await", description = "Waits until a generator has announced a stage.")
+    int awaitStage(
+            @Mixin TopicOptions topicOptions,
+            @Option(names = "--stage", required = true, description = "Its name.") String name) {
+        try (StageTopic stages = new StageTopic(topicOptions.getTopics())) {
+            stages.waitUntilAnnounced(name);
+        }
+        return 0;
+    }
+
     @Command(name = "model", description = "Logs the digests of the output that one share of the input must cause.")
     int runModel(
             @Mixin WorkloadOptions workloadOptions,
@@ -173,9 +210,19 @@ public final class DistributedCommand {
             @Option(
                             names = "--interval",
                             paramLabel = "STAGE:START-END",
-                            description = "In seconds. Default: each stage.")
+                            description = "In seconds. Default: each stage, divided by --every.")
                     @Nullable
                     List<String> intervals,
+            @Option(
+                            names = "--every",
+                            defaultValue = "180",
+                            paramLabel = "SECONDS",
+                            description = "The length of the default intervals.")
+                    int intervalSeconds,
+            @Option(names = "--table", description = "Prints the figures as a table instead of JSON.")
+                    boolean printsTable,
+            @Option(names = "--relay", description = "Skips the verification, because the output is the relay's.")
+                    boolean isRelay,
             @Option(names = "--timeline", description = "A CSV file that receives one row per second.") @Nullable
                     Path timelineFile,
             @Parameters(arity = "1..*", paramLabel = "DIRECTORY", description = "Searched for logs.")
@@ -183,14 +230,24 @@ public final class DistributedCommand {
             throws IOException {
         RunLogs logs = new RunLogs(directories);
         Map<String, IntervalSummary> summaries = new LinkedHashMap<>();
-        for (String interval : intervals != null ? intervals : logs.listStageIntervals()) {
+        for (String interval : intervals != null ? intervals : logs.listStageIntervals(intervalSeconds)) {
             summaries.put(interval, logs.summarizeInterval(interval));
         }
         if (timelineFile != null) {
             Files.write(timelineFile, logs.formatTimeline());
         }
-        DigestComparison.Result verification = logs.verifyOutput(workloadOptions.loadWorkload());
-        Json.printLine(Map.of("intervals", summaries, "verification", verification));
-        return verification.passed() ? 0 : 1;
+        Workload workload = workloadOptions.loadWorkload();
+        Map<String, Object> report = new LinkedHashMap<>();
+        if (printsTable) {
+            IntervalTable table = new IntervalTable(logs, workload);
+            summaries.keySet().forEach(table::addColumn);
+            System.out.println(table.formatText());
+        } else {
+            report.put("intervals", summaries);
+        }
+        DigestComparison.Result verification = isRelay ? null : logs.verifyOutput(workload);
+        report.put("verification", verification == null ? "skipped" : verification);
+        Json.printLine(report);
+        return verification == null || verification.passed() ? 0 : 1;
     }
 }

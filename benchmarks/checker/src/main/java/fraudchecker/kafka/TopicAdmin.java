@@ -65,6 +65,17 @@ public final class TopicAdmin implements AutoCloseable {
         }
     }
 
+    /** A topic that is created earlier gets no replica on the brokers that have not registered. */
+    public void waitForBrokers(int brokerCount) throws ExecutionException, InterruptedException {
+        for (int attempt = 0; admin.describeCluster().nodes().get().size() < brokerCount; attempt++) {
+            if (attempt == METADATA_ATTEMPT_COUNT) {
+                throw new IllegalArgumentException(
+                        "%s has fewer than brokerCount=%d brokers".formatted(topics.bootstrapServers(), brokerCount));
+            }
+            Thread.sleep(METADATA_RETRY_DELAY_MS);
+        }
+    }
+
     public void deleteTopics() throws ExecutionException, InterruptedException {
         Set<String> names = new HashSet<>(topics.getJobTopics());
         names.add(topics.getManifests());

@@ -70,7 +70,18 @@ public final class HostSampler {
 
     private static Map<String, Long> readCounters() throws IOException {
         Map<String, Long> counters = new HashMap<>();
-        String[] cpu = readRows("/proc/stat").get(0);
+        List<String[]> statistics = readRows("/proc/stat");
+        statistics.stream()
+                .filter(row -> row[0].equals("ctxt"))
+                .forEach(row -> counters.put("context_switches", Long.parseLong(row[1])));
+        // The first row has the names, and the second the values.
+        List<String[]> tcp = readRows("/proc/net/snmp").stream()
+                .filter(row -> row[0].equals("Tcp"))
+                .toList();
+        counters.put(
+                "retransmitted_segments",
+                Long.parseLong(tcp.get(1)[List.of(tcp.get(0)).indexOf("RetransSegs")]));
+        String[] cpu = statistics.get(0);
         // The columns are user, nice, system, idle, iowait, irq, softirq and steal.
         counters.put(
                 "busy_cpu_ms",
@@ -84,6 +95,7 @@ public final class HostSampler {
             if (row.length == 17 && row[1].matches("\\d+") && !row[0].equals("lo")) {
                 counters.merge("received_bytes", Long.parseLong(row[1]), Math::max);
                 counters.merge("sent_bytes", Long.parseLong(row[9]), Math::max);
+                counters.merge("sent_packets", Long.parseLong(row[10]), Math::max);
             }
         }
         for (String[] row : readRows("/proc/diskstats")) {

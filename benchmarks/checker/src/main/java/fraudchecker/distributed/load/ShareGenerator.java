@@ -25,6 +25,9 @@ public record ShareGenerator(Topics topics, Workload workload, Share share, int 
         long maxLagMicros = 0;
         Map<String, Object> config = new HashMap<>(Clients.FAST_FAILOVER);
         config.putAll(Map.of("linger.ms", lingerMs, "delivery.timeout.ms", 600_000, "max.block.ms", 600_000));
+        // A broker serves one request per connection at a time, so further requests would only queue
+        // (journal/production-conditions.md).
+        config.putAll(Map.of("max.in.flight.requests.per.connection", 1, "max.request.size", 8 << 20));
         try (InputWriter writer = new InputWriter(topics, config)) {
             // Triggers JIT compilation, which would otherwise delay the first scheduled events.
             for (long index = stage.startIndex();

@@ -32,7 +32,7 @@ public final class StageTopic implements AutoCloseable {
     public StageTopic(Topics topics) {
         this.topics = topics;
         this.partition = new TopicPartition(topics.getManifests(), 0);
-        this.consumer = Clients.createConsumer(topics);
+        this.consumer = Clients.createConsumer(topics, Map.of("fetch.max.wait.ms", 500));
         consumer.assign(List.of(partition));
         consumer.seek(partition, 0);
     }
@@ -41,7 +41,7 @@ public final class StageTopic implements AutoCloseable {
         return Json.parseValue(record.value(), Stage.class);
     }
 
-    /** Appends a stage that starts after {@code delay}. The first stage also includes the preload. */
+    /** Appends a stage that starts at the first whole second after {@code delay}. The first stage also includes the preload. */
     public void announceStage(Workload workload, String name, long eventCount, long rate, Duration delay)
             throws ExecutionException, InterruptedException {
         if (rate < 1) {
@@ -68,8 +68,8 @@ public final class StageTopic implements AutoCloseable {
                             .formatted(eventCount, workload.eventCount()));
         }
         try (var producer = Clients.createProducer(topics, Map.of("linger.ms", 0))) {
-            Stage stage =
-                    new Stage(name, startIndex, endIndex, rate, Clocks.getEpochMicros() + delay.toMillis() * 1000);
+            long startSecond = Clocks.getEpochMicros() / 1_000_000 + 1 + delay.toSeconds();
+            Stage stage = new Stage(name, startIndex, endIndex, rate, startSecond * 1_000_000);
             producer.send(new ProducerRecord<>(partition.topic(), Utf8.encodeText(Json.formatValue(stage))))
                     .get();
         }
@@ -84,6 +84,13 @@ public final class StageTopic implements AutoCloseable {
                 .orElseThrow(() ->
                         new IllegalArgumentException("the generator of share 0 did not announce --stage %s within %d s"
                                 .formatted(name, ANNOUNCEMENT_TIMEOUT.toSeconds())));
+    }
+
+    /** Has no timeout, so that it can wait for the end of a run. */
+    public void waitUntilAnnounced(String name) {
+        while (findStage(name).isEmpty()) {
+            pollStages();
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package fraudchecker.distributed.report;
 
 import fraudchecker.distributed.log.HostEntry;
 import fraudchecker.distributed.log.LogFile;
+import fraudchecker.distributed.log.MetricsEntry;
 import fraudchecker.distributed.log.ModelEntry;
 import fraudchecker.distributed.log.Stage;
 import fraudchecker.distributed.log.WatchEntry;
@@ -25,15 +26,20 @@ import org.jspecify.annotations.Nullable;
 public final class RunLogs {
     private static final Pattern INTERVAL = Pattern.compile("(.+):(\\d{1,9})-(\\d{1,9})");
 
+    /** {@code endSecond} is exclusive. Both are Unix times. */
+    record Interval(Stage stage, long startSecond, long endSecond) {}
+
     private final List<ModelEntry> modelEntries;
     private final NavigableMap<Long, List<WatchEntry>> watchEntries;
     private final NavigableMap<Long, List<HostEntry>> hostEntries;
+    private final NavigableMap<Long, List<MetricsEntry>> metricsEntries;
     private final Map<String, Stage> stages = new LinkedHashMap<>();
 
     public RunLogs(List<Path> directories) throws IOException {
         modelEntries = LogFile.readEntries(directories, ModelEntry.class);
         watchEntries = indexBySecond(LogFile.readEntries(directories, WatchEntry.class), WatchEntry::epochSecond);
         hostEntries = indexBySecond(LogFile.readEntries(directories, HostEntry.class), HostEntry::epochSecond);
+        metricsEntries = indexBySecond(LogFile.readEntries(directories, MetricsEntry.class), MetricsEntry::epochSecond);
         flattenEntries(watchEntries)
                 .forEach(entry -> entry.stages().forEach(stage -> stages.putIfAbsent(stage.name(), stage)));
         if (stages.isEmpty()) {
@@ -47,16 +53,33 @@ public final class RunLogs {
         return new DigestComparison(workload, endIndex).compareLogs(modelEntries, flattenEntries(watchEntries));
     }
 
-    /** Returns the scheduled duration of each stage, as an interval. */
-    public List<String> listStageIntervals() {
-        return stages.values().stream()
-                .map(stage -> stage.name() + ":0-"
-                        + (stage.getScheduledEpochMicros(stage.endIndex()) / 1_000_000 + 1 - getStartSecond(stage)))
-                .toList();
+    /** Returns the scheduled duration of each stage, in intervals of at most {@code maxSeconds}. */
+    public List<String> listStageIntervals(int maxSeconds) {
+        if (maxSeconds < 1) {
+            throw new IllegalArgumentException("--every " + maxSeconds + " is not positive");
+        }
+        List<String> intervals = new ArrayList<>();
+        for (Stage stage : stages.values()) {
+            long seconds =
+                    (stage.getScheduledEpochMicros(stage.endIndex()) + 999_999) / 1_000_000 - getStartSecond(stage);
+            for (long start = 0; start < seconds; start += maxSeconds) {
+                intervals.add(stage.name() + ":" + start + "-" + Math.min(seconds, start + maxSeconds));
+            }
+        }
+        return intervals;
     }
 
     /** {@code interval} has the form STAGE:START-END, in seconds since the stage's start. */
     public IntervalSummary summarizeInterval(String interval) {
+        Interval parsed = parseInterval(interval);
+        return summarizeSeconds(parsed.startSecond(), parsed.endSecond());
+    }
+
+    List<MetricsEntry> listMetrics(Interval interval) {
+        return flattenEntries(metricsEntries.subMap(interval.startSecond(), interval.endSecond()));
+    }
+
+    Interval parseInterval(String interval) {
         Matcher matcher = INTERVAL.matcher(interval);
         Stage stage = matcher.matches() ? stages.get(matcher.group(1)) : null;
         if (stage == null || Long.parseLong(matcher.group(2)) >= Long.parseLong(matcher.group(3))) {
@@ -64,7 +87,8 @@ public final class RunLogs {
                     "--interval %s must be STAGE:START-END, with START below END and a stage of %s"
                             .formatted(interval, stages.keySet()));
         }
-        return summarizeSeconds(
+        return new Interval(
+                stage,
                 getStartSecond(stage) + Long.parseLong(matcher.group(2)),
                 getStartSecond(stage) + Long.parseLong(matcher.group(3)));
     }
@@ -92,7 +116,7 @@ public final class RunLogs {
         return rows;
     }
 
-    private IntervalSummary summarizeSeconds(long startSecond, long endSecond) {
+    IntervalSummary summarizeSeconds(long startSecond, long endSecond) {
         return IntervalSummary.summarizeEntries(
                 endSecond - startSecond,
                 flattenEntries(watchEntries.subMap(startSecond, endSecond)),

@@ -1,0 +1,119 @@
+package fraudchecker.distributed.report;
+
+import fraudchecker.distributed.log.MetricsEntry;
+import fraudchecker.distributed.log.Stage;
+import fraudchecker.watch.WatchReport.Percentiles;
+import fraudchecker.workload.EventGenerator;
+import fraudchecker.workload.Workload;
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/** The figures of a run as text, with one column per interval. benchmarks/README.md describes the rows. */
+public final class IntervalTable {
+    private static final String PHASE_TIMER = "keylane_job_checkpoint_phase_seconds";
+    private static final List<String> PHASES = List.of("barrier", "drain", "staging", "commit", "publication");
+
+    private final RunLogs logs;
+    private final Workload workload;
+    private final EventGenerator generator;
+    private final List<String> columns = new ArrayList<>();
+    private final Map<String, Map<Integer, Double>> rows = new LinkedHashMap<>();
+
+    public IntervalTable(RunLogs logs, Workload workload) {
+        this.logs = logs;
+        this.workload = workload;
+        this.generator = new EventGenerator(workload);
+    }
+
+    public void addColumn(String intervalText) {
+        columns.add(intervalText);
+        RunLogs.Interval interval = logs.parseInterval(intervalText);
+        IntervalSummary summary = logs.summarizeInterval(intervalText);
+        addCell("events/s", (double) summary.eventsPerSecond());
+        addCell("p50 ms", getLatency(summary, Percentiles::p50));
+        addCell("p99 ms", getLatency(summary, Percentiles::p99));
+        addCell("p99.9 ms", getLatency(summary, Percentiles::p999));
+        addCell("longest gap ms", (double) summary.longestPartitionGapMs());
+        addWindowLatencies(interval);
+        List<MetricsEntry> metrics = logs.listMetrics(interval);
+        CounterRates coordinatorRates = new CounterRates(metrics, "coordinator");
+        for (String phase : PHASES) {
+            addCell("mean " + phase + " ms", coordinatorRates.computeMeanMillis(PHASE_TIMER, "{phase=" + phase));
+        }
+        addCell("events/CPU-second", (double) summary.eventsPerCpuSecond());
+        summary.processCores().forEach((process, cores) -> addCell("cores: " + process, cores));
+        addCell(
+                "worker bytes/event to nodes",
+                new CounterRates(metrics, "worker").sumRates("keylane_transport_sent_bytes_total")
+                        / summary.eventsPerSecond());
+        summary.hosts().forEach((role, usage) -> {
+            addCell(role + " hosts: cores", usage.sum().getOrDefault("busy_cpu_ms", 0L) / 1e3);
+            addCell(role + " hosts: max stolen cores", usage.max().getOrDefault("stolen_cpu_ms", 0L) / 1e3);
+            addCell(
+                    role + " hosts: sent bytes/event",
+                    (double) usage.sum().getOrDefault("sent_bytes", 0L) / summary.eventsPerSecond());
+        });
+    }
+
+    public String formatText() {
+        StringBuilder text = new StringBuilder("%-36s".formatted(""));
+        columns.forEach(column -> text.append(" %15s".formatted(column)));
+        rows.forEach((name, cells) -> {
+            text.append("\n%-36s".formatted(name));
+            for (int index = 0; index < columns.size(); index++) {
+                Double value = cells.get(index);
+                text.append(
+                        value == null
+                                ? " %15s".formatted("-")
+                                : String.format(Locale.ROOT, value < 20 ? " %15.2f" : " %15.0f", value));
+            }
+        });
+        return text.toString();
+    }
+
+    private void addWindowLatencies(RunLogs.Interval interval) {
+        var closing = new DoubleSummaryStatistics();
+        var others = new DoubleSummaryStatistics();
+        for (long second = interval.startSecond(); second < interval.endSecond(); second++) {
+            double p99 = getLatency(logs.summarizeSeconds(second, second + 1), Percentiles::p99);
+            if (!Double.isNaN(p99)) {
+                boolean closesWindow =
+                        getOpenWindow(interval.stage(), second + 1) > getOpenWindow(interval.stage(), second);
+                (closesWindow ? closing : others).accept(p99);
+            }
+        }
+        addCell("mean p99 ms, windows closing", closing.getSum() / closing.getCount());
+        addCell("mean p99 ms, other seconds", others.getSum() / others.getCount());
+    }
+
+    /** Returns the index of the oldest window that the events scheduled before {@code epochSecond} leave open. */
+    private long getOpenWindow(Stage stage, long epochSecond) {
+        long eventIndex =
+                stage.startIndex() + (epochSecond * 1_000_000 - stage.startEpochMicros()) * stage.rate() / 1_000_000;
+        return Math.floorDiv(
+                generator.getNominalTime(eventIndex) - workload.job().maxOutOfOrdernessMs() - 1,
+                workload.job().windowMs());
+    }
+
+    /** Returns the higher of the hot card's and the other cards' latency, or NaN if there was no score. */
+    private static double getLatency(IntervalSummary summary, ToDoubleFunction<Percentiles> percentile) {
+        return Stream.of(summary.latencyMs().hotCard(), summary.latencyMs().otherCards())
+                .filter(Objects::nonNull)
+                .mapToDouble(percentile)
+                .max()
+                .orElse(Double.NaN);
+    }
+
+    private void addCell(String rowName, double value) {
+        if (Double.isFinite(value)) {
+            rows.computeIfAbsent(rowName, name -> new LinkedHashMap<>()).put(columns.size() - 1, value);
+        }
+    }
+}
