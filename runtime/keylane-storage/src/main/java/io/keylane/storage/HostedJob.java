@@ -31,8 +31,9 @@ final class HostedJob {
         this.control = new JobControl(context, replica);
         this.stager = new SegmentStager(context, replica, scheduler);
         this.reads = new ReadService(context, scheduler);
-        this.repair = new JobRepair(context, replica, control, stager, throttles);
         this.trimmer = new LogTrimmer(context, replica);
+        this.repair = new JobRepair(context, replica, control, stager, trimmer, throttles);
+
         this.purges = new JobPurges(context, replica, control, trimmer);
         replica.getApplier().start();
     }

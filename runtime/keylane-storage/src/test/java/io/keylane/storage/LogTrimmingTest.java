@@ -2,6 +2,7 @@ package io.keylane.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.storage.testing.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,20 @@ final class LogTrimmingTest {
         cluster.disks.get("b").getStore().setFlushSuspended(false);
         cluster.runFor(2000);
         assertTrimmedAndRecovers();
+    }
+
+    @Test
+    void asksPeersToFlushForFullDisk() {
+        var largeLogs = new StorageCluster(
+                4, StorageCluster.SMALL_SETTINGS.withLog(new StorageSettings.Log(8 << 10, 1 << 30, 0)));
+        largeLogs.disks.get("a").getStore().setFlushSuspended(true);
+        ModelJob idleJob = new ModelJob(largeLogs, 1, 4);
+        idleJob.runEpochs(100);
+        largeLogs.disks.get("a").setFull(true);
+        idleJob.runEpochs(2);
+        largeLogs.runFor(2000);
+
+        assertThat(largeLogs.disks.get("a").listFiles()).hasSizeLessThanOrEqualTo(MAX_TRIMMED_FILE_COUNT);
     }
 
     private void restartWithFullDisk() {

@@ -7,6 +7,8 @@ public record ReplicaReport(int jobId, List<ReplicaStatus> replicas) implements 
     /**
      * @param durableEpoch the sender has runs through this epoch, or is copying them
      * @param isCurrent whether the sender acknowledges the shard's segments
+     * @param requestedFlushEpoch if positive, the sender's disk is full, and it can trim its log once its peers have runs
+     *     through this epoch
      */
-    public record ReplicaStatus(int shard, long durableEpoch, boolean isCurrent) {}
+    public record ReplicaStatus(int shard, long durableEpoch, boolean isCurrent, long requestedFlushEpoch) {}
 }

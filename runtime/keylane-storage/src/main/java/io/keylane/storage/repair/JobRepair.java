@@ -19,6 +19,7 @@ import io.keylane.protocol.message.RunMessage.RunRequest;
 import io.keylane.protocol.message.RunMessage.RunResponse;
 import io.keylane.storage.replica.JobControl;
 import io.keylane.storage.replica.JobReplica;
+import io.keylane.storage.replica.LogTrimmer;
 import io.keylane.storage.replica.SegmentStager;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
@@ -46,11 +47,16 @@ public final class JobRepair {
     private final BackupServer backupServer;
 
     public JobRepair(
-            StorageContext context, JobReplica job, JobControl control, SegmentStager stager, NodeThrottles throttles) {
+            StorageContext context,
+            JobReplica job,
+            JobControl control,
+            SegmentStager stager,
+            LogTrimmer trimmer,
+            NodeThrottles throttles) {
         this.context = context;
         this.job = job;
         this.control = control;
-        this.peers = new PeerReplicas(context, job, control);
+        this.peers = new PeerReplicas(context, job, control, trimmer);
         this.logClient = new LogClient(context, job, control, stager, repairs);
         this.logServer = new LogServer(context, job);
         this.snapshotClient = new SnapshotClient(context, job, peers, logClient, throttles.incoming, repairs);

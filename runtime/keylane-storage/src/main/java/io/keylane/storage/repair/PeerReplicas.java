@@ -6,6 +6,7 @@ import io.keylane.protocol.message.ReplicaReport;
 import io.keylane.protocol.message.ReplicaReport.ReplicaStatus;
 import io.keylane.storage.replica.JobControl;
 import io.keylane.storage.replica.JobReplica;
+import io.keylane.storage.replica.LogTrimmer;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
 import java.util.ArrayList;
@@ -47,13 +48,15 @@ final class PeerReplicas {
     private final StorageContext context;
     private final JobReplica job;
     private final JobControl control;
+    private final LogTrimmer trimmer;
     private final long intervalNanos;
     private final List<Map<String, Replica>> replicasByShard = new ArrayList<>();
     private final Map<Integer, String> learnersByShard = new HashMap<>();
     private long nextReportNanos;
     private @Nullable CheckpointId restoredCheckpoint;
 
-    PeerReplicas(StorageContext context, JobReplica job, JobControl control) {
+    PeerReplicas(StorageContext context, JobReplica job, JobControl control, LogTrimmer trimmer) {
+        this.trimmer = trimmer;
         this.context = context;
         this.job = job;
         this.control = control;
@@ -102,7 +105,10 @@ final class PeerReplicas {
                 statusesByPeer
                         .computeIfAbsent(peer, name -> new ArrayList<>())
                         .add(new ReplicaStatus(
-                                shard.getIndex(), getDurableEpoch(shard), !laggingShards.get(shard.getIndex())));
+                                shard.getIndex(),
+                                getDurableEpoch(shard),
+                                !laggingShards.get(shard.getIndex()),
+                                trimmer.isDiskFull() ? shard.getApplied().epoch() : 0));
             }
         }
         statusesByPeer.forEach(
@@ -122,6 +128,7 @@ final class PeerReplicas {
     }
 
     void handleReport(String peer, ReplicaReport report) {
+        List<Long> flushedShards = new ArrayList<>();
         for (ReplicaStatus status : report.replicas()) {
             ShardReplica shard = job.findShard(status.shard());
             Replica replica = shard == null ? null : getReplicas(shard).get(peer);
@@ -136,7 +143,13 @@ final class PeerReplicas {
                     peerEpoch = Math.min(peerEpoch, other.durableEpoch);
                 }
                 shard.setPeerDurableEpoch(peerEpoch);
+                if (status.requestedFlushEpoch() > 0 && status.requestedFlushEpoch() > getDurableEpoch(shard)) {
+                    flushedShards.add(shard.getStoreShard());
+                }
             }
+        }
+        if (!flushedShards.isEmpty() && !trimmer.isDiskFull()) {
+            context.runTask(context.getApplyLoop(), () -> context.getStore().requestFlush(flushedShards));
         }
     }
 

@@ -108,7 +108,7 @@ public final class LogTrimmer {
     }
 
     /** A disk that refuses writes may be full. */
-    private boolean isDiskFull() {
+    public boolean isDiskFull() {
         return !log.getFailure().isEmpty() || freeBytes < settings.fileBytes() / FULL_DISK_DIVISOR;
     }
 
