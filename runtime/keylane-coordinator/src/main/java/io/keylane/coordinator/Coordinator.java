@@ -28,6 +28,7 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
     private final Environment environment;
     private final CoordinatorSettings settings;
     private final ReplicatedLog log;
+    private final LeadershipMonitor leadership;
     private final AtomicLong receivedMessageCount = new AtomicLong();
     private final AtomicLong sentMessageCount = new AtomicLong();
     private ClusterState state = new ClusterState();
@@ -40,10 +41,12 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
         this.environment = environment;
         this.settings = settings;
         this.log = log;
+        this.leadership = new LeadershipMonitor(environment, log, this::isLeader);
     }
 
     public void start() {
         log.start(this);
+        leadership.scheduleTick();
     }
 
     /** Returns the committed state, as far as this coordinator has applied it. */
@@ -77,6 +80,7 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
     @Override
     public void handleMessage(String senderName, Message message) {
         receivedMessageCount.incrementAndGet();
+        leadership.handleMessage(senderName, message);
         if (leader != null) {
             leader.handleMessage(senderName, message);
         }

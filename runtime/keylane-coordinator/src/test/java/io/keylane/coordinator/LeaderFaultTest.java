@@ -184,6 +184,10 @@ final class LeaderFaultTest {
         cluster.runForMillis(30_000);
 
         assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.RUNNING);
+        long nowMillis = workers.get(0).environment.getEpochMillis();
+        cluster.runForMillis(cluster.getStatus().incidents().stream()
+                .mapToLong(incident -> incident.epochMillis() + incident.readmissionDelayMillis() + 2000 - nowMillis)
+                .reduce(0, Math::max));
         assertThat(cluster.getJob().attempt().workers()).hasSize(2);
         assertThat(cluster.getCheckpoints().stream()
                         .map(summary -> new CheckpointId(summary.attempt(), summary.epoch()))

@@ -9,6 +9,7 @@ import io.keylane.node.transport.TransportSettings;
 import io.keylane.protocol.message.MessageCodec;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.protocol.runtime.ProcessorMeter;
 import io.keylane.protocol.runtime.Transport;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -70,6 +71,11 @@ abstract class NetworkEnvironment implements Environment, AutoCloseable {
     @Override
     public long getEpochMillis() {
         return System.currentTimeMillis();
+    }
+
+    @Override
+    public ProcessorMeter createProcessorMeter() {
+        return new SchedulerMeter();
     }
 
     @Override

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param restartCount the consecutive failures that determine the restart back-off
  * @param diagnosis one line that says why the job is slow or stuck, or that it is not
  * @param keys the hot and slow keys, the worst first
+ * @param incidents the most recent ones, oldest first
  */
 public record StatusResponse(
         String job,
@@ -40,7 +41,8 @@ public record StatusResponse(
         List<StorageNodeStatus> storageNodes,
         String diagnosis,
         Measurements measurements,
-        List<KeyStatus> keys) {
+        List<KeyStatus> keys,
+        List<Incident> incidents) {
 
     public StatusResponse withDiagnosis(String newDiagnosis, Measurements newMeasurements, List<KeyStatus> newKeys) {
         return new StatusResponse(
@@ -62,7 +64,8 @@ public record StatusResponse(
                 storageNodes,
                 newDiagnosis,
                 newMeasurements,
-                newKeys);
+                newKeys,
+                incidents);
     }
 
     /** @param taskCount the worker's tasks in the current attempt; 0 if it stands by */

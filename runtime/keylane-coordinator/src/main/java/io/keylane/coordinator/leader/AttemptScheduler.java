@@ -1,6 +1,7 @@
 package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.planning.AttemptPlanner;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.CreateJob;
@@ -37,6 +38,7 @@ final class AttemptScheduler {
     private static final int BACKOFF_RESET_FACTOR = 3;
 
     final RescalePolicy rescaling;
+    final WorkerExclusions exclusions;
     private final LeaderContext context;
     private final WorkerRegistry workers;
     private final StorageRegistry storage;
@@ -55,6 +57,7 @@ final class AttemptScheduler {
         this.workers = workers;
         this.storage = storage;
         this.rescaling = new RescalePolicy(context, workers);
+        this.exclusions = new WorkerExclusions(context, workers, storage);
         this.phaseStartNanos = context.clock.getNanos();
         this.lastEmptyNanos = phaseStartNanos;
     }
@@ -71,7 +74,7 @@ final class AttemptScheduler {
 
     @Nullable
     CreateJob planCreation() {
-        List<WorkerRegistration> registrations = getRegistrations(workers.getStaying());
+        List<WorkerRegistration> registrations = getRegistrations(workers.getEligible());
         if (registrations.isEmpty()) {
             return null;
         }
@@ -138,7 +141,8 @@ final class AttemptScheduler {
         return new StartAttempt(
                 AttemptPlanner.planAttempt(job, registrations, rescaling.load.getHistory()),
                 job.storedCatalog().withSchemas(registrations.get(0).schemas()),
-                tracker.declineAll(job, "The attempt ended: " + cause));
+                tracker.declineAll(job, "The attempt ended: " + cause),
+                exclusions.listIncidents(job));
     }
 
     /** Returns why the sources are paused for a handover, or null if they are not. */
@@ -182,7 +186,7 @@ final class AttemptScheduler {
     /** Returns why a new attempt must start without a handover, or null. */
     private @Nullable String findRestartCause(JobRecord job) {
         if (job.lifecycle().needsNewWorker()) {
-            return workers.getStaying().stream()
+            return workers.getEligible().stream()
                             .allMatch(session -> job.lifecycle().isKnown(session.incarnation))
                     ? null
                     : "a new worker process resumes the job";
@@ -191,10 +195,10 @@ final class AttemptScheduler {
         } else if (job.attempt().workers().isEmpty()) {
             return "the job is new, or a command has changed its state";
         }
-        AssignedWorker lostWorker = workers.findLostWorker(job.attempt());
-        return lostWorker == null
-                ? null
-                : "worker '%s' was lost".formatted(lostWorker.endpoint().name());
+        return exclusions.listIncidents(job).stream()
+                .map(Incident::description)
+                .findFirst()
+                .orElse(null);
     }
 
     private boolean areWorkersReady(JobRecord job) {

@@ -3,8 +3,9 @@ package io.keylane.coordinator.leader;
 /** Decides whether one process is alive. It starts with a full timeout. */
 final class FailureDetector {
     private final LeaderContext context;
-    private long lastHeardNanos;
+    private long lastMessageNanos;
     private long deadlineNanos;
+    private boolean isSuspected;
 
     FailureDetector(LeaderContext context) {
         this.context = context;
@@ -12,11 +13,17 @@ final class FailureDetector {
     }
 
     void recordMessage() {
-        lastHeardNanos = context.clock.getNanos();
-        deadlineNanos = lastHeardNanos + context.timeouts.silence().toNanos();
+        recordMessage(context.timeouts.silence().toNanos());
+    }
+
+    void recordMessage(long timeoutNanos) {
+        lastMessageNanos = context.clock.getNanos();
+        deadlineNanos = lastMessageNanos + timeoutNanos;
+        isSuspected = false;
     }
 
     void recordDisconnect() {
+        isSuspected = true;
         deadlineNanos = Math.min(
                 deadlineNanos,
                 context.clock.getNanos() + context.timeouts.disconnect().toNanos());
@@ -28,10 +35,17 @@ final class FailureDetector {
 
     /** Returns whether a disconnect hint has arrived since the last message. */
     boolean isSuspected() {
-        return deadlineNanos < lastHeardNanos + context.timeouts.silence().toNanos();
+        return isSuspected;
     }
 
-    long getLastHeardNanos() {
-        return lastHeardNanos;
+    /** Returns whether the process has reported within a third of the timeout, so that it is probably running now. */
+    boolean isResponsive() {
+        return !isSuspected
+                && context.clock.getNanos() - lastMessageNanos
+                        < context.timeouts.silence().toNanos() / 3;
+    }
+
+    long getLastMessageNanos() {
+        return lastMessageNanos;
     }
 }

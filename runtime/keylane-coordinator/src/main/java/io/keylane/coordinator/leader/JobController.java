@@ -1,6 +1,7 @@
 package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.ChangePlacement;
@@ -51,6 +52,9 @@ final class JobController {
     private final StopRequests stopRequests = new StopRequests();
     private @Nullable CheckpointTracker tracker;
     private EventLoop.@Nullable ScheduledAction intervalAction;
+    /** The change of leader that is still to be recorded. */
+    private @Nullable Incident leaderChange;
+
     private long proposedRevision = -1;
     private long proposalNanos;
 
@@ -69,12 +73,24 @@ final class JobController {
         JobRecord job = findJob();
         if (job != null && !job.lifecycle().needsNewWorker()) {
             workers.expectWorkers(job.attempt());
+            workers.timeouts.handleAttemptStart(job.attempt());
         }
     }
 
     @Nullable
     JobRecord findJob() {
         return context.state.findJob(jobName);
+    }
+
+    void recordLeaderChange() {
+        String name = context.environment.getEndpoint().name();
+        leaderChange = new Incident(
+                name,
+                Incident.Cause.LEADER_CHANGED,
+                "coordinator '%s' became the leader in term %d".formatted(name, context.term),
+                context.environment.getEpochMillis(),
+                0,
+                Incident.UNFINISHED_GAP);
     }
 
     boolean isUnused() {
@@ -162,7 +178,10 @@ final class JobController {
             scheduler.recordPhaseStart();
             workers.expectWorkers(job.attempt());
             workers.repeatAdmissions(job);
+            workers.timeouts.handleAttemptStart(job.attempt());
             messenger.broadcastAssignment(job);
+        } else if (change instanceof Change.RecordIncident) {
+            leaderChange = null;
         } else if (change instanceof HaltJob) {
             scheduler.recordPhaseStart();
         }
@@ -185,6 +204,9 @@ final class JobController {
         JobRecord job = findJob();
         scheduler.recordWorkerCount();
         workers.updateAdmissions(job);
+        if (job != null) {
+            scheduler.exclusions.updateExclusions(job, getTracker(job));
+        }
         long revision = job == null ? 0 : job.revision();
         if (revision != proposedRevision || context.clock.hasElapsed(proposalNanos, context.timeouts.proposal())) {
             Change change = job == null ? planCreation() : planChange(job);
@@ -226,6 +248,7 @@ final class JobController {
         return Stream.<Supplier<@Nullable Change>>of(
                         () -> planLogLoss(job, checkpoints),
                         () -> scheduler.planFailure(job, checkpoints),
+                        () -> leaderChange == null ? null : new Change.RecordIncident(leaderChange),
                         () -> deletion == null || deletion.isDone() ? null : new Change.DeleteJob(),
                         () -> edits.planEdit(job, checkpoints),
                         () -> edits.isHoldingAttempt(job)

@@ -1,6 +1,7 @@
 package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.state.ImportNames;
+import io.keylane.coordinator.state.JobRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,7 +18,12 @@ final class JobControllers {
     JobControllers(LeaderContext context, StorageRegistry storage) {
         this.context = context;
         this.storage = storage;
-        context.state.getJobs().forEach(job -> getController(job.name()));
+        for (JobRecord job : context.state.getJobs()) {
+            JobController controller = getController(job.name());
+            if (job.lifecycle().isActive() && !job.attempt().workers().isEmpty()) {
+                controller.recordLeaderChange();
+            }
+        }
     }
 
     boolean hasController(String jobName) {

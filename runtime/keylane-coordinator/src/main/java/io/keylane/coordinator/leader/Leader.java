@@ -24,6 +24,7 @@ import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.message.ControlMessage.WorkerStatistics;
 import io.keylane.protocol.message.EditMessage.EditDirective;
 import io.keylane.protocol.message.EditMessage.EditRequest;
+import io.keylane.protocol.message.HealthMessage.HealthReport;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
@@ -94,6 +95,8 @@ public final class Leader implements MessageHandler {
             controllers.claimWorker(senderName, registration.jobName()).handleRegistration(registration);
         } else if (message instanceof LoadReport report && controllers.hasController(report.jobName())) {
             controllers.getController(report.jobName()).handleLoadReport(senderName, report);
+        } else if (message instanceof HealthReport report && controllers.hasController(report.jobName())) {
+            controllers.getController(report.jobName()).workers.handleHealthReport(senderName, report);
         } else if (message instanceof EditRequest request) {
             handleEditRequest(senderName, request);
         }

@@ -24,17 +24,19 @@ final class RescalePolicy {
 
     /** Returns the workers of the next attempt. Those in their warm-up are included only if no member remains. */
     List<WorkerSession> selectWorkers(JobRecord job) {
-        List<WorkerSession> staying = workers.getStaying();
-        return staying.stream().anyMatch(session -> session.isMemberOf(job))
-                ? staying.stream().filter(session -> !isWarmingUp(session, job)).toList()
-                : staying;
+        List<WorkerSession> eligible = workers.getEligible();
+        return eligible.stream().anyMatch(session -> session.isMemberOf(job))
+                ? eligible.stream()
+                        .filter(session -> !isWarmingUp(session, job))
+                        .toList()
+                : eligible;
     }
 
     /** Returns whether the attempt's workers all leave and none replaces them, which stops the job. */
     boolean isJobAbandoned(JobRecord job) {
         return job.lifecycle().isActive()
                 && !job.attempt().workers().isEmpty()
-                && workers.getStaying().isEmpty()
+                && workers.getEligible().isEmpty()
                 && !workers.getAdmitted().isEmpty();
     }
 
@@ -42,6 +44,7 @@ final class RescalePolicy {
     boolean beginWarmUp(WorkerSession session, JobRecord job) {
         boolean isDue = session.phase == WorkerPhase.COLD
                 && session.isAdmitted
+                && session.exclusion == null
                 && !session.isMemberOf(job)
                 && job.lifecycle().isActive()
                 && !job.attempt().workers().isEmpty()
@@ -65,7 +68,8 @@ final class RescalePolicy {
             return "the input has new partitions";
         }
         List<WorkerSession> changing = workers.getAdmitted().stream()
-                .filter(session -> session.isMemberOf(job) == session.isLeaving())
+                .filter(session -> session.isMemberOf(job) == session.isLeaving()
+                        && (session.isLeaving() || session.exclusion == null))
                 .toList();
         if (changing.isEmpty()) {
             return load.findRebalanceCause(job);

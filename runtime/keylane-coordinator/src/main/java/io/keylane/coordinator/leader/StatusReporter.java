@@ -77,6 +77,7 @@ final class StatusReporter {
                     describeStorageNodes(nodes, null),
                     reason,
                     Measurements.NONE,
+                    List.of(),
                     List.of());
         }
         ShardHealth shards = countUnhealthyShards(job.placement(), nodes);
@@ -103,7 +104,8 @@ final class StatusReporter {
                 describeStorageNodes(nodes, job.placement()),
                 condition.reason(),
                 Measurements.NONE,
-                List.of());
+                List.of(),
+                context.state.getIncidents(job.name()).incidents());
     }
 
     private Condition findCondition(
@@ -207,7 +209,9 @@ final class StatusReporter {
             int index = job == null ? -1 : job.attempt().findWorker(session.getName(), session.incarnation);
             boolean isAlive = session.detector.isAlive();
             if (job == null || index < 0) {
-                String refusal = session.refusal == null ? "" : "Refused: " + session.refusal;
+                String exclusion =
+                        session.exclusion == null || !isAlive ? "" : "Excluded: it " + session.exclusion.description();
+                String refusal = session.refusal == null ? exclusion : "Refused: " + session.refusal;
                 boolean isWarmingUp =
                         job != null && isAlive && controller.scheduler.rescaling.isWarmingUp(session, job);
                 statuses.add(

@@ -161,6 +161,14 @@ final class StorageRegistry {
         return node == null ? null : node.report;
     }
 
+    boolean isResponsive(String nodeName) {
+        Node node = nodes.get(nodeName);
+        return node != null
+                && node.report != null
+                && node.report.diskFailure().isEmpty()
+                && node.detector.isResponsive();
+    }
+
     boolean isAlive(NodeEndpoint endpoint) {
         return getNode(endpoint).detector.isAlive();
     }

@@ -9,6 +9,7 @@ import io.keylane.protocol.message.ControlMessage.RegistrationRefusal;
 import io.keylane.protocol.message.ControlMessage.RegistrationRequest;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import io.keylane.protocol.message.HealthMessage.HealthReport;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ final class WorkerRegistry {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerRegistry.class);
 
     private final LeaderContext context;
+    final WorkerTimeouts timeouts;
     private final Map<String, WorkerSession> sessions = new TreeMap<>();
     /** Keeps a delayed registration of a replaced process from replacing its successor. */
     private final Map<String, Long> replacedIncarnations = new HashMap<>();
@@ -33,6 +35,7 @@ final class WorkerRegistry {
 
     WorkerRegistry(LeaderContext context) {
         this.context = context;
+        this.timeouts = new WorkerTimeouts(context);
     }
 
     /** Gives the workers of an attempt that another leader has started a full timeout to report. */
@@ -89,6 +92,13 @@ final class WorkerRegistry {
         return session;
     }
 
+    void handleHealthReport(String name, HealthReport report) {
+        WorkerSession session = findSession(name, report.incarnation());
+        if (session != null) {
+            session.health.handleReport(report);
+        }
+    }
+
     void handleDisconnect(String name) {
         WorkerSession session = sessions.get(name);
         if (session != null) {
@@ -109,10 +119,10 @@ final class WorkerRegistry {
         return sessions.values().stream().filter(session -> session.isAdmitted).toList();
     }
 
-    /** Returns the admitted processes that do not leave. */
-    List<WorkerSession> getStaying() {
+    /** Returns the admitted processes that neither leave nor are excluded. */
+    List<WorkerSession> getEligible() {
         return sessions.values().stream()
-                .filter(session -> session.isAdmitted && !session.isLeaving())
+                .filter(session -> session.isAdmitted && !session.isLeaving() && session.exclusion == null)
                 .toList();
     }
 
@@ -205,7 +215,7 @@ final class WorkerRegistry {
             // The other process may be about to end. Only a later report proves the conflict.
             if (conflict != null
                     && !other.isLeaving()
-                    && other.detector.getLastHeardNanos() - session.arrivalNanos
+                    && other.detector.getLastMessageNanos() - session.arrivalNanos
                             > context.timeouts.disconnect().toNanos()) {
                 refuseWorker(session, conflict);
                 return;
@@ -225,13 +235,14 @@ final class WorkerRegistry {
         if (!session.detector.isAlive()) {
             session.arrivalNanos = context.clock.getNanos();
         }
-        session.detector.recordMessage();
+        session.detector.recordMessage(timeouts.computeTimeoutNanos(session));
         if (session.refusal != null) {
             context.sendMessage(session.getName(), new RegistrationRefusal(session.incarnation, session.refusal));
         }
     }
 
-    private @Nullable WorkerSession findSession(String name, long incarnation) {
+    @Nullable
+    WorkerSession findSession(String name, long incarnation) {
         WorkerSession session = sessions.get(name);
         return session != null && session.incarnation == incarnation ? session : null;
     }

@@ -1,5 +1,6 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.coordinator.health.Symptom;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.ControlMessage.WorkerPhase;
@@ -13,6 +14,11 @@ final class WorkerSession {
     final String graphFingerprint;
     final int taskCount;
     final FailureDetector detector;
+    final WorkerHealth health = new WorkerHealth();
+
+    /** Why the next attempt must not use this admitted process. */
+    @Nullable
+    Symptom exclusion;
     /** Null while the process is known only from the attempt. */
     @Nullable
     WorkerRegistration registration;

@@ -1,5 +1,7 @@
 package io.keylane.coordinator.log;
 
+import java.util.List;
+
 /** The consensus log of one coordinator. Its methods and those of its listener run on the main loop. */
 public interface ReplicatedLog {
     /** Receives the committed commands in log order, and changes of leadership. */
@@ -25,4 +27,12 @@ public interface ReplicatedLog {
 
     /** Proposes {@code command} without blocking. It may be lost, or committed after later proposals. */
     void proposeCommand(byte[] command);
+
+    /** Returns the other coordinators. */
+    default List<String> getPeerNames() {
+        return List.of();
+    }
+
+    /** Asks one of {@link #getPeerNames} to take over, without blocking. It may have no effect. */
+    default void transferLeadership(String peerName) {}
 }

@@ -6,6 +6,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,11 @@ final class GuardedService implements RaftChannel.Service {
             case REQUEST_VOTE -> requestVote(RequestVoteRequestProto.parseFrom(request));
             case APPEND_ENTRIES -> appendEntries(AppendEntriesRequestProto.parseFrom(request));
             case INSTALL_SNAPSHOT -> installSnapshot(InstallSnapshotRequestProto.parseFrom(request));
+            case START_ELECTION ->
+                guard.isVerified()
+                        ? server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(request))
+                                .toByteArray()
+                        : null;
         };
     }
 

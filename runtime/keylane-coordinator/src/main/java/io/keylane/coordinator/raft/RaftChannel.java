@@ -30,7 +30,8 @@ final class RaftChannel implements AutoCloseable {
         GET_LOG_END,
         REQUEST_VOTE,
         APPEND_ENTRIES,
-        INSTALL_SNAPSHOT
+        INSTALL_SNAPSHOT,
+        START_ELECTION
     }
 
     /** Serves the calls of peers. It may block. */

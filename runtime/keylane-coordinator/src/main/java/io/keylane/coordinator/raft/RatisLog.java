@@ -24,6 +24,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -113,6 +114,33 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
         channel.executeAction(() -> submitRequest(currentServer, request));
+    }
+
+    @Override
+    public List<String> getPeerNames() {
+        return peerNames;
+    }
+
+    @Override
+    public void transferLeadership(String peerName) {
+        RaftServer currentServer = server;
+        if (currentServer == null) {
+            return;
+        }
+        var request = new TransferLeadershipRequest(
+                clientId,
+                currentServer.getId(),
+                GROUP_ID,
+                nextCallId++,
+                RaftPeerId.valueOf(peerName),
+                settings.electionTimeout().toMillis());
+        channel.executeAction(() -> {
+            try {
+                var unused = currentServer.transferLeadershipAsync(request);
+            } catch (IOException e) {
+                LOG.info("A leadership transfer failed: {}", e.toString());
+            }
+        });
     }
 
     /** Takes the server's lock, which Ratis also holds during an fsync, so the main loop must not call it. */

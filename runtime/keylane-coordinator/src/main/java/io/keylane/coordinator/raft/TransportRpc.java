@@ -94,7 +94,8 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        throw new IOException("Leadership transfer is not supported");
+        return StartLeaderElectionReplyProto.parseFrom(channel.callPeer(
+                getReceiver(request.getServerRequest()), RaftChannel.CallType.START_ELECTION, request.toByteArray()));
     }
 
     @Override

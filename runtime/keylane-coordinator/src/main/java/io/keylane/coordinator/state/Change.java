@@ -1,6 +1,7 @@
 package io.keylane.coordinator.state;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.Incident;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
@@ -17,7 +18,9 @@ public sealed interface Change {
      *
      * @param declined the open checkpoints of the previous attempt
      */
-    record StartAttempt(Attempt attempt, StateCatalog catalog, List<CheckpointSummary> declined) implements Change {}
+    record StartAttempt(
+            Attempt attempt, StateCatalog catalog, List<CheckpointSummary> declined, List<Incident> incidents)
+            implements Change {}
 
     /**
      * The commit point of a checkpoint and of all earlier epochs of its attempt.
@@ -61,6 +64,9 @@ public sealed interface Change {
             implements Change {}
 
     record DeleteJob() implements Change {}
+
+    /** Records an incident that needs no new attempt. */
+    record RecordIncident(Incident incident) implements Change {}
 
     /** Replaces a job whose commands the log has lost with a backup from a storage node. */
     record RestoreJob(JobRecord job) implements Change {}

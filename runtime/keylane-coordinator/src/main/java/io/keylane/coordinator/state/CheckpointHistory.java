@@ -23,6 +23,8 @@ public final class CheckpointHistory {
     private final Deque<CheckpointSummary> summaries = new ArrayDeque<>();
     private int offsetCount;
 
+    IncidentHistory incidents = IncidentHistory.EMPTY;
+
     /** Returns the oldest {@code limit} outcomes after {@code after}, or the newest ones if it is null. */
     public List<CheckpointSummary> listCheckpoints(@Nullable CheckpointId after, int limit) {
         if (after == null) {
@@ -47,6 +49,7 @@ public final class CheckpointHistory {
     }
 
     void recordChange(Change change) {
+        incidents = incidents.applyChange(change);
         if (change instanceof Change.StartEdit start) {
             start.declined().forEach(this::addSummary);
         }

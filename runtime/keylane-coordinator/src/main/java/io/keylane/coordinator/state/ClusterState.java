@@ -7,13 +7,17 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** All jobs of the cluster. Equal on each coordinator that has applied the same commands. Not thread-safe. */
 public final class ClusterState {
     /** The stored form of one job. */
-    public record JobSnapshot(JobRecord job, List<CheckpointSummary> history) {}
+    public record JobSnapshot(
+            JobRecord job,
+            List<CheckpointSummary> history,
+            @Nullable IncidentHistory incidents) {}
 
     /** The stored form of the state, after the format version. */
     public record Snapshot(
@@ -55,6 +59,10 @@ public final class ClusterState {
         return histories.getOrDefault(jobName, new CheckpointHistory());
     }
 
+    public IncidentHistory getIncidents(String jobName) {
+        return getHistory(jobName).incidents;
+    }
+
     /** Applies {@code command} unless it is stale or invalid, and returns whether it did. */
     public boolean applyCommand(Command command) {
         if (command.change() instanceof Change.DecommissionNode change) {
@@ -87,7 +95,8 @@ public final class ClusterState {
 
     public byte[] toBytes() {
         List<JobSnapshot> snapshots = jobs.values().stream()
-                .map(job -> new JobSnapshot(job, getHistory(job.name()).listCheckpoints(null, Integer.MAX_VALUE)))
+                .map(job -> new JobSnapshot(
+                        job, getHistory(job.name()).listCheckpoints(null, Integer.MAX_VALUE), getIncidents(job.name())))
                 .toList();
         return StoredFormat.SNAPSHOT.encodeValue(
                 new Snapshot(storageMembership, highestJobId, retiredAttempts, snapshots));
@@ -99,7 +108,11 @@ public final class ClusterState {
         state.storageMembership = stored.storageMembership();
         state.highestJobId = stored.highestJobId();
         state.retiredAttempts.putAll(stored.retiredAttempts());
-        stored.jobs().forEach(snapshot -> state.addJob(snapshot.job(), snapshot.history()));
+        for (JobSnapshot snapshot : stored.jobs()) {
+            state.addJob(snapshot.job(), snapshot.history());
+            state.getHistory(snapshot.job().name()).incidents =
+                    Objects.requireNonNullElse(snapshot.incidents(), IncidentHistory.EMPTY);
+        }
         return state;
     }
 

@@ -54,6 +54,7 @@ class DiagnosisTest {
                 List.of(),
                 "",
                 Measurements.NONE,
+                List.of(),
                 List.of());
         return new Diagnosis(
                         status, figures, keys, outputDelay, watermarkDelay, new SourcePosition("payments", 2, "", 0, 0))

@@ -157,6 +157,11 @@ final class RaftCluster implements AutoCloseable {
         return List.copyOf(committer.get().applied);
     }
 
+    void transferLeadership(String name, String peerName) {
+        Node node = nodes.get(name);
+        node.execute(() -> node.log.transferLeadership(peerName));
+    }
+
     /** Proposes a command on {@code name} without waiting. */
     void proposeCommand(String name, String command) {
         Node node = nodes.get(name);

@@ -74,6 +74,14 @@ final class RatisLogTest {
     }
 
     @Test
+    void transfersLeadershipToNamedFollower() {
+        List<String> committed = cluster.commitCommands(3);
+        cluster.transferLeadership(leader, otherFollower);
+        RaftCluster.waitUntil("the follower leads", () -> cluster.isLeader(otherFollower));
+        assertThat(cluster.waitForConvergence()).containsAll(committed);
+    }
+
+    @Test
     void recoversFromSnapshotsAfterColdStart() throws IOException {
         List<String> committed = cluster.commitCommands(100);
         for (String name : RaftCluster.NAMES) {

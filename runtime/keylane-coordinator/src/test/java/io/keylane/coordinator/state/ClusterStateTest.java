@@ -3,6 +3,7 @@ package io.keylane.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.coordinator.state.Change.StartAttempt;
@@ -70,6 +71,18 @@ final class ClusterStateTest {
     }
 
     @Test
+    void restoresBoundedIncidentsFromSnapshot() {
+        for (int index = 0; index < 200; index++) {
+            applyChange(
+                    new Change.RecordIncident(new Incident("node", Incident.Cause.LEADER_CHANGED, "", index, 0, -1)));
+        }
+        assertThat(ClusterState.fromBytes(state.toBytes()).getIncidents("job").incidents())
+                .hasSize(IncidentHistory.MAX_INCIDENT_COUNT)
+                .last()
+                .matches(incident -> incident.epochMillis() == 199);
+    }
+
+    @Test
     void refusesUnknownFormatVersion() {
         byte[] snapshot = state.toBytes();
         snapshot[0] = 9;
@@ -87,7 +100,7 @@ final class ClusterStateTest {
     private static StartAttempt createStart(int number) {
         Attempt attempt = new Attempt(
                 number, "graph", true, List.of(new AssignedWorker(NODE, 1, new int[1])), new int[2], List.of(), 1);
-        return new StartAttempt(attempt, new StateCatalog(List.of()), List.of());
+        return new StartAttempt(attempt, new StateCatalog(List.of()), List.of(), List.of());
     }
 
     private static CompleteCheckpoint createCompletion(int attempt, long epoch, int placementVersion, long watermark) {

@@ -74,6 +74,7 @@ public final class SimulatedLog {
         Member member = new Member(node);
         members.put(member.getName(), member);
         Coordinator coordinator = new Coordinator(node, settings, member);
+        names.stream().map(SimulatedNode::createEndpoint).forEach(node.getTransport()::registerEndpoint);
         node.getTransport().setHandler(coordinator);
         coordinator.start();
         return coordinator;
@@ -114,15 +115,18 @@ public final class SimulatedLog {
         if (candidates.size() > 1) {
             candidates.remove(leader);
         }
-        if (candidates.isEmpty()) {
-            return;
+        if (!candidates.isEmpty()) {
+            electLeader(candidates.get(random.nextInt(candidates.size())));
         }
+    }
+
+    private void electLeader(Member candidate) {
         Member formerLeader = leader;
         long formerTerm = term;
         if (formerLeader != null) {
             cluster.schedule(drawDelay(conditions.maxStaleLeadership()), () -> formerLeader.endLeadership(formerTerm));
         }
-        leader = candidates.get(random.nextInt(candidates.size()));
+        leader = candidate;
         lastMajorityNanos = cluster.getNanos();
         leader.beginLeadership(++term);
     }
@@ -211,6 +215,21 @@ public final class SimulatedLog {
                     }
                 });
             }
+        }
+
+        @Override
+        public List<String> getPeerNames() {
+            return names.stream().filter(name -> !name.equals(getName())).toList();
+        }
+
+        @Override
+        public void transferLeadership(String peerName) {
+            cluster.schedule(drawDelay(conditions.maxCommitDelay()), () -> {
+                Member peer = members.get(peerName);
+                if (this == leader && areConnected(this, peer) && hasMajority(peer)) {
+                    electLeader(peer);
+                }
+            });
         }
 
         String getName() {

@@ -4,6 +4,7 @@ import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
+import io.keylane.protocol.message.HealthMessage;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.TrafficClass;
@@ -43,6 +44,7 @@ public final class Worker implements MessageHandler {
     private final ArrayDeque<ExchangeMessage> earlyFrames = new ArrayDeque<>();
 
     private final WorkerTelemetry telemetry;
+    private final HealthProbe health;
     private ControlMessage.WorkerRegistration registration;
     private @Nullable Attempt attempt;
     private @Nullable WarmUp warmUp;
@@ -82,6 +84,7 @@ public final class Worker implements MessageHandler {
                 job.describeSchemas(),
                 job.startPositions());
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);
+        health = new HealthProbe(environment, coordinators, job.name(), registration.incarnation());
     }
 
     /** Becomes the transport's handler and starts to register. */
@@ -90,6 +93,7 @@ public final class Worker implements MessageHandler {
         transport.setHandler(this);
         link.repeatAction(context.settings().reportIntervalNanos(), this::sendHeartbeat);
         telemetry.start();
+        health.start();
     }
 
     /** Returns whether the leading coordinator has admitted this worker, and it is not leaving. */
@@ -119,6 +123,7 @@ public final class Worker implements MessageHandler {
         if (!isClosed) {
             isClosed = true;
             link.close();
+            health.close();
             endAttempt();
             context.taskLoops().forEach(EventLoop::shutDown);
             if (discoveryLoop != null) {
@@ -150,6 +155,8 @@ public final class Worker implements MessageHandler {
             membership.finishLeaving();
         } else if (message instanceof ControlMessage.PlacementUpdate update && attempt != null) {
             attempt.updatePlacement(update.jobId(), update.placement());
+        } else if (message instanceof HealthMessage healthMessage) {
+            health.handleMessage(healthMessage);
         } else if (message instanceof ControlMessage.RegistrationRequest) {
             transport.sendMessage(senderName, registration);
         } else if (message instanceof ControlMessage.RegistrationRefusal refusal
@@ -234,6 +241,7 @@ public final class Worker implements MessageHandler {
                 assignment.workers().get(workerIndex).tasks());
         Attempt newAttempt = new Attempt(context, assignment, workerIndex, link::scheduleReport);
         attempt = newAttempt;
+        health.discardSpeedTest();
         membership.markWarm();
         newAttempt.start();
         ControlMessage.WorkerDirective newestDirective = link.findNewestDirective();

@@ -8,6 +8,11 @@ import java.util.List;
  * coordinators, so the one that survives the loss of the others may lack it. Entries are opaque to storage nodes.
  */
 public sealed interface BackupMessage extends Message {
+    @Override
+    default TrafficClass getTrafficClass() {
+        return TrafficClass.CONTROL;
+    }
+
     /** How far a job's state has advanced. */
     record BackupPosition(int jobId, long revision, int attempt, CheckpointId completed, int placementVersion) {
         /** Ignores {@code revision}, which a log with lost entries uses again. */

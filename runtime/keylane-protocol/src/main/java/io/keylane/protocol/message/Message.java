@@ -6,6 +6,7 @@ public sealed interface Message
                 ControlMessage,
                 EditMessage,
                 ExchangeMessage,
+                HealthMessage,
                 RaftMessage,
                 RepairMessage,
                 ReplicaReport,

@@ -20,4 +20,8 @@ public interface Environment {
 
     /** Returns the wall-clock time, for display and processing-time timers. It may jump. */
     long getEpochMillis();
+
+    default ProcessorMeter createProcessorMeter() {
+        return ProcessorMeter.UNLIMITED;
+    }
 }

@@ -1,0 +1,115 @@
+package io.keylane.coordinator;
+
+import io.keylane.coordinator.log.ReplicatedLog;
+import io.keylane.protocol.message.ControlMessage.StorageReport;
+import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import io.keylane.protocol.message.HealthMessage.FollowerReport;
+import io.keylane.protocol.message.HealthMessage.HealthReport;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.runtime.Environment;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the leadership to a follower that reaches more nodes than the leader. Raft alone keeps a leader that reaches only
+ * its followers. Workers and storage nodes report to all coordinators, so each can count them.
+ *
+ * <p>Thread ownership: the main loop. Time is counted in ticks, so a pause of this process is nobody's silence.
+ */
+final class LeadershipMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(LeadershipMonitor.class);
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** With {@link #CONFIRMATION_TICKS}, less than the time after which the leader declares a worker dead. */
+    private static final int SILENCE_TICKS = 6;
+
+    private static final int CONFIRMATION_TICKS = 5;
+    private static final int FOLLOWER_REPORT_TICKS = 3;
+
+    /** A transfer that fails blocks commits for an election timeout, so this delay doubles with each. */
+    private static final int FIRST_RETRY_TICKS = 10;
+
+    private record Follower(int reachableNodeCount, long tick) {}
+
+    private final Environment environment;
+    private final ReplicatedLog log;
+    private final BooleanSupplier isLeader;
+    private final Map<String, Long> lastMessageTicks = new HashMap<>();
+
+    /** The workers that do not hear this coordinator. */
+    private final Set<String> oneWayWorkers = new HashSet<>();
+
+    private final Map<String, Follower> followers = new TreeMap<>();
+    private long tick;
+    private int confirmedTickCount;
+    private long retryTick;
+    private long retryDelayTicks = FIRST_RETRY_TICKS;
+
+    LeadershipMonitor(Environment environment, ReplicatedLog log, BooleanSupplier isLeader) {
+        this.environment = environment;
+        this.log = log;
+        this.isLeader = isLeader;
+    }
+
+    void scheduleTick() {
+        environment.getMainLoop().schedule(TICK_NANOS, this::handleTick);
+    }
+
+    void handleMessage(String senderName, Message message) {
+        if (message instanceof WorkerReport || message instanceof StorageReport) {
+            lastMessageTicks.put(senderName, tick);
+        } else if (message instanceof FollowerReport report) {
+            followers.put(senderName, new Follower(report.reachableNodeCount(), tick));
+        } else if (message instanceof HealthReport report) {
+            if (report.unreachableNodes().contains(environment.getEndpoint().name())) {
+                oneWayWorkers.add(senderName);
+            } else {
+                oneWayWorkers.remove(senderName);
+            }
+        }
+    }
+
+    private void handleTick() {
+        tick++;
+        lastMessageTicks.values().removeIf(lastTick -> tick - lastTick > SILENCE_TICKS);
+        oneWayWorkers.retainAll(lastMessageTicks.keySet());
+        followers.values().removeIf(follower -> tick - follower.tick() > FOLLOWER_REPORT_TICKS);
+        int reachableNodeCount = lastMessageTicks.size() - oneWayWorkers.size();
+        if (isLeader.getAsBoolean()) {
+            compareWithFollowers(reachableNodeCount);
+        } else {
+            confirmedTickCount = 0;
+            retryDelayTicks = FIRST_RETRY_TICKS;
+            log.getPeerNames()
+                    .forEach(name ->
+                            environment.getTransport().sendMessage(name, new FollowerReport(reachableNodeCount)));
+        }
+        scheduleTick();
+    }
+
+    private void compareWithFollowers(int reachableNodeCount) {
+        Map.Entry<String, Follower> best = followers.entrySet().stream()
+                .filter(entry -> entry.getValue().reachableNodeCount() > reachableNodeCount)
+                .max(Comparator.comparingInt(entry -> entry.getValue().reachableNodeCount()))
+                .orElse(null);
+        confirmedTickCount = best == null ? 0 : confirmedTickCount + 1;
+        if (best != null && confirmedTickCount >= CONFIRMATION_TICKS && tick >= retryTick) {
+            LOG.warn(
+                    "Transferring the leadership to '{}', which reaches {} nodes; this coordinator reaches {}",
+                    best.getKey(),
+                    best.getValue().reachableNodeCount(),
+                    reachableNodeCount);
+            retryTick = tick + retryDelayTicks;
+            retryDelayTicks *= 2;
+            log.transferLeadership(best.getKey());
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.keylane.coordinator.admin;
+
+/**
+ * A fault to which the coordinators have reacted.
+ *
+ * @param node the worker, or the new leader
+ * @param description one line, without keys or values
+ * @param epochMillis the leader's wall-clock time of the reaction
+ * @param readmissionDelayMillis the time after {@code epochMillis} in which the worker gets no tasks
+ * @param outputGapMillis from the last checkpoint that confirmed new output to the first one after the reaction; -1
+ *     until then
+ */
+public record Incident(
+        String node,
+        Cause cause,
+        String description,
+        long epochMillis,
+        long readmissionDelayMillis,
+        long outputGapMillis) {
+    public static final long UNFINISHED_GAP = -1;
+
+    /** The ordinals are stored. */
+    public enum Cause {
+        WORKER_LOST,
+        WORKER_SLOW,
+        LEADER_UNREACHABLE,
+        PEER_UNREACHABLE,
+        STORAGE_UNREACHABLE,
+        CONNECTOR_UNREACHABLE,
+        LEADER_CHANGED
+    }
+
+    public Incident withOutputGap(long gapMillis) {
+        return new Incident(node, cause, description, epochMillis, readmissionDelayMillis, gapMillis);
+    }
+}

@@ -1,0 +1,50 @@
+package io.keylane.coordinator.health;
+
+import io.keylane.coordinator.admin.Incident;
+import org.jspecify.annotations.Nullable;
+
+/** The growing delay before a failed worker gets tasks again. It derives from replicated incidents alone. */
+public final class Readmission {
+    private static final long FIRST_DELAY_MILLIS = 15_000;
+    private static final long MAX_DELAY_MILLIS = 300_000;
+    private static final int GROWTH_FACTOR = 3;
+
+    /** A worker that lasts this long after its delay starts again without one: at most 6 attempts a minute. */
+    private static final long STABLE_MILLIS = 20_000;
+
+    /** The same for a slow worker, whose detection delays more output. */
+    private static final long SLOW_STABLE_MILLIS = 120_000;
+
+    private Readmission() {}
+
+    /** {@code previous} is the worker's last incident. */
+    public static Incident createIncident(
+            String workerName, Symptom symptom, @Nullable Incident previous, long nowMillis) {
+        long delayMillis = symptom.cause() == Incident.Cause.WORKER_SLOW ? FIRST_DELAY_MILLIS : 0;
+        long stableMillis = symptom.cause() == Incident.Cause.WORKER_SLOW ? SLOW_STABLE_MILLIS : STABLE_MILLIS;
+        if (previous != null && getAgeMillis(previous, nowMillis) < previous.readmissionDelayMillis() + stableMillis) {
+            delayMillis = Math.min(
+                    MAX_DELAY_MILLIS, Math.max(FIRST_DELAY_MILLIS, GROWTH_FACTOR * previous.readmissionDelayMillis()));
+        }
+        return new Incident(
+                workerName,
+                symptom.cause(),
+                "worker '%s' %s".formatted(workerName, symptom.description()),
+                nowMillis,
+                delayMillis,
+                Incident.UNFINISHED_GAP);
+    }
+
+    /** Returns the symptom of a worker whose delay after {@code incident} has not ended, or null. */
+    public static @Nullable Symptom findDelay(Incident incident, long nowMillis) {
+        long remainingMillis = incident.readmissionDelayMillis() - getAgeMillis(incident, nowMillis);
+        return remainingMillis <= 0
+                ? null
+                : new Symptom(incident.cause(), "may rejoin in %d s".formatted((remainingMillis + 999) / 1000));
+    }
+
+    /** A clock that was set back far must not extend a delay. */
+    private static long getAgeMillis(Incident incident, long nowMillis) {
+        return Math.abs(nowMillis - incident.epochMillis());
+    }
+}

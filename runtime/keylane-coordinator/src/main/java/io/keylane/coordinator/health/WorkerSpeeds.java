@@ -1,0 +1,79 @@
+package io.keylane.coordinator.health;
+
+import io.keylane.coordinator.admin.Incident;
+import io.keylane.protocol.message.HealthMessage.ProcessorSample;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the speeds of an attempt's workers. A speed is the fraction of the CPU time that a process asks for which it
+ * gets. It does not depend on the cost of records, so a hot key or a blocking function does not lower it.
+ */
+public final class WorkerSpeeds {
+    /** A slow worker has less than this fraction of the others' median speed. */
+    private static final double MAX_SPEED_RATIO = 0.4;
+
+    /** A worker that uses this fraction of a peer's cores is saturated, and a peer would be no faster. */
+    private static final double SATURATED_CORE_FRACTION = 0.5;
+
+    /** The margin over the members' CPU usage that a speed test must show. */
+    private static final double READMISSION_MARGIN = 1.25;
+
+    /** Keeps the few waits of an idle process from lowering its speed. */
+    private static final double IDLE_CORES = 0.05;
+
+    private final Map<String, ProcessorSample> samples;
+
+    /** {@code samples} has the latest sample of each member, by name. */
+    public WorkerSpeeds(Map<String, ProcessorSample> samples) {
+        this.samples = samples;
+    }
+
+    /** Returns the symptom of a slow member, or null. At most half of the members are slow. */
+    public @Nullable Symptom findSymptom(String workerName) {
+        ProcessorSample sample = samples.get(workerName);
+        if (sample == null || computeSpeed(sample) >= MAX_SPEED_RATIO) {
+            return null;
+        }
+        double speedRatio = computeSpeed(sample) / computeMedian(WorkerSpeeds::computeSpeed);
+        return speedRatio < MAX_SPEED_RATIO && sample.usedCores() < computeSaturatedCores()
+                ? new Symptom(
+                        Incident.Cause.WORKER_SLOW,
+                        String.format(
+                                Locale.ROOT,
+                                "runs at %.0f%% of the others' speed: it gets %.2f cores, and is paused %.0f%% of the time",
+                                100 * speedRatio,
+                                sample.usedCores(),
+                                100 * sample.pausedFraction()))
+                : null;
+    }
+
+    /** Returns the cores that a worker must get in a speed test before it rejoins. */
+    public double computeRequiredCores() {
+        return Math.min(READMISSION_MARGIN * computeMedian(ProcessorSample::usedCores), computeSaturatedCores());
+    }
+
+    /** Returns whether a worker without tasks is paused so much more than the members that it would be slow. */
+    public boolean isMostlyPaused(ProcessorSample sample) {
+        return 1 - sample.pausedFraction() < MAX_SPEED_RATIO * computeMedian(member -> 1 - member.pausedFraction());
+    }
+
+    private double computeSaturatedCores() {
+        return SATURATED_CORE_FRACTION * computeMedian(ProcessorSample::coreCount);
+    }
+
+    /** Returns the upper median, or 0 without members. */
+    private double computeMedian(ToDoubleFunction<ProcessorSample> measure) {
+        double[] values =
+                samples.values().stream().mapToDouble(measure).sorted().toArray();
+        return values.length == 0 ? 0 : values[values.length / 2];
+    }
+
+    /** A throttled thread counts both as paused and as waiting, so the two fractions are not multiplied. */
+    private static double computeSpeed(ProcessorSample sample) {
+        double usedCores = sample.usedCores() + IDLE_CORES;
+        return Math.min(1 - sample.pausedFraction(), usedCores / (usedCores + sample.waitingThreads()));
+    }
+}

@@ -1,0 +1,59 @@
+package io.keylane.coordinator.state;
+
+import io.keylane.coordinator.admin.Incident;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The most recent incidents of a job, oldest first. Immutable.
+ *
+ * @param outputEpochMillis the completion time of the last checkpoint that raised {@code publishedEpoch}, or 0
+ */
+public record IncidentHistory(List<Incident> incidents, long publishedEpoch, long outputEpochMillis) {
+    static final IncidentHistory EMPTY = new IncidentHistory(List.of(), 0, 0);
+    static final int MAX_INCIDENT_COUNT = 128;
+
+    public @Nullable Incident findLastIncident(String nodeName) {
+        for (int index = incidents.size() - 1; index >= 0; index--) {
+            if (incidents.get(index).node().equals(nodeName)) {
+                return incidents.get(index);
+            }
+        }
+        return null;
+    }
+
+    IncidentHistory applyChange(Change change) {
+        if (change instanceof Change.StartAttempt start) {
+            return addIncidents(start.incidents());
+        } else if (change instanceof Change.RecordIncident addition) {
+            return addIncidents(List.of(addition.incident()));
+        } else if (change instanceof Change.CompleteCheckpoint completion) {
+            long nowMillis = completion.completionEpochMillis();
+            return new IncidentHistory(
+                    finishGaps(nowMillis),
+                    Math.max(publishedEpoch, completion.publishedEpoch()),
+                    completion.publishedEpoch() > publishedEpoch ? nowMillis : outputEpochMillis);
+        }
+        return this;
+    }
+
+    private IncidentHistory addIncidents(List<Incident> added) {
+        List<Incident> newest = Stream.concat(incidents.stream(), added.stream())
+                .skip(Math.max(0, incidents.size() + added.size() - MAX_INCIDENT_COUNT))
+                .toList();
+        return new IncidentHistory(newest, publishedEpoch, outputEpochMillis);
+    }
+
+    private List<Incident> finishGaps(long nowMillis) {
+        if (incidents.isEmpty() || incidents.get(incidents.size() - 1).outputGapMillis() != Incident.UNFINISHED_GAP) {
+            return incidents;
+        }
+        long gapMillis = outputEpochMillis == 0 ? 0 : Math.max(0, nowMillis - outputEpochMillis);
+        return incidents.stream()
+                .map(incident -> incident.outputGapMillis() == Incident.UNFINISHED_GAP
+                        ? incident.withOutputGap(gapMillis)
+                        : incident)
+                .toList();
+    }
+}

@@ -1,0 +1,36 @@
+package io.keylane.coordinator.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.protocol.message.HealthMessage.ProcessorSample;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class WorkerSpeedsTest {
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "throttled to a third of a core, 0.8, 0.33, 6, 1.5, 0.5, true",
+        "crowded out by other processes, 0.1, 0.33, 9, 1.5, 0.5, true",
+        "stopped most of the time, 0.95, 0.2, 0.3, 1.5, 0.5, true",
+        "busy with one hot key, 0, 1.8, 0.6, 0.3, 0, false",
+        "blocked by one hot key, 0, 0.05, 0.01, 0.3, 0, false",
+        "saturated slightly before the others, 0.1, 3.9, 46, 3.4, 3, false",
+        "as slow as the others, 0.1, 0.33, 9, 0.4, 8, false",
+        "idle, 0, 0.01, 0.05, 0.01, 0, false"
+    })
+    void findsOnlyWorkerThatIsDeniedCpuTime(
+            String situation,
+            double pausedFraction,
+            double usedCores,
+            double waitingThreads,
+            double peerCores,
+            double peerWaitingThreads,
+            boolean isSlow) {
+        var peer = new ProcessorSample(0, peerCores, peerWaitingThreads, 4);
+        var speeds = new WorkerSpeeds(
+                Map.of("worker", new ProcessorSample(pausedFraction, usedCores, waitingThreads, 4), "peer", peer));
+        assertThat(speeds.findSymptom("worker") != null).as(situation).isEqualTo(isSlow);
+        assertThat(speeds.findSymptom("peer")).isNull();
+    }
+}
