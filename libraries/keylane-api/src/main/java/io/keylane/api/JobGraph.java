@@ -5,18 +5,23 @@ import io.keylane.api.connector.Source;
 import io.keylane.api.graph.GraphInterceptor;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The sources, operators and sinks of a job. */
 public final class JobGraph {
+    public static final Duration DEFAULT_MAX_EVENT_TIME_LEAD = Duration.ofMinutes(10);
+
     private final List<GraphNode> nodes = new ArrayList<>();
     private final Set<String> names = new HashSet<>();
     private @Nullable Destination destination;
     private GraphInterceptor interceptor = GraphInterceptor.NONE;
+    private Duration maxEventTimeLead = DEFAULT_MAX_EVENT_TIME_LEAD;
 
     /** Returns the graph that {@code job} defines for {@code arguments}. */
     public static JobGraph buildGraph(Job job, List<String> arguments) {
@@ -33,6 +38,22 @@ public final class JobGraph {
         reserveName(name);
         return new DataStream<>(
                 this, addNode(List.of(), new Operation.Read<>(name, interceptor.interceptSource(name, source))), null);
+    }
+
+    /**
+     * Sets how far an event time may be ahead of the worker's clock and still advance the watermark. A later record is
+     * processed and counted. Only input with simulated times needs more than the default of 10 minutes.
+     */
+    public void setMaxEventTimeLead(Duration lead) {
+        if (lead.isNegative()) {
+            throw new IllegalArgumentException("lead=%s must not be negative".formatted(lead));
+        }
+        maxEventTimeLead = lead;
+    }
+
+    /** Saturates at {@link Long#MAX_VALUE}. */
+    public long getMaxEventTimeLeadMillis() {
+        return TimeUnit.MILLISECONDS.convert(maxEventTimeLead);
     }
 
     /** Returns all nodes, each after its input. */

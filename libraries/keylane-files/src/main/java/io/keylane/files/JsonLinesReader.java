@@ -86,6 +86,12 @@ final class JsonLinesReader<T> implements SourceReader<T> {
         return recordCount;
     }
 
+    /** A file has unread lines until its partition ends, even while the parser works on another file. */
+    @Override
+    public boolean hasUnreadInput(int partition) {
+        return true;
+    }
+
     @Override
     public void close() {
         parserThread.interrupt();

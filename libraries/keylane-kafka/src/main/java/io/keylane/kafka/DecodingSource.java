@@ -55,7 +55,7 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
                 throw new IllegalStateException(describeRecord(record) + exception, exception);
             }
             if (decoded == null) {
-                output.advanceOffset(partition, offset + 1);
+                output.skipRecord(partition, offset);
             } else {
                 output.emitRecord(partition, offset, decoded);
             }

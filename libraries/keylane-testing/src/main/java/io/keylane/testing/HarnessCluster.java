@@ -13,6 +13,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.storage.StorageNode;
@@ -140,6 +141,10 @@ final class HarnessCluster {
         do {
             point = runUntilNextCheckpoint();
         } while (!point.isFinished());
+    }
+
+    List<RecordCount> getRecordCounts() {
+        return Objects.requireNonNull(findJob()).recoveryPoint().getRecordCounts();
     }
 
     /** Returns the next checkpoint of the current workers. */

@@ -2,6 +2,8 @@ package io.keylane.testing;
 
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
+import io.keylane.api.function.RecordOutcome;
+import io.keylane.protocol.RecordCount;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +30,9 @@ public final class JobHarness {
 
     private JobHarness(Builder builder) {
         JobErrors errors = new JobErrors(builder.seed);
-        connectors = new MemoryConnectors(builder.partitionCount, errors);
+        // The default clock starts at 0, which stands for the present.
+        connectors = new MemoryConnectors(
+                builder.partitionCount, builder.hasProcessingTime ? 0 : System.currentTimeMillis(), errors);
         cluster = new HarnessCluster(builder.seed, builder.processingTimeMillis, connectors, errors);
         restartJob(builder.job, builder.arguments);
     }
@@ -65,6 +69,12 @@ public final class JobHarness {
         }
         runUntilIdle();
         cluster.advanceClock(duration.toMillis());
+        runUntilIdle();
+    }
+
+    /** Ends the partitions of one source, and runs until idle. */
+    public void endSource(String sourceName) {
+        connectors.getSource(sourceName).endPartitions();
         runUntilIdle();
     }
 
@@ -109,6 +119,15 @@ public final class JobHarness {
         return connectors.getDestination().selectRecords(index -> index == sinkIndex, recordClass);
     }
 
+    /** Runs until idle, and returns the number of records with {@code outcome} since the start, as {@code status} does. */
+    public long getRecordCount(RecordOutcome outcome) {
+        runUntilIdle();
+        return cluster.getRecordCounts().stream()
+                .filter(count -> count.outcome() == outcome)
+                .mapToLong(RecordCount::count)
+                .sum();
+    }
+
     private void restartJob(Job job, List<String> arguments) {
         // The replaced sinks would hide a graph that a cluster refuses.
         JobGraph.buildGraph(job, arguments);
@@ -123,6 +142,7 @@ public final class JobHarness {
         private long seed;
         private int partitionCount = 1;
         private long processingTimeMillis;
+        private boolean hasProcessingTime;
 
         private Builder(Job job, List<String> arguments) {
             this.job = job;
@@ -144,9 +164,13 @@ public final class JobHarness {
             return this;
         }
 
-        /** Sets the job's clock at the start. The default is 0. Only {@link #advanceProcessingTime} changes it. */
+        /**
+         * Sets the job's clock at the start. Only {@link #advanceProcessingTime} changes it. Without this call it is 0, and
+         * a record is future-dated only if it is also ahead of the real time.
+         */
         public Builder setProcessingTime(long epochMillis) {
             processingTimeMillis = epochMillis;
+            hasProcessingTime = true;
             return this;
         }
 

@@ -7,6 +7,7 @@ import io.keylane.api.connector.Source;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.graph.GraphInterceptor;
 import io.keylane.protocol.SourcePosition;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,7 @@ import java.util.TreeSet;
 /** The input and output of a harness, which outlive its workers. */
 final class MemoryConnectors {
     private final int partitionCount;
+    private final long extraLeadMillis;
     private final JobErrors errors;
     private final MemoryDestination destination = new MemoryDestination();
     private final Map<String, MemorySource> sources = new TreeMap<>();
@@ -25,7 +27,9 @@ final class MemoryConnectors {
 
     private int sinkCount;
 
-    MemoryConnectors(int partitionCount, JobErrors errors) {
+    /** {@code extraLeadMillis} is added to the lead by which the job lets an event time exceed the clock. */
+    MemoryConnectors(int partitionCount, long extraLeadMillis, JobErrors errors) {
+        this.extraLeadMillis = extraLeadMillis;
         this.partitionCount = partitionCount;
         this.errors = errors;
     }
@@ -44,6 +48,8 @@ final class MemoryConnectors {
                 sinkCount = 0;
                 graph.setInterceptor(new Interceptor());
                 job.defineGraph(graph, arguments);
+                graph.setMaxEventTimeLead(
+                        Duration.ofMillis(graph.getMaxEventTimeLeadMillis()).plusMillis(extraLeadMillis));
             }
         };
     }

@@ -38,7 +38,7 @@ final class MemorySource implements Source<Object> {
     }
 
     void appendWatermark(long timeMillis) {
-        for (int partition = 0; partition < partitions.size(); partition++) {
+        for (int partition = 0; !hasEnded && partition < partitions.size(); partition++) {
             appendRecords(partition, List.of(new Watermark(timeMillis)));
         }
     }
@@ -79,6 +79,13 @@ final class MemorySource implements Source<Object> {
                     }
                 }
                 return recordCount;
+            }
+
+            @Override
+            public boolean hasUnreadInput(int partition) {
+                return IntStream.range(0, offsets.length)
+                        .anyMatch(index -> startOffsets.get(index).partition() == partition
+                                && offsets[index] < partitions.get(partition).size());
             }
 
             @Override

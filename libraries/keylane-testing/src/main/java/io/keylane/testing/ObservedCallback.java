@@ -21,19 +21,20 @@ record ObservedCallback<O>(Callback<O> callback, JobErrors errors) implements Ca
     @Override
     @SuppressWarnings("unchecked") // The proxy passes all calls to a context of the same type.
     public void run(KeyContext<O> context) {
-        KeyContext<O> observedContext = Proxies.createProxy(KeyContext.class, (proxy, method, arguments) -> {
-            if (method.getName().equals("continueWith")) {
-                arguments[0] =
-                        new ObservedCallback<>((Callback<O>) Objects.requireNonNull(arguments[0], "callback"), errors);
-            } else if (method.getName().equals("callAsync")) {
-                arguments[0] = createBlockingCall((AsyncCall<?, ?>) arguments[0]);
-            }
-            try {
-                return method.invoke(context, arguments);
-            } catch (InvocationTargetException exception) {
-                throw Objects.requireNonNull(exception.getCause());
-            }
-        });
+        KeyContext<O> observedContext =
+                Proxies.createProxy(KeyContext.class, context.getClass(), (proxy, method, arguments) -> {
+                    if (method.getName().equals("continueWith")) {
+                        arguments[0] = new ObservedCallback<>(
+                                (Callback<O>) Objects.requireNonNull(arguments[0], "callback"), errors);
+                    } else if (method.getName().equals("callAsync")) {
+                        arguments[0] = createBlockingCall((AsyncCall<?, ?>) arguments[0]);
+                    }
+                    try {
+                        return method.invoke(context, arguments);
+                    } catch (InvocationTargetException exception) {
+                        throw Objects.requireNonNull(exception.getCause());
+                    }
+                });
         errors.runRecorded(() -> callback.run(observedContext));
     }
 

@@ -7,9 +7,16 @@ import java.lang.reflect.Proxy;
 final class Proxies {
     private Proxies() {}
 
-    /** {@code handler} receives the calls of abstract methods. Default methods run on the proxy. */
     static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+        return createProxy(type, type, handler);
+    }
+
+    /** Default methods that {@code implementation} does not override run on the proxy. {@code handler} receives the other calls. */
+    static <T> T createProxy(Class<T> type, Class<?> implementation, InvocationHandler handler) {
         InvocationHandler dispatcher = (proxy, method, arguments) -> method.isDefault()
+                        && implementation
+                                .getMethod(method.getName(), method.getParameterTypes())
+                                .isDefault()
                 ? InvocationHandler.invokeDefault(proxy, method, arguments)
                 : handler.invoke(proxy, method, arguments);
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, dispatcher));

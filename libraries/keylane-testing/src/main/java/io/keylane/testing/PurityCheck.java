@@ -101,4 +101,14 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
                     null);
         }
     }
+
+    @Override
+    public long getCleanupWatermark(long watermark) {
+        return function.getCleanupWatermark(watermark);
+    }
+
+    @Override
+    public long getOutputDelayMillis() {
+        return function.getOutputDelayMillis();
+    }
 }

@@ -1,5 +1,6 @@
 package io.keylane.coordinator;
 
+import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
@@ -189,6 +190,7 @@ final class ScriptedWorker implements MessageHandler {
                 epoch,
                 placementVersion,
                 positions,
-                Arrays.stream(tasks).mapToLong(task -> 1000 * epoch + task).toArray());
+                Arrays.stream(tasks).mapToLong(task -> 1000 * epoch + task).toArray(),
+                EpochSummary.EMPTY);
     }
 }

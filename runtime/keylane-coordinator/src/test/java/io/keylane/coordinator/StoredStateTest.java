@@ -88,7 +88,7 @@ final class StoredStateTest {
     void startsNoJobOnEmptyStateWhileItsImportIsUnfinished() {
         Transport tool = cluster.simulation.startNode("tool").getTransport();
         tool.setHandler((senderName, message) -> {});
-        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, false);
+        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, false, null);
         tool.sendMessage(cluster.log.getLeaderName(), new EditRequest("imported", 1, plan, 0, 0, null, null));
         cluster.runForMillis(100);
         ScriptedWorker worker = cluster.startWorker("worker-2");

@@ -14,4 +14,11 @@ public record PinnedCheckpoint(
         List<SourcePosition> positions,
         StateCatalog catalog,
         Placement placement,
-        long[] keyGroupWatermarks) {}
+        long[] keyGroupWatermarks,
+        EventTimeState eventTime) {
+    /** Returns the watermark at which the state of {@code operator} is expired. */
+    public long getExpiryWatermark(String operator, int keyGroup) {
+        long watermark = eventTime.getWatermark(operator, EventTimeState.Kind.EFFECTIVE, keyGroup);
+        return Math.min(eventTime.expiryLimit(), Math.max(watermark, keyGroupWatermarks[keyGroup]));
+    }
+}

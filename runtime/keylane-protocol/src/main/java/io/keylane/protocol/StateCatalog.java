@@ -34,6 +34,10 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
         return stateId;
     }
 
+    public List<String> listOperators() {
+        return schemas.stream().map(StateSchema::operator).distinct().toList();
+    }
+
     /** Returns the serializer that reads and writes the stored values of a state, given the declared one. */
     public <V> Serializer<V> bindSerializer(int stateId, Serializer<V> declared) {
         return declared.withFormatHistory(valueFormats.get(stateId));

@@ -176,7 +176,12 @@ final class StorageCluster {
                     .map(entry -> {
                         JobState job = entry.getValue();
                         return new StorageJobDirective(
-                                entry.getKey(), job.attempt, job.completed, job.publishedEpoch, job.pins);
+                                entry.getKey(),
+                                job.attempt,
+                                job.completed,
+                                job.publishedEpoch,
+                                job.pins,
+                                Long.MIN_VALUE);
                     })
                     .toList();
             coordinator.getTransport().sendMessage(name, new StorageDirective(1, ++sequenceNumber, directives));

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -134,7 +135,16 @@ class ReleasedDataIT extends AccountClusterFixture {
         assertThat(output.get()).containsExactlyInAnyOrderElementsOf(expectedOutput);
         assertThat(export.lines().skip(1))
                 .containsExactlyInAnyOrderElementsOf(
-                        Files.readAllLines(fixtureDirectory.resolve("expected-state.jsonl")));
+                        Files.readAllLines(fixtureDirectory.resolve("expected-state.jsonl")).stream()
+                                .map(ReleasedDataIT::delaySessionTimer)
+                                .toList());
+    }
+
+    /** A session now fires at its end. Release 0.1.0 fired it 1 ms earlier. */
+    private static String delaySessionTimer(String line) {
+        return Pattern.compile("(\"sessions\".*\"timer\":)(\\d+)")
+                .matcher(line)
+                .replaceAll(match -> match.group(1) + (Long.parseLong(match.group(2)) + 1));
     }
 
     private List<String> readFileOutput() {

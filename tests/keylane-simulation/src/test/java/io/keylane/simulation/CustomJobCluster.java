@@ -33,7 +33,7 @@ final class CustomJobCluster implements Job {
     static final List<String> STORAGE_NAMES = List.of("storage-0", "storage-1", "storage-2");
 
     private static final List<String> COORDINATOR_NAMES = List.of("coordinator-0", "coordinator-1", "coordinator-2");
-    private static final List<NodeEndpoint> COORDINATORS =
+    static final List<NodeEndpoint> COORDINATORS =
             COORDINATOR_NAMES.stream().map(SimulatedNode::createEndpoint).toList();
     private static final Duration TIMEOUT = Duration.ofMinutes(30);
 

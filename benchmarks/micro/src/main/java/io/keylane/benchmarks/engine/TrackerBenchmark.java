@@ -16,6 +16,7 @@ import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
+import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.KeyMonitor;
@@ -23,8 +24,11 @@ import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.keyed.KeyedOperator;
 import io.keylane.engine.keyed.OperatorKey;
 import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.timer.OperatorWatermarks;
+import io.keylane.engine.timer.TaskClock;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.format.KeyGroups;
@@ -57,12 +61,18 @@ public class TrackerBenchmark extends EngineBenchmark {
     private final int[] shards = IntStream.range(0, KEY_GROUP_COUNT).toArray();
     private final StateCache cache = new StateCache(CACHE_BYTES, 0);
     private final TimerService timers = new TimerService(client, shards, watermarks, CheckpointId.INITIAL, 0, () -> {});
-    private final EpochQueue epochs = new EpochQueue(0, shards, cache, timers, client, (epoch, outbox, version) -> {});
+    private final OperatorWatermarks operatorWatermarks =
+            new OperatorWatermarks(0, new int[KEY_GROUP_COUNT], watermarks, EventTimeState.INITIAL);
+    private final EpochQueue epochs = new EpochQueue(
+            0, shards, cache, timers, operatorWatermarks::getExpiryLimit, client, (epoch, outbox, version) -> {});
     private final CountFunction function = new CountFunction();
     private final FunctionServices services = new FunctionServices(
             new CollectionCache(cache, client, CheckpointId.INITIAL, 0),
             new CallScheduler(new SimulatedCluster(0).startNode("task").getMainLoop(), false),
-            System::currentTimeMillis);
+            new TaskClock(System::currentTimeMillis, timers),
+            operatorWatermarks,
+            new RecordCounter(System::currentTimeMillis),
+            false);
     private final KeyedExecutor executor = new KeyedExecutor(
             epochs,
             cache,
@@ -70,7 +80,6 @@ public class TrackerBenchmark extends EngineBenchmark {
             client,
             services,
             new OutboxTarget(),
-            watermarks,
             new KeyMonitor(System::nanoTime, Long.MAX_VALUE),
             function);
     private final KeyedOperator operator = createOperator(function);
@@ -114,14 +123,14 @@ public class TrackerBenchmark extends EngineBenchmark {
     }
 
     @SuppressWarnings("unchecked")
-    private static KeyedOperator createOperator(CountFunction function) {
+    private KeyedOperator createOperator(CountFunction function) {
         Serializer<Object> serializer = (Serializer<Object>) (Serializer<?>) Serializers.INTEGER;
         StateCatalog catalog = new StateCatalog(List.of(
                 new StateSchema("counter", "", StateSchema.Kind.TIMERS, "", "", ""),
                 new StateSchema("counter", COUNT.getName(), StateSchema.Kind.VALUE, "", "", "")));
         var operation = new Operation.Process<Object, Object, Object>(
                 "counter", record -> record, serializer, serializer, function, function.getStates(), null);
-        return new KeyedOperator(operation, catalog, function);
+        return new KeyedOperator(operation, catalog, operatorWatermarks, function);
     }
 
     /** Counts each key's records. It emits nothing, and is also the executor's listener. */

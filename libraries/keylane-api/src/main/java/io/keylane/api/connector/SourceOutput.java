@@ -8,6 +8,11 @@ public interface SourceOutput<T> {
     /** Moves the partition's next offset over offsets without a record, such as transaction markers. */
     void advanceOffset(int partition, long nextOffset);
 
+    /** Moves the partition's next offset over a record that the job does not receive, and counts that record. */
+    default void skipRecord(int partition, long offset) {
+        advanceOffset(partition, offset + 1);
+    }
+
     /**
      * Raises the partition's watermark without a record, for a source that knows that no earlier event time follows.
      * A lower value than the current one has no effect.

@@ -5,7 +5,10 @@ public interface SourceReader<T> extends AutoCloseable {
     /** Passes at most {@code maxRecordCount} records to {@code output} in offset order, and returns their number. */
     int pollRecords(SourceOutput<T> output, int maxRecordCount);
 
-    /** Returns the offset after the readable records of {@code partition}, or -1 if unknown. Any thread may call it. */
+    /**
+     * Returns the offset after the readable records of {@code partition}, or -1 if unknown. A partition is not idle before
+     * it has been read up to that offset. Any thread may call it.
+     */
     default long getEndOffset(int partition) {
         return -1;
     }
@@ -16,6 +19,11 @@ public interface SourceReader<T> extends AutoCloseable {
      */
     default long getResponseCount(int partition) {
         return -1;
+    }
+
+    /** Returns whether {@code partition} has input that no poll has returned yet. Such a partition is never idle. */
+    default boolean hasUnreadInput(int partition) {
+        return false;
     }
 
     @Override

@@ -87,7 +87,10 @@ public interface KeyContext<O> extends StateReader, Output<O> {
     /** Deletes the processing-time timer if it exists. */
     void deleteProcessingTimer(long timeMillis, String tag);
 
-    /** Returns the worker's wall-clock time in milliseconds since 1970. It differs when a record runs again after a recovery. */
+    /**
+     * Returns the worker's wall-clock time in milliseconds since 1970, or the time of the current processing-time timer if
+     * that is later. It differs when a record runs again after a recovery.
+     */
     long getProcessingTime();
 
     /**
@@ -95,6 +98,30 @@ public interface KeyContext<O> extends StateReader, Output<O> {
      * For a timer it is the timer's time minus 1, or the watermark of the callback that set it if that is later.
      */
     long getWatermark();
+
+    /**
+     * Returns the highest {@link KeyedFunction#getCleanupWatermark} of this operator before the last restart, in any version
+     * of the job. The windows that end at or before it may be gone, even if this version would keep them.
+     */
+    default long getRestoredCleanupWatermark() {
+        return Long.MIN_VALUE;
+    }
+
+    /** Returns whether the current timer fires only because bounded input has ended. False for a record. */
+    default boolean isEndOfInput() {
+        return false;
+    }
+
+    /**
+     * Returns whether this run's effects are discarded, because it only prefetches state or warms up a worker. A function
+     * should then skip its logging and metrics. A run that is not speculative is still repeated after a recovery.
+     */
+    default boolean isSpeculative() {
+        return false;
+    }
+
+    /** Counts the current record in the job's status and metrics. */
+    default void countRecord(RecordOutcome outcome) {}
 
     /**
      * Continues with {@code callback} once the reads that this callback requests have completed. The record keeps its

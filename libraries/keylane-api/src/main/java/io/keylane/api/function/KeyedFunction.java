@@ -19,4 +19,20 @@ public interface KeyedFunction<K, I, O> {
     default Callback<O> processTimer(K key, Timer timer, StateReader reader) {
         throw new UnsupportedOperationException(getClass().getName() + " sets timers but has no processTimer method");
     }
+
+    /**
+     * For a function that implements windows: returns the latest time whose windows it removes at {@code watermark}. The
+     * job stores the highest result for {@link KeyContext#getRestoredCleanupWatermark}.
+     */
+    default long getCleanupWatermark(long watermark) {
+        return Long.MIN_VALUE;
+    }
+
+    /**
+     * Returns by how much the event time of a timer's output may precede the timer. The watermark of the following
+     * operators trails by this delay, so that the output is not late.
+     */
+    default long getOutputDelayMillis() {
+        return 0;
+    }
 }

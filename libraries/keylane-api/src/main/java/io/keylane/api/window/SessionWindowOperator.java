@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>The sessions of a key do not touch, and each spans at least the gap. So a record touches at most two.
  *   <li>A session whose latest time is above the watermark contains a firing timer. That timer moves itself to the
  *       session's end, so a record that extends a session changes no timer.
+ *   <li>A record that touches a closed session is late, so emitted sessions never overlap, except as updates. A closed
+ *       session is kept for one gap. After that, the window of each record that would touch it has closed too, and
+ *       such a record may not extend a session towards earlier times.
  * </ul>
  */
 final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S, C, O> {
@@ -61,6 +64,17 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
                 context.continueWith(next -> new Addition(key, record, own, latest, earlier.get()).run(next));
             }
         };
+    }
+
+    /** A record at a session's end still extends it, so the session fires 1 ms after its latest time. */
+    @Override
+    public long getOutputDelayMillis() {
+        return 1;
+    }
+
+    @Override
+    long getRetentionMillis() {
+        return gapMillis;
     }
 
     @Override
@@ -129,19 +143,30 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
         }
 
         private void addRecord(KeyContext<O> context, long watermark) {
-            if (touched.isEmpty() && options.isClosed(own, watermark)) {
-                options.emitLateRecord(record, context);
+            if (isLate(watermark, context)) {
+                options.rejectRecord(record, context);
                 return;
             }
             OpenWindow<S> merged = mergeSessions(context);
             storeSession(merged, context);
-            long maxTimeMillis = merged.window().getMaxTimeMillis();
-            if (maxTimeMillis <= watermark) {
+            long firingTimeMillis = getFiringTime(merged.window());
+            if (firingTimeMillis <= watermark) {
                 setCleanupTimer(merged.window(), context);
                 fireWindows(key, List.of(merged), context);
             } else if (touched.isEmpty() || touched.get(0).window().getMaxTimeMillis() <= watermark) {
-                context.setTimer(maxTimeMillis);
+                context.setTimer(firingTimeMillis);
             }
+        }
+
+        private boolean isLate(long watermark, KeyContext<O> context) {
+            boolean isWithinSession = false;
+            for (Session<S> session : touched) {
+                if (isClosed(session.window(), true, watermark, context)) {
+                    return true;
+                }
+                isWithinSession |= session.window().startMillis() <= own.startMillis();
+            }
+            return !isWithinSession && isClosed(own, false, watermark, context);
         }
 
         /** Combines the record with the touched sessions, and removes those from the map. */

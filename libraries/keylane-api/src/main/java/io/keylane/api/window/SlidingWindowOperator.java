@@ -2,6 +2,7 @@ package io.keylane.api.window;
 
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
+import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
@@ -37,23 +38,32 @@ final class SlidingWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
         }
         return first -> runWithKeyWatermark(assigned, first, (context, watermark) -> {
             List<OpenWindow<S>> dueWindows = new ArrayList<>(0);
-            boolean isAdded = false;
+            int addedCount = 0;
             for (int index = 0; index < assigned.size(); index++) {
                 Window window = assigned.get(index);
-                if (!options.isClosed(window, watermark)) {
-                    isAdded = true;
-                    S summary = addRecord(window, stored.get(index).get(), record, watermark, context);
+                S oldSummary = stored.get(index).get();
+                if (!isClosed(window, oldSummary != null, watermark, context)) {
+                    addedCount++;
+                    S summary = addRecord(window, oldSummary, record, watermark, context);
                     if (window.getMaxTimeMillis() <= watermark) {
                         dueWindows.add(new OpenWindow<>(window, summary));
                     }
                 }
             }
+            if (addedCount == 0 && (!assigned.isEmpty() || options.getClosingTime(timeMillis) <= watermark)) {
+                options.rejectRecord(record, context);
+            } else if (addedCount < assigned.size()) {
+                context.countRecord(RecordOutcome.LATE);
+            }
             if (!dueWindows.isEmpty()) {
                 fireWindows(key, dueWindows, context);
-            } else if (!isAdded && options.getCleanupTime(timeMillis) <= watermark) {
-                options.emitLateRecord(record, context);
             }
         });
+    }
+
+    @Override
+    long getRetentionMillis() {
+        return 0;
     }
 
     @Override

@@ -50,6 +50,9 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
         this.function = function;
     }
 
+    /** Returns for how long a window is kept after it has closed. */
+    abstract long getRetentionMillis();
+
     /** Returns the states that hold the summaries. */
     abstract List<State<?>> getWindowStates();
 
@@ -68,24 +71,31 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
     }
 
     @Override
+    public final long getCleanupWatermark(long watermark) {
+        long delayMillis = options.getClosingTime(getOutputDelayMillis());
+        return watermark < Long.MIN_VALUE + delayMillis ? Long.MIN_VALUE : watermark - delayMillis;
+    }
+
+    @Override
     public final Callback<O> processTimer(K key, Timer timer, StateReader reader) {
         boolean isFiring = timer.tag().isEmpty();
-        long maxTimeMillis = isFiring ? timer.timeMillis() : Long.parseLong(timer.tag());
-        return findWindow(maxTimeMillis, reader, (context, open, removeSummary) -> {
-            if (open.window().getMaxTimeMillis() < maxTimeMillis) {
-                return;
-            }
-            if (open.window().getMaxTimeMillis() > maxTimeMillis) {
-                if (isFiring) {
-                    context.setTimer(open.window().getMaxTimeMillis());
+        long timeMillis = isFiring ? timer.timeMillis() : Long.parseLong(timer.tag());
+        return findWindow(timeMillis, reader, (context, open, removeSummary) -> {
+            long currentTimeMillis =
+                    isFiring ? getFiringTime(open.window()) : open.window().getMaxTimeMillis();
+            if (currentTimeMillis != timeMillis) {
+                if (isFiring && currentTimeMillis > timeMillis) {
+                    context.setTimer(currentTimeMillis);
                 }
                 return;
             }
-            context.put(TIMER_TIME, timer.timeMillis());
+            if (!context.isEndOfInput()) {
+                context.put(TIMER_TIME, timer.timeMillis());
+            }
             if (isFiring) {
                 fireWindows(key, List.of(open), context);
             }
-            if (options.getCleanupTime(maxTimeMillis) <= timer.timeMillis()) {
+            if (getCleanupTime(open.window()) <= timer.timeMillis()) {
                 contents.removeRecords(open.summary(), context);
                 removeSummary.run();
             } else {
@@ -94,14 +104,31 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
         });
     }
 
+    final long getFiringTime(Window window) {
+        return Window.addSaturating(window.getMaxTimeMillis(), getOutputDelayMillis());
+    }
+
+    /**
+     * Returns whether {@code window} accepts no record at {@code watermark}, or had closed before a restart. The restored
+     * watermark includes a burst of timers that had only begun, so a stored window that has yet to fire is open.
+     */
+    final boolean isClosed(Window window, boolean isStored, long watermark, KeyContext<O> context) {
+        long firingTimeMillis = getFiringTime(window);
+        return options.getClosingTime(firingTimeMillis) <= watermark
+                || (window.getMaxTimeMillis() <= context.getRestoredCleanupWatermark()
+                        && (!isStored || firingTimeMillis <= watermark));
+    }
+
     /** Runs {@code callback} with a watermark that includes the timers that have fired for {@code windows}. */
     final void runWithKeyWatermark(List<Window> windows, KeyContext<O> context, RecordCallback<O> callback) {
         long watermark = context.getWatermark();
         for (Window window : windows) {
-            long maxTimeMillis = window.getMaxTimeMillis();
-            if (maxTimeMillis - 1 == watermark || options.getCleanupTime(maxTimeMillis) - 1 == watermark) {
+            long firingTimeMillis = getFiringTime(window);
+            if (firingTimeMillis - 1 == watermark || options.getClosingTime(firingTimeMillis) - 1 == watermark) {
                 StateFuture<Long> timerTime = context.read(TIMER_TIME);
-                context.continueWith(next -> callback.run(next, timerTime.getOrDefault(watermark)));
+                // A higher timerTime is from before a command lowered the watermark.
+                context.continueWith(next -> callback.run(
+                        next, timerTime.getOrDefault(watermark) == watermark + 1 ? watermark + 1 : watermark));
                 return;
             }
         }
@@ -109,7 +136,11 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
     }
 
     final void setCleanupTimer(Window window, KeyContext<O> context) {
-        context.setTimer(options.getCleanupTime(window.getMaxTimeMillis()), Long.toString(window.getMaxTimeMillis()));
+        context.setTimer(getCleanupTime(window), Long.toString(window.getMaxTimeMillis()));
+    }
+
+    private long getCleanupTime(Window window) {
+        return Window.addSaturating(options.getClosingTime(getFiringTime(window)), getRetentionMillis());
     }
 
     /** Calls the window function in a continuation, with the contents that the windows have now. */

@@ -1,6 +1,7 @@
 package io.keylane.api.window;
 
-import io.keylane.api.function.Output;
+import io.keylane.api.function.KeyContext;
+import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.SideOutput;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -10,18 +11,18 @@ record WindowOptions<T>(
         ToLongFunction<? super T> eventTimeMillis,
         long latenessMillis,
         @Nullable SideOutput<T> lateRecords) {
-    /** Returns the watermark from which a window whose latest time is {@code maxTimeMillis} accepts no records. */
-    long getCleanupTime(long maxTimeMillis) {
-        return Window.addSaturating(maxTimeMillis, latenessMillis);
+    /** Returns the watermark from which a window that fires at {@code firingTimeMillis} accepts no records. */
+    long getClosingTime(long firingTimeMillis) {
+        return Window.addSaturating(firingTimeMillis, latenessMillis);
     }
 
-    boolean isClosed(Window window, long watermark) {
-        return getCleanupTime(window.getMaxTimeMillis()) <= watermark;
-    }
-
-    void emitLateRecord(T record, Output<?> output) {
-        if (lateRecords != null) {
-            output.emit(lateRecords, record);
+    /** Handles a record that no window accepts. */
+    void rejectRecord(T record, KeyContext<?> context) {
+        context.countRecord(RecordOutcome.LATE);
+        if (lateRecords == null) {
+            context.countRecord(RecordOutcome.DROPPED);
+        } else {
+            context.emit(lateRecords, record);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.keylane.coordinator.admin;
 
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.Measurements;
+import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param diagnosis one line that says why the job is slow or stuck, or that it is not
  * @param keys the hot and slow keys, the worst first
  * @param incidents the most recent ones, oldest first
+ * @param recordCounts the irregular records since the job was created or imported, through the last checkpoint
  */
 public record StatusResponse(
         String job,
@@ -42,7 +44,8 @@ public record StatusResponse(
         String diagnosis,
         Measurements measurements,
         List<KeyStatus> keys,
-        List<Incident> incidents) {
+        List<Incident> incidents,
+        List<RecordCount> recordCounts) {
 
     public StatusResponse withDiagnosis(String newDiagnosis, Measurements newMeasurements, List<KeyStatus> newKeys) {
         return new StatusResponse(
@@ -65,7 +68,8 @@ public record StatusResponse(
                 newDiagnosis,
                 newMeasurements,
                 newKeys,
-                incidents);
+                incidents,
+                recordCounts);
     }
 
     /** @param taskCount the worker's tasks in the current attempt; 0 if it stands by */

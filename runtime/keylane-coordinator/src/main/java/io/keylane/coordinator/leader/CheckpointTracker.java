@@ -6,6 +6,7 @@ import io.keylane.coordinator.admin.CheckpointSummary.Outcome;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
@@ -156,6 +157,7 @@ final class CheckpointTracker {
             return null;
         }
         List<SourcePosition> positions = new ArrayList<>();
+        List<EpochSummary> summaries = new ArrayList<>();
         long[] taskWatermarks = new long[job.attempt().getTaskCount()];
         int placementVersion = Integer.MAX_VALUE;
         for (WorkerProgress progress : workers) {
@@ -167,6 +169,7 @@ final class CheckpointTracker {
             }
             placementVersion = Math.min(placementVersion, acknowledgment.placementVersion());
             positions.addAll(acknowledgment.positions());
+            summaries.add(acknowledgment.summary());
             int[] tasks = progress.worker.tasks();
             for (int index = 0; index < tasks.length; index++) {
                 taskWatermarks[tasks[index]] = acknowledgment.taskWatermarks()[index];
@@ -183,7 +186,8 @@ final class CheckpointTracker {
                 isPinned,
                 trigger.epochMillis(),
                 context.environment.getEpochMillis(),
-                getAgeMillis(trigger));
+                getAgeMillis(trigger),
+                EpochSummary.combineSummaries(summaries));
     }
 
     /** Returns the outcomes of the checkpoints that have timed out. */

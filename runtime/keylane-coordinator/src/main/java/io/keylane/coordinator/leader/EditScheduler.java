@@ -183,14 +183,17 @@ final class EditScheduler {
             return null;
         } else if (staged != null && staged.epoch() > job.getCompleted().epoch()) {
             return new CommitEdit(
-                    new CheckpointId(request.attempt(), staged.epoch()), staged.placementVersion(), staged.progress());
+                    new CheckpointId(request.attempt(), staged.epoch()),
+                    staged.placementVersion(),
+                    staged.progress(),
+                    staged.maxWatermark());
         }
         ImportPlan plan = request.importPlan();
         long[] watermarks = request.finalWatermarks();
         if (plan == null || watermarks == null) {
             return null;
         }
-        return new FinishImport(plan.replacesJob(), plan.catalog(), plan.positions(), watermarks);
+        return new FinishImport(plan.replacesJob(), plan.catalog(), plan.positions(), watermarks, plan.eventTime());
     }
 
     private @Nullable Editor findEditor() {
@@ -210,7 +213,8 @@ final class EditScheduler {
                     job.getCompleted(),
                     job.editProgress(),
                     job.catalog(),
-                    job.placement());
+                    job.placement(),
+                    job.recoveryPoint().getEventTime().expiryLimit());
             directive = new EditDirective(receiver.request.editorId(), EditStatus.GRANTED, "", grant);
         } else {
             String reason = job == null || !storage.hasQuorumReported(job.placement())

@@ -116,7 +116,8 @@ final class PinLeases {
                         point.positions(),
                         job.storedCatalog(),
                         job.placement(),
-                        point.keyGroupWatermarks()));
+                        point.keyGroupWatermarks(),
+                        point.getEventTime()));
     }
 
     private Lease getLease(CheckpointId pin) {

@@ -78,6 +78,7 @@ final class StatusReporter {
                     reason,
                     Measurements.NONE,
                     List.of(),
+                    List.of(),
                     List.of());
         }
         ShardHealth shards = countUnhealthyShards(job.placement(), nodes);
@@ -105,7 +106,8 @@ final class StatusReporter {
                 condition.reason(),
                 Measurements.NONE,
                 List.of(),
-                context.state.getIncidents(job.name()).incidents());
+                context.state.getIncidents(job.name()).incidents(),
+                job.recoveryPoint().getRecordCounts());
     }
 
     private Condition findCondition(

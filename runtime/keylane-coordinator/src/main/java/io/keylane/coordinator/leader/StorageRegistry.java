@@ -256,7 +256,8 @@ final class StorageRegistry {
                         job.attempt().number(),
                         job.getCompleted(),
                         job.recoveryPoint().publishedEpoch(),
-                        job.pins()))
+                        job.pins(),
+                        job.recoveryPoint().getEventTime().expiryLimit()))
                 .toList();
         context.sendMessage(
                 report.endpoint().name(), new StorageDirective(context.term, context.allocateSequenceNumber(), jobs));

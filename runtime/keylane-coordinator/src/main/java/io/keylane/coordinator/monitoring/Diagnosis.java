@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputDelay for how long the output of a completed checkpoint has been invisible
  * @param watermarkDelay for how long records have run without the watermark advancing
  * @param slowestPartition the partition with the lowest watermark
+ * @param futureWatermark from {@link EventTimeDiagnosis}; so is {@code recentCount}
  */
 record Diagnosis(
         StatusResponse status,
@@ -29,7 +30,9 @@ record Diagnosis(
         List<KeyStatus> keys,
         Duration outputDelay,
         Duration watermarkDelay,
-        @Nullable SourcePosition slowestPartition) {
+        @Nullable SourcePosition slowestPartition,
+        @Nullable String futureWatermark,
+        @Nullable String recentCount) {
     private static final Duration MAX_OUTPUT_DELAY = Duration.ofSeconds(3);
     private static final Duration MAX_WATERMARK_DELAY = Duration.ofSeconds(30);
     private static final double MAX_READ_LATENCY_MILLIS = 100;
@@ -42,11 +45,13 @@ record Diagnosis(
         return Stream.<Supplier<@Nullable String>>of(
                         this::findSlowKey,
                         this::findHalt,
+                        this::futureWatermark,
                         this::findDelayedOutput,
                         this::findSlowStorage,
                         this::findBacklog,
                         this::findSlowCalls,
-                        this::findStuckWatermark)
+                        this::findStuckWatermark,
+                        () -> status.reason().isEmpty() ? recentCount : null)
                 .map(Supplier::get)
                 .filter(Objects::nonNull)
                 .findFirst()

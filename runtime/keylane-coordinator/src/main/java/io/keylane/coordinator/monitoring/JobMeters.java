@@ -20,11 +20,15 @@ public final class JobMeters {
     private final MeterRegistry registry;
     private final List<Figure> figures = new ArrayList<>();
     private final MultiGauge states;
+    private final MultiGauge recordCounts;
 
     public JobMeters(MeterRegistry registry, LongSupplier epochMillis) {
         this.registry = registry;
         states = MultiGauge.builder("keylane.job.state")
                 .description("1 for the job's current state, 0 for the others")
+                .register(registry);
+        recordCounts = MultiGauge.builder("keylane.job.record.outcomes")
+                .description("The committed number of irregular records since the job was created or imported")
                 .register(registry);
         addFigure("keylane.job.attempt", "The current attempt", job -> job.status()
                 .attempt());
@@ -65,6 +69,19 @@ public final class JobMeters {
                                     .toList(),
                             true);
         }
+        recordCounts.register(
+                jobs.stream()
+                        .flatMap(job -> job.status().recordCounts().stream()
+                                .map(count -> MultiGauge.Row.of(
+                                        createTags(job)
+                                                .and(
+                                                        "outcome",
+                                                        count.outcome().getLabel(),
+                                                        "operator",
+                                                        count.operator()),
+                                        count.count())))
+                        .toList(),
+                true);
         states.register(
                 jobs.stream()
                         .flatMap(job -> Arrays.stream(JobState.values())

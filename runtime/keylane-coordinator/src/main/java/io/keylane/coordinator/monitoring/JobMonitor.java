@@ -39,6 +39,7 @@ public final class JobMonitor {
     private final ArrayDeque<JobSample> samples = new ArrayDeque<>();
     private final ArrayDeque<Commit> unpublishedCommits = new ArrayDeque<>();
     private List<GraphVertex> graph = List.of();
+    private long maxEventTimeLeadMillis = Long.MAX_VALUE;
     private long sampleNanos;
     private long watermark = Long.MIN_VALUE;
     private long watermarkDelayNanos;
@@ -54,6 +55,7 @@ public final class JobMonitor {
     public void handleStatistics(String workerName, WorkerStatistics statistics) {
         statisticsByWorker.put(workerName, new Received(statistics, getNanos()));
         graph = statistics.graph();
+        maxEventTimeLeadMillis = statistics.maxEventTimeLeadMillis();
     }
 
     public void handleCompletion(CompleteCheckpoint completion) {
@@ -88,8 +90,10 @@ public final class JobMonitor {
                 .toList();
         Set<String> sources = GraphVertex.listEventTimeSources(graph);
         SourcePosition slowestPartition = job.recoveryPoint().positions().stream()
-                .filter(position -> sources.contains(position.source()))
-                .min(Comparator.comparingLong(SourcePosition::watermark))
+                .filter(position -> !sources.isEmpty() && !position.hasEnded())
+                // A source without event time holds back the watermark once the others have ended.
+                .min(Comparator.comparingLong(
+                        position -> sources.contains(position.source()) ? position.watermark() : Long.MAX_VALUE))
                 .orElse(null);
         Duration outputDelay = Duration.ofNanos(
                 unpublishedCommits.isEmpty()
@@ -97,7 +101,15 @@ public final class JobMonitor {
                         : getNanos() - unpublishedCommits.getFirst().nanos());
         Measurements figures = combineMeasurements();
         var diagnosis = new Diagnosis(
-                status, figures, keys, outputDelay, Duration.ofNanos(watermarkDelayNanos), slowestPartition);
+                status,
+                figures,
+                keys,
+                outputDelay,
+                Duration.ofNanos(watermarkDelayNanos),
+                slowestPartition,
+                EventTimeDiagnosis.findFutureWatermark(
+                        job.recoveryPoint(), environment.getEpochMillis(), maxEventTimeLeadMillis),
+                EventTimeDiagnosis.findRecentCount(status.recordCounts(), environment.getEpochMillis()));
         return status.withDiagnosis(diagnosis.describeCondition(), figures, keys);
     }
 

@@ -3,10 +3,13 @@ package io.keylane.coordinator.state;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochSummary;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A transition of one job. The names of these records are stored, as checksums. */
 public sealed interface Change {
@@ -26,6 +29,7 @@ public sealed interface Change {
      * The commit point of a checkpoint and of all earlier epochs of its attempt.
      *
      * @param taskWatermarks the effective watermark of each task of the attempt
+     * @param summary null in the entries of the first release
      */
     record CompleteCheckpoint(
             CheckpointId checkpoint,
@@ -36,7 +40,8 @@ public sealed interface Change {
             boolean isPinned,
             long triggerEpochMillis,
             long completionEpochMillis,
-            long durationMillis)
+            long durationMillis,
+            @Nullable EpochSummary summary)
             implements Change {}
 
     /** Records checkpoints that have timed out. None of them completes afterwards, except as an ancestor. */
@@ -56,11 +61,19 @@ public sealed interface Change {
     record StartEdit(long editorId, List<CheckpointSummary> declined) implements Change {}
 
     /** The commit point of an editor's epochs, which have no output and move no source. */
-    record CommitEdit(CheckpointId checkpoint, int placementVersion, String progress) implements Change {}
+    record CommitEdit(
+            CheckpointId checkpoint,
+            int placementVersion,
+            String progress,
+            @Nullable Long maxWatermark) implements Change {}
 
     /** Renames an import's job to its real name, in place of an existing job if {@code replacesJob}. */
     record FinishImport(
-            boolean replacesJob, StateCatalog catalog, List<SourcePosition> positions, long[] keyGroupWatermarks)
+            boolean replacesJob,
+            StateCatalog catalog,
+            List<SourcePosition> positions,
+            long[] keyGroupWatermarks,
+            @Nullable EventTimeState eventTime)
             implements Change {}
 
     record DeleteJob() implements Change {}

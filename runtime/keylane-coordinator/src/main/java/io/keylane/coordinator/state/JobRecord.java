@@ -114,7 +114,8 @@ public record JobRecord(
                 assigned.partitions(),
                 catalog,
                 placement,
-                takeover);
+                takeover,
+                recoveryPoint.getEventTime());
     }
 
     /** Returns whether {@code change} keeps attempts, checkpoints and placements moving forward. */
@@ -164,6 +165,12 @@ public record JobRecord(
             newRecoveryPoint = recoveryPoint.withPositions(newAttempt.partitions().stream()
                     .map(AssignedPartition::position)
                     .toList());
+            // An added operator needs a watermark of its own, and so does the end of input that is added to a finished
+            // job.
+            if (!storedCatalog.listOperators().containsAll(newCatalog.listOperators())
+                    || newRecoveryPoint.finalEpoch() != recoveryPoint.finalEpoch()) {
+                newRecoveryPoint = newRecoveryPoint.withRestartedWatermarks(storedCatalog.listOperators());
+            }
             newDecidedEpoch = getCompleted().epoch();
             newLifecycle = lifecycle.activate();
         } else if (change instanceof CompleteCheckpoint completion) {

@@ -3,11 +3,15 @@ package io.keylane.coordinator.state;
 import io.keylane.api.function.Timer;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochSummary;
+import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SourcePosition;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last completed checkpoint, with all that a new attempt needs to continue from it.
@@ -17,6 +21,9 @@ import java.util.Map;
  * @param outboxShards the outbox shards of each worker of the checkpoint's attempt
  * @param publishedEpoch the epoch through which all output is known to be visible
  * @param finalEpoch the first completed epoch at which all input had ended and all timers had fired, or 0
+ * @param eventTime null if the first release wrote the checkpoint; see {@link #getEventTime}
+ * @param earlierRecordCounts those of the attempts before the checkpoint's
+ * @param attemptRecordCounts those of the checkpoint's attempt
  */
 public record RecoveryPoint(
         CheckpointId checkpoint,
@@ -25,14 +32,34 @@ public record RecoveryPoint(
         int placementVersion,
         List<int[]> outboxShards,
         long publishedEpoch,
-        long finalEpoch) {
+        long finalEpoch,
+        @Nullable EventTimeState eventTime,
+        List<RecordCount> earlierRecordCounts,
+        List<RecordCount> attemptRecordCounts) {
 
     private record PartitionKey(String source, int partition) {}
 
     static RecoveryPoint createInitial(int keyGroupCount) {
-        long[] watermarks = new long[keyGroupCount];
-        Arrays.fill(watermarks, Long.MIN_VALUE);
-        return new RecoveryPoint(CheckpointId.INITIAL, List.of(), watermarks, 0, List.of(), 0, 0);
+        return new RecoveryPoint(
+                CheckpointId.INITIAL,
+                List.of(),
+                createLowestWatermarks(keyGroupCount),
+                0,
+                List.of(),
+                0,
+                0,
+                EventTimeState.INITIAL,
+                List.of(),
+                List.of());
+    }
+
+    public EventTimeState getEventTime() {
+        return EventTimeState.resolveState(eventTime, keyGroupWatermarks);
+    }
+
+    /** Returns the counts since the job was created or imported. */
+    public List<RecordCount> getRecordCounts() {
+        return RecordCount.addCounts(earlierRecordCounts, attemptRecordCounts);
     }
 
     /** Returns whether the input is bounded, and all its output is visible. */
@@ -47,6 +74,7 @@ public record RecoveryPoint(
                 watermarks,
                 keyGroup -> Math.max(
                         keyGroupWatermarks[keyGroup], completion.taskWatermarks()[attempt.keyGroupOwners()[keyGroup]]));
+        EpochSummary summary = completion.summary();
         return new RecoveryPoint(
                 completion.checkpoint(),
                 mergePositions(completion.positions()),
@@ -54,19 +82,26 @@ public record RecoveryPoint(
                 completion.placementVersion(),
                 checkpoint.attempt() == attempt.number() ? outboxShards : attempt.getOutboxShards(),
                 Math.max(publishedEpoch, completion.publishedEpoch()),
-                findFinalEpoch(completion));
+                findFinalEpoch(completion),
+                summary == null ? null : getEventTime().advanceTo(summary, attempt.keyGroupOwners(), watermarks),
+                checkpoint.attempt() == attempt.number() ? earlierRecordCounts : getRecordCounts(),
+                summary == null ? List.of() : summary.recordCounts());
     }
 
     /** Returns the recovery point at an editor's commit. */
     RecoveryPoint advanceTo(Change.CommitEdit commit) {
-        return new RecoveryPoint(
+        var committed = new RecoveryPoint(
                 commit.checkpoint(),
                 positions,
                 keyGroupWatermarks,
                 commit.placementVersion(),
                 List.of(),
                 commit.checkpoint().epoch(),
-                finalEpoch);
+                finalEpoch,
+                eventTime,
+                earlierRecordCounts,
+                attemptRecordCounts);
+        return commit.maxWatermark() == null ? committed : committed.withLoweredWatermarks(commit.maxWatermark());
     }
 
     RecoveryPoint withImportedInput(Change.FinishImport finish) {
@@ -77,7 +112,10 @@ public record RecoveryPoint(
                 placementVersion,
                 List.of(),
                 checkpoint.epoch(),
-                0);
+                0,
+                finish.eventTime(),
+                List.of(),
+                List.of());
     }
 
     RecoveryPoint withPositions(List<SourcePosition> newPositions) {
@@ -88,7 +126,10 @@ public record RecoveryPoint(
                 placementVersion,
                 outboxShards,
                 publishedEpoch,
-                newPositions.stream().allMatch(SourcePosition::hasEnded) ? finalEpoch : 0);
+                newPositions.stream().allMatch(SourcePosition::hasEnded) ? finalEpoch : 0,
+                eventTime,
+                earlierRecordCounts,
+                attemptRecordCounts);
     }
 
     RecoveryPoint withAllOutputPublished() {
@@ -99,7 +140,52 @@ public record RecoveryPoint(
                 placementVersion,
                 outboxShards,
                 checkpoint.epoch(),
-                finalEpoch);
+                finalEpoch,
+                eventTime,
+                earlierRecordCounts,
+                attemptRecordCounts);
+    }
+
+    /** Returns this point with the lowest watermark for all operators except {@code keptOperators}. */
+    RecoveryPoint withRestartedWatermarks(List<String> keptOperators) {
+        return withWatermarks(
+                positions,
+                createLowestWatermarks(keyGroupWatermarks.length),
+                getEventTime().keepWatermarks(keptOperators, keyGroupWatermarks));
+    }
+
+    private RecoveryPoint withLoweredWatermarks(long maxWatermark) {
+        return withWatermarks(
+                positions.stream()
+                        .map(position -> position.hasEnded()
+                                ? position
+                                : position.withWatermark(Math.min(position.watermark(), maxWatermark)))
+                        .toList(),
+                Arrays.stream(keyGroupWatermarks)
+                        .map(watermark -> Math.min(watermark, maxWatermark))
+                        .toArray(),
+                getEventTime().lowerWatermarks(maxWatermark));
+    }
+
+    private RecoveryPoint withWatermarks(
+            List<SourcePosition> newPositions, long[] newWatermarks, EventTimeState newEventTime) {
+        return new RecoveryPoint(
+                checkpoint,
+                newPositions,
+                newWatermarks,
+                placementVersion,
+                outboxShards,
+                publishedEpoch,
+                finalEpoch,
+                newEventTime,
+                earlierRecordCounts,
+                attemptRecordCounts);
+    }
+
+    private static long[] createLowestWatermarks(int keyGroupCount) {
+        long[] watermarks = new long[keyGroupCount];
+        Arrays.fill(watermarks, Long.MIN_VALUE);
+        return watermarks;
     }
 
     private long findFinalEpoch(CompleteCheckpoint completion) {

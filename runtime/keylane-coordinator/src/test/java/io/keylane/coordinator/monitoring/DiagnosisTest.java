@@ -55,9 +55,17 @@ class DiagnosisTest {
                 "",
                 Measurements.NONE,
                 List.of(),
+                List.of(),
                 List.of());
         return new Diagnosis(
-                        status, figures, keys, outputDelay, watermarkDelay, new SourcePosition("payments", 2, "", 0, 0))
+                        status,
+                        figures,
+                        keys,
+                        outputDelay,
+                        watermarkDelay,
+                        new SourcePosition("payments", 2, "", 0, 0),
+                        null,
+                        null)
                 .describeCondition();
     }
 

@@ -8,6 +8,7 @@ import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.coordinator.state.Change.StartAttempt;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
@@ -113,6 +114,7 @@ final class ClusterStateTest {
                 false,
                 0,
                 0,
-                0);
+                0,
+                EpochSummary.EMPTY);
     }
 }

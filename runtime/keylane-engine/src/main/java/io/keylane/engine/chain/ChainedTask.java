@@ -1,27 +1,30 @@
 package io.keylane.engine.chain;
 
-import io.keylane.api.JobGraph;
 import io.keylane.api.function.Timer;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.keyed.OperatorException;
+import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.engine.task.Stage;
 import io.keylane.engine.task.Task;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.engine.task.TaskInput;
 import io.keylane.engine.task.TaskListener;
+import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
-import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A stage sends the records of an epoch once it has drained that epoch, and the next stage sorts them by {@link
- * Origins origin} once it has them from all tasks. Meanwhile, earlier stages run later epochs. When the last stage has
+ * SourceOrderKeys origin} once it has them from all tasks. Meanwhile, earlier stages run later epochs. When the last stage has
  * drained an epoch, the writes and output of all stages are staged together.
  *
  * <p>Thread ownership: the task's loop.
@@ -45,7 +48,6 @@ final class ChainedTask implements TaskInput {
     private final StateClient client;
     private final List<? extends TaskListener> listeners;
     private final TaskFactory factory;
-    private final StageWatermarks watermarks;
     private final StageRouter router;
     private final SegmentMerger merger;
     private final List<StageInput> inputs = new ArrayList<>();
@@ -59,34 +61,39 @@ final class ChainedTask implements TaskInput {
     /** The calls before the stages exist; null afterwards. */
     private @Nullable List<Runnable> earlyCalls = new ArrayList<>();
 
-    private final ArrayDeque<List<SourcePosition>> durablePositions = new ArrayDeque<>();
+    /** The checkpoints of the stages, until the last one has reported. */
+    private final Map<Long, List<TaskCheckpoint>> checkpointsByEpoch = new HashMap<>();
+
     private long sourceCreditBytes;
     private boolean isClosed;
 
     ChainedTask(TaskFactory factory, StateClient client, List<? extends TaskListener> listeners) {
         int taskIndex = factory.taskIndex();
         ControlMessage.Assignment assignment = factory.assignment();
-        JobGraph graph = factory.graph();
         this.client = client;
         this.listeners = listeners;
         this.factory = factory;
-        watermarks = new StageWatermarks(taskIndex, assignment, graph);
         router = new StageRouter(taskIndex, assignment.keyGroupOwners(), listeners.size());
-        merger = new SegmentMerger(client, watermarks, listeners.size());
+        merger = new SegmentMerger(client, listeners.size());
         creditBytes = new long[listeners.size()];
         Arrays.fill(creditBytes, factory.limits().outputCreditBytes());
         sourceCreditBytes = factory.limits().outputCreditBytes();
-        boolean hasIdleTimeout = graph.getOperations(Operation.EventTime.class).stream()
-                .anyMatch(eventTime -> eventTime.idleTimeout() != null);
         for (TaskListener listener : listeners) {
             receivers.add(new Receiver(inputs.size()));
-            inputs.add(new StageInput(taskIndex, listener, inputs.isEmpty() && hasIdleTimeout));
+            inputs.add(new StageInput(taskIndex, listener));
         }
     }
 
     @Override
     public void start() {
-        watermarks.loadWatermarks(client, () -> runGuarded(this::startStages));
+        int[] owners = factory.assignment().keyGroupOwners();
+        var stored = new StoredStageWatermarks();
+        stored.loadCells(
+                IntStream.range(0, owners.length)
+                        .filter(shard -> owners[shard] == factory.taskIndex())
+                        .toArray(),
+                client,
+                () -> runGuarded(() -> startStages(stored)));
     }
 
     @Override
@@ -133,13 +140,22 @@ final class ChainedTask implements TaskInput {
         }
     }
 
-    private void startStages() {
-        watermarks.decodeWatermarks();
+    private void startStages(StoredStageWatermarks stored) {
+        ControlMessage.Assignment assignment = factory.assignment();
+        var watermarks = new OperatorWatermarks(
+                factory.taskIndex(),
+                assignment.keyGroupOwners(),
+                assignment.keyGroupWatermarks(),
+                stored.raiseWatermarks(assignment.eventTime(), assignment.catalog(), assignment.keyGroupWatermarks()));
         for (int index = 0; index <= inputs.size(); index++) {
             StageEvents events = new StageEvents(index);
             stages.add(factory.createStage(
-                    new StageOutput(index, factory.graph(), watermarks.getWatermarks(index), router),
-                    new StageClient(index > 0, factory.loop(), client, events::handleDrainedEpoch),
+                    new StageOutput(index, factory.graph(), watermarks, router),
+                    new StageClient(
+                            index > 0,
+                            factory.loop(),
+                            client,
+                            drained -> events.handleDrainedEpoch(drained, watermarks.getExpiryLimit())),
                     events));
         }
         stages.forEach(TaskInput::start);
@@ -220,10 +236,17 @@ final class ChainedTask implements TaskInput {
         /** The source watermark at each barrier of an epoch that has not drained. */
         private final ArrayDeque<Long> sourceWatermarks = new ArrayDeque<>();
 
+        private final long outputDelayMillis;
         private long sentWatermark = Long.MIN_VALUE;
 
         StageEvents(int index) {
             this.index = index;
+            outputDelayMillis = factory.graph().getKeyedOperators(index).stream()
+                    .mapToLong(node -> ((Operation.Process<?, ?, ?>) node.operation())
+                            .function()
+                            .getOutputDelayMillis())
+                    .max()
+                    .orElse(0);
         }
 
         @Override
@@ -249,17 +272,20 @@ final class ChainedTask implements TaskInput {
 
         @Override
         public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
-            if (index == 0) {
-                durablePositions.addLast(checkpoint.positions());
-            } else if (index == inputs.size()) {
+            List<TaskCheckpoint> parts =
+                    checkpointsByEpoch.computeIfAbsent(checkpoint.epoch(), unused -> new ArrayList<>());
+            parts.add(checkpoint);
+            if (index == inputs.size()) {
+                checkpointsByEpoch.remove(checkpoint.epoch());
                 listeners
                         .get(0)
                         .acknowledgeEpoch(new TaskCheckpoint(
                                 checkpoint.epoch(),
                                 checkpoint.placementVersion(),
-                                durablePositions.removeFirst(),
+                                parts.get(0).positions(),
                                 checkpoint.watermark(),
-                                checkpoint.outbox()));
+                                checkpoint.outbox(),
+                                TaskCheckpoint.combineSummaries(parts)));
             }
         }
 
@@ -273,16 +299,18 @@ final class ChainedTask implements TaskInput {
             failTask(failure);
         }
 
-        void handleDrainedEpoch(StageClient.DrainedEpoch drained) {
-            merger.addEpoch(index, drained);
+        void handleDrainedEpoch(StageClient.DrainedEpoch drained, long expiryLimit) {
+            merger.addEpoch(index, drained, expiryLimit);
             if (index == inputs.size()) {
                 return;
             }
             if (index == 0) {
                 sentWatermark = sourceWatermarks.removeFirst();
-            } else if (!inputs.get(index - 1).isEnded() || drained.watermark() >= Timer.END_OF_INPUT_MILLIS) {
-                // After the end of the input, processing-time timers fire last, and their output must not be late.
+            } else if (drained.watermark() >= Timer.END_OF_INPUT_MILLIS) {
                 sentWatermark = drained.watermark();
+            } else if (!inputs.get(0).isEnded()) {
+                // After the end of the input, processing-time timers fire last, and their output must not be late.
+                sentWatermark = WatermarkEncoding.encodeDelayed(drained.watermark(), outputDelayMillis);
             }
             List<ExchangeMessage.RecordChunk> chunks = router.takeChunks(index + 1, drained.epoch());
             chunks.forEach(chunk -> creditBytes[index] -= chunk.records().length);

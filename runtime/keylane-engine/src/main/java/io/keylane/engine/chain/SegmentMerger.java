@@ -12,18 +12,18 @@ import java.util.function.IntConsumer;
 /** Stages the segments of all stages of an epoch as one per shard, when the last stage has drained it. */
 final class SegmentMerger {
     private final StateClient client;
-    private final StageWatermarks watermarks;
+
     private final int lastStage;
     private final Map<Long, List<StageClient.DrainedEpoch>> stagesByEpoch = new HashMap<>();
 
-    SegmentMerger(StateClient client, StageWatermarks watermarks, int lastStage) {
+    SegmentMerger(StateClient client, int lastStage) {
         this.client = client;
-        this.watermarks = watermarks;
+
         this.lastStage = lastStage;
     }
 
     /** The stages of a task drain an epoch in the order of their indexes. */
-    void addEpoch(int stage, StageClient.DrainedEpoch drained) {
+    void addEpoch(int stage, StageClient.DrainedEpoch drained, long expiryLimit) {
         List<StageClient.DrainedEpoch> stages =
                 stagesByEpoch.computeIfAbsent(drained.epoch(), unused -> new ArrayList<>());
         stages.add(drained);
@@ -31,15 +31,14 @@ final class SegmentMerger {
             return;
         }
         stagesByEpoch.remove(drained.epoch());
-        long[] stageWatermarks =
-                stages.stream().mapToLong(StageClient.DrainedEpoch::watermark).toArray();
+
         List<StorageMessage.Segment> segments = new ArrayList<>();
         for (StorageMessage.Segment last : drained.segments()) {
             ByteWriter entries = new ByteWriter();
             for (StageClient.DrainedEpoch part : stages) {
                 entries.writeBytes(part.segments().get(segments.size()).entries());
             }
-            watermarks.writeEntry(last.shard(), stageWatermarks, entries);
+
             segments.add(new StorageMessage.Segment(last.shard(), entries.toByteArray(), last.outbox()));
         }
         List<IntConsumer> listeners =
@@ -47,7 +46,7 @@ final class SegmentMerger {
         // The last stage has the lowest watermark, so storage reclaims nothing that any stage can still read.
         client.stageEpoch(
                 drained.epoch(),
-                drained.watermark(),
+                Math.min(drained.watermark(), expiryLimit),
                 segments,
                 placementVersion -> listeners.forEach(listener -> listener.accept(placementVersion)));
     }

@@ -4,7 +4,7 @@ import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.exchange.ExchangeReceiver;
-import io.keylane.engine.source.IdleWatermarks;
+import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.engine.task.TaskListener;
 import io.keylane.protocol.message.ExchangeMessage;
 import java.util.ArrayDeque;
@@ -36,7 +36,6 @@ final class StageInput {
 
     private final int taskIndex;
     private final TaskListener listener;
-    private final boolean isEncoded;
     private final Map<Long, List<ReceivedChunk>> chunksByEpoch = new HashMap<>();
     private final ArrayDeque<EpochCredit> credits = new ArrayDeque<>();
     private long watermark = Long.MIN_VALUE;
@@ -44,9 +43,7 @@ final class StageInput {
     private long finishedBytes;
     private boolean isEnded;
 
-    /** {@code isEncoded} tells whether the watermarks are in the encoding of {@link IdleWatermarks}. */
-    StageInput(int taskIndex, TaskListener listener, boolean isEncoded) {
-        this.isEncoded = isEncoded;
+    StageInput(int taskIndex, TaskListener listener) {
         this.taskIndex = taskIndex;
         this.listener = listener;
     }
@@ -58,7 +55,7 @@ final class StageInput {
     }
 
     void setWatermark(long newWatermark) {
-        watermark = isEncoded ? IdleWatermarks.decodeWatermark(newWatermark) : newWatermark;
+        watermark = newWatermark;
     }
 
     /** Returns whether the stage has received the watermark that ends bounded input. */
@@ -74,7 +71,7 @@ final class StageInput {
             chunks.forEach(chunk -> bytesBySender.merge(chunk.senderIndex(), (long) chunk.records().length, Long::sum));
             credits.addLast(new EpochCredit(deliveredBytes, bytesBySender));
         }
-        isEnded |= watermark == Timer.END_OF_INPUT_MILLIS;
+        isEnded |= WatermarkEncoding.decodeWatermark(watermark) == Timer.END_OF_INPUT_MILLIS;
         stage.receiveWatermark(watermark);
         stage.receiveBarrier(epoch);
     }

@@ -9,6 +9,7 @@ import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.engine.routing.ChunkRecordEncoder;
 import io.keylane.engine.task.Stage;
+import io.keylane.engine.timer.OperatorWatermarks;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +28,17 @@ final class StageOutput implements Stage {
 
     private final int index;
     private final JobGraph graph;
-    private final long[] keyGroupWatermarks;
+    private final OperatorWatermarks watermarks;
     private final StageRouter router;
     private final ByteWriter sourceOrigin = new ByteWriter();
     private final ChunkRecordEncoder encoder = new ChunkRecordEncoder();
     private int sourcePartition;
     private long sourceOffset;
 
-    StageOutput(int index, JobGraph graph, long[] keyGroupWatermarks, StageRouter router) {
+    StageOutput(int index, JobGraph graph, OperatorWatermarks watermarks, StageRouter router) {
         this.index = index;
         this.graph = graph;
-        this.keyGroupWatermarks = keyGroupWatermarks;
+        this.watermarks = watermarks;
         this.router = router;
     }
 
@@ -47,8 +48,8 @@ final class StageOutput implements Stage {
     }
 
     @Override
-    public long[] getKeyGroupWatermarks() {
-        return keyGroupWatermarks;
+    public OperatorWatermarks getWatermarks() {
+        return watermarks;
     }
 
     @Override
@@ -56,7 +57,7 @@ final class StageOutput implements Stage {
         sourcePartition = partition;
         sourceOffset = offset;
         sourceOrigin.truncate(0);
-        Origins.writePath(sourceOrigin, sourceIndex, partition, offset);
+        SourceOrderKeys.writePath(sourceOrigin, sourceIndex, partition, offset);
     }
 
     @Override

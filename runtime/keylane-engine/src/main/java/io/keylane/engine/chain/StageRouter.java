@@ -160,11 +160,11 @@ final class StageRouter {
                 .computeIfAbsent(keyGroupOwners[record.keyHash % keyGroupOwners.length], unused -> new ByteWriter());
         int start = chunk.beginSized();
         if (record.causeOrigin.length() == 0) {
-            Origins.writePath(chunk, Origins.LAST_SOURCE, stage, taskIndex);
+            SourceOrderKeys.writePath(chunk, SourceOrderKeys.LAST_SOURCE, stage, taskIndex);
         } else {
             chunk.writeBytes(outbox, record.causeOrigin.offset(), record.causeOrigin.length());
         }
-        Origins.writeNumber(chunk, index);
+        SourceOrderKeys.writeNumber(chunk, index);
         chunk.endSized(start);
         chunk.writeSizedBytes(outbox, record.record.offset(), record.record.length());
     }

@@ -51,6 +51,7 @@ public final class CollectionCache {
 
     private long loadedBytes;
     private long scaledAveragePageBytes = INITIAL_PAGE_BYTES * PAGE_AVERAGE_WEIGHT;
+    private boolean keepsExpiredEntries;
 
     public CollectionCache(StateCache stateCache, StateClient client, CheckpointId parent, long budgetBytes) {
         this.stateCache = stateCache;
@@ -201,5 +202,14 @@ public final class CollectionCache {
 
     private long getMaxViewBytes() {
         return budgetBytes / 2;
+    }
+
+    /** After the end of bounded input, a timer may see an entry as expired that a later timer of its key reads. */
+    public void keepExpiredEntries() {
+        keepsExpiredEntries = true;
+    }
+
+    boolean keepsExpiredEntries() {
+        return keepsExpiredEntries;
     }
 }

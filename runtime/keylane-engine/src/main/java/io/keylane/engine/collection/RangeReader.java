@@ -67,8 +67,8 @@ public final class RangeReader {
                 break;
             }
         }
-        // The watermark of a key never decreases, so no later read needs these entries.
-        if (!expiredKeys.isEmpty()) {
+        // Until the input ends, the watermark of a key never decreases, so no later read needs these entries.
+        if (!expiredKeys.isEmpty() && !cache.keepsExpiredEntries()) {
             cache.changeView(view, () -> expiredKeys.forEach(key -> view.setEntry(key, null)));
         }
         byte[] toKey = view.getToKey();

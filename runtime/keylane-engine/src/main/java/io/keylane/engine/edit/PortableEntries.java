@@ -16,14 +16,18 @@ import java.util.List;
  * positions contain epochs, and those of a restored job start again at 1.
  */
 public final class PortableEntries {
-    private final long watermark;
+    /** By state id. */
+    private final long[] expiryWatermarks;
+
     private final BitSet listStateIds = new BitSet();
     private byte[] listPrefix = {};
     private long listLength;
 
     public PortableEntries(PinnedCheckpoint checkpoint, int shard) {
-        watermark = checkpoint.keyGroupWatermarks()[shard];
         List<StateSchema> schemas = checkpoint.catalog().schemas();
+        expiryWatermarks = schemas.stream()
+                .mapToLong(schema -> checkpoint.getExpiryWatermark(schema.operator(), shard))
+                .toArray();
         for (int stateId = 0; stateId < schemas.size(); stateId++) {
             listStateIds.set(stateId, schemas.get(stateId).kind() == StateSchema.Kind.LIST);
         }
@@ -36,10 +40,10 @@ public final class PortableEntries {
         for (ByteReader reader = new ByteReader(page); reader.getRemainingBytes() > 0; ) {
             int start = reader.getPosition();
             entry.readEntry(reader);
-            if (!entry.isLive(watermark)) {
+            int stateId = StorageKeys.readStateId(keyReader.reset(page, entry.getKeyOffset(), entry.getKeyLength()));
+            if (stateId >= 0 && stateId < expiryWatermarks.length && !entry.isLive(expiryWatermarks[stateId])) {
                 continue;
             }
-            int stateId = StorageKeys.readStateId(keyReader.reset(page, entry.getKeyOffset(), entry.getKeyLength()));
             if (stateId >= 0 && listStateIds.get(stateId)) {
                 int prefixEnd = entry.getCellOffset() - Long.BYTES;
                 if (!Arrays.equals(listPrefix, 0, listPrefix.length, page, start, prefixEnd)) {

@@ -2,6 +2,7 @@ package io.keylane.engine.edit;
 
 import io.keylane.engine.client.ClientContext;
 import io.keylane.engine.client.ClientSettings;
+import io.keylane.engine.client.PageReader;
 import io.keylane.engine.client.RemoteStateClient;
 import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.CheckpointId;
@@ -20,6 +21,8 @@ import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -37,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateEditor implements MessageHandler {
     private static final int CLIENT_INDEX = -3;
+    private static final int FIRST_REPLICA_CLIENT_INDEX = -10;
     private static final long REQUEST_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final byte[] NO_BYTES = {};
 
@@ -49,6 +53,7 @@ public final class StateEditor implements MessageHandler {
     private final CompletableFuture<EditGrant> granted = new CompletableFuture<>();
     private final CompletableFuture<CheckpointId> finished = new CompletableFuture<>();
     private final NavigableMap<Long, CompletableFuture<CheckpointId>> commitsByEpoch = new TreeMap<>();
+    private final Map<Integer, PageReader> replicaReaders = new HashMap<>();
     private @Nullable Session session;
     private @Nullable StagedEdit staged;
     private long @Nullable [] finalWatermarks;
@@ -100,6 +105,24 @@ public final class StateEditor implements MessageHandler {
                 range.shard(), current.grant.completed(), range.fromKey(), range.toKey(), maxEntryCount, callback);
     }
 
+    /** Like {@link #scanEntries}, but only the shard's replica with {@code replicaIndex} answers. */
+    void scanReplica(int replicaIndex, ShardRange range, int maxEntryCount, StateClient.PageCallback callback) {
+        replicaReaders
+                .computeIfAbsent(
+                        FIRST_REPLICA_CLIENT_INDEX - replicaIndex,
+                        clientIndex -> new PageReader(
+                                createContext(getSession().grant, clientIndex),
+                                selectReplica(getPlacement(), replicaIndex)))
+                .scanEntries(
+                        range.shard(),
+                        getSession().grant.completed(),
+                        false,
+                        range.fromKey(),
+                        range.toKey(),
+                        maxEntryCount,
+                        callback);
+    }
+
     /**
      * Stages the next epoch, and returns the checkpoint that covers it.
      *
@@ -107,6 +130,12 @@ public final class StateEditor implements MessageHandler {
      * @param progress null if the epoch must be committed only together with a later one
      */
     public CompletableFuture<CheckpointId> writeEpoch(Map<Integer, byte[]> entriesByShard, @Nullable String progress) {
+        return writeEpoch(entriesByShard, progress, null);
+    }
+
+    /** Like {@link #writeEpoch(Map, String)}. The commit also lowers all watermarks to a non-null {@code maxWatermark}. */
+    CompletableFuture<CheckpointId> writeEpoch(
+            Map<Integer, byte[]> entriesByShard, @Nullable String progress, @Nullable Long maxWatermark) {
         if (finished.isDone()) {
             return finished;
         }
@@ -119,7 +148,7 @@ public final class StateEditor implements MessageHandler {
         commitsByEpoch.put(epoch, commit);
         current.client.stageEpoch(epoch, Long.MIN_VALUE, segments, placementVersion -> {
             if (progress != null) {
-                staged = new StagedEdit(epoch, placementVersion, progress);
+                staged = new StagedEdit(epoch, placementVersion, progress, maxWatermark);
                 sendRequest();
             }
         });
@@ -159,7 +188,12 @@ public final class StateEditor implements MessageHandler {
         if (message instanceof StorageMessage response && session != null) {
             if (response.client().jobId() == session.grant.jobId()
                     && response.client().attempt() == session.grant.attempt()) {
-                session.client.handleResponse(senderName, response);
+                PageReader replicaReader = replicaReaders.get(response.client().index());
+                if (replicaReader == null) {
+                    session.client.handleResponse(senderName, response);
+                } else {
+                    replicaReader.handleResponse(response);
+                }
             }
         } else if (message instanceof EditDirective directive && directive.editorId() == editorId) {
             handleDirective(directive);
@@ -208,6 +242,8 @@ public final class StateEditor implements MessageHandler {
             current.placement = grant.placement();
             grant.placement().nodes().forEach(environment.getTransport()::registerEndpoint);
             current.client.updatePlacement(grant.placement());
+            replicaReaders.forEach((clientIndex, reader) ->
+                    reader.updatePlacement(selectReplica(grant.placement(), FIRST_REPLICA_CLIENT_INDEX - clientIndex)));
         }
         if (grant.completed().isAfter(current.completed)) {
             current.completed = grant.completed();
@@ -221,16 +257,27 @@ public final class StateEditor implements MessageHandler {
 
     private Session openSession(EditGrant grant) {
         grant.placement().nodes().forEach(environment.getTransport()::registerEndpoint);
-        var context = new ClientContext(
-                environment.getMainLoop(),
-                environment.getTransport(),
-                new StorageMessage.Client(grant.jobId(), grant.attempt(), CLIENT_INDEX),
-                settings);
+        ClientContext context = createContext(grant, CLIENT_INDEX);
         int[] shards = IntStream.range(0, grant.placement().getShardCount()).toArray();
         return new Session(
                 grant,
                 new RemoteStateClient(
                         context, shards, grant.completed(), grant.placement(), new CompositeMeterRegistry()));
+    }
+
+    private ClientContext createContext(EditGrant grant, int clientIndex) {
+        return new ClientContext(
+                environment.getMainLoop(),
+                environment.getTransport(),
+                new StorageMessage.Client(grant.jobId(), grant.attempt(), clientIndex),
+                settings);
+    }
+
+    /** Returns a placement in which each shard has only its replica with {@code replicaIndex}. */
+    private static Placement selectReplica(Placement placement, int replicaIndex) {
+        int[] replicas = new int[placement.replicas().length];
+        Arrays.setAll(replicas, index -> placement.getReplica(index / Placement.REPLICA_COUNT, replicaIndex));
+        return new Placement(placement.version(), placement.nodes(), replicas, List.of());
     }
 
     private Session getSession() {

@@ -21,6 +21,7 @@ public final class Epoch {
     private @Nullable Epoch next;
     private @Nullable TimerCursor endCursor;
     private List<SourcePosition> positions = List.of();
+    private long highestSourceWatermark = Long.MIN_VALUE;
     private int pendingCount;
     private int appendCount;
 
@@ -73,7 +74,9 @@ public final class Epoch {
         return epoch;
     }
 
-    public void setPositions(List<SourcePosition> sourcePositions) {
+    /** {@code highestWatermark} includes the watermarks that ended partitions had before their end. */
+    public void setPositions(List<SourcePosition> sourcePositions, long highestWatermark) {
+        highestSourceWatermark = highestWatermark;
         positions = sourcePositions;
     }
 
@@ -81,9 +84,13 @@ public final class Epoch {
         return positions;
     }
 
-    /** Returns the effective watermark at the epoch's barrier. */
-    public long getEndWatermark() {
-        return Objects.requireNonNull(endCursor).watermark();
+    public long getHighestSourceWatermark() {
+        return highestSourceWatermark;
+    }
+
+    /** Returns the timer cursor at the epoch's barrier. */
+    public TimerCursor getEndCursor() {
+        return Objects.requireNonNull(endCursor);
     }
 
     long getByteCount() {

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class EpochQueue {
     private final int[] shards;
     private final StateCache cache;
     private final TimerService timers;
+    private final LongSupplier maxWatermark;
     private final StateClient client;
     private final DurabilityListener listener;
     private final @Nullable ByteWriter[] shardWriters;
@@ -43,17 +45,19 @@ public final class EpochQueue {
     private long stagedBytes;
     private long stagedEntryCount;
 
-    /** {@code shards} is ascending. */
+    /** {@code shards} is ascending. {@code maxWatermark} limits the watermark at which storage reclaims entries. */
     public EpochQueue(
             long parentEpoch,
             int[] shards,
             StateCache cache,
             TimerService timers,
+            LongSupplier maxWatermark,
             StateClient client,
             DurabilityListener listener) {
         this.shards = shards;
         this.cache = cache;
         this.timers = timers;
+        this.maxWatermark = maxWatermark;
         this.client = client;
         this.listener = listener;
         shardWriters = new ByteWriter[shards[shards.length - 1] + 1];
@@ -162,7 +166,7 @@ public final class EpochQueue {
         }
         client.stageEpoch(
                 epoch.getNumber(),
-                epoch.getEndWatermark(),
+                Math.min(epoch.getEndCursor().watermark(), maxWatermark.getAsLong()),
                 segments,
                 placementVersion -> listener.handleDurableEpoch(epoch, outbox, placementVersion));
     }

@@ -4,8 +4,10 @@ import io.keylane.api.function.AsyncCall;
 import io.keylane.api.function.CallFuture;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
+import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.TimeDomain;
+import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.AggregatingState;
@@ -14,6 +16,7 @@ import io.keylane.api.state.ListState;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
+import io.keylane.engine.timer.TaskClock;
 import io.keylane.protocol.format.Entries;
 import java.util.Objects;
 
@@ -99,9 +102,12 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     @Override
     public void setProcessingTimer(long timeMillis, String tag) {
-        // Otherwise a periodic timer would keep bounded input from ending. A restored task has this watermark before
-        // its sources report their end again.
-        if (getWatermark() < FunctionServices.FINAL_WATERMARK) {
+        if (getInvocation().input instanceof Timer
+                && getWatermark() >= TaskClock.FINAL_WATERMARK
+                && services.clock.hasFinalWatermark()) {
+            // Otherwise a periodic timer would keep bounded input from ending.
+            countRecord(RecordOutcome.DROPPED_TIMER);
+        } else {
             writeTimerKey(timeMillis, tag, TimeDomain.PROCESSING_TIME);
             Entries.writeCell(beginEntry(), valueWriter.getArray(), 0, 0, State.NO_EXPIRY);
             services.countOtherTimer();
@@ -116,7 +122,9 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     @Override
     public long getProcessingTime() {
-        return services.getProcessingTime();
+        Invocation invocation = getInvocation();
+        long nowMillis = services.clock.getProcessingTime();
+        return invocation.isProcessingTimer ? Math.max(nowMillis, ((Timer) invocation.input).timeMillis()) : nowMillis;
     }
 
     @Override
@@ -135,6 +143,34 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     @Override
     public long getWatermark() {
         return getInvocation().watermark;
+    }
+
+    @Override
+    public long getRestoredCleanupWatermark() {
+        OperatorKey key = getInvocation().key;
+        return key.operator.restoredCleanupWatermarks[key.shard];
+    }
+
+    @Override
+    public boolean isEndOfInput() {
+        Invocation invocation = getInvocation();
+        if (!services.clock.isInputEnded() || (invocation.timerKey == null && !invocation.isProcessingTimer)) {
+            return false;
+        }
+        long reachedMillis = invocation.isProcessingTimer
+                ? services.clock.getProcessingTime()
+                : services.watermarks.getExpiryLimit();
+        return ((Timer) invocation.input).timeMillis() > reachedMillis;
+    }
+
+    @Override
+    public boolean isSpeculative() {
+        return getInvocation().isShadow || services.isWarmUp;
+    }
+
+    @Override
+    public void countRecord(RecordOutcome outcome) {
+        getInvocation().countOutcome(Objects.requireNonNull(outcome, "outcome"), services.counter);
     }
 
     @Override

@@ -112,7 +112,7 @@ final class DeferredWork implements Callback<Object> {
 
     private boolean completePageReads() {
         for (; completePageCount < pageReads.size(); completePageCount++) {
-            if (!pageReads.get(completePageCount).readEntries(invocation.watermark, this::finishWait)) {
+            if (!pageReads.get(completePageCount).readEntries(invocation.expiryWatermark, this::finishWait)) {
                 invocation.outstandingReadCount++;
                 return false;
             }
@@ -125,7 +125,8 @@ final class DeferredWork implements Callback<Object> {
 
     private boolean completeClears(WriteSet writeSet) {
         while (!clears.isEmpty()) {
-            if (!clears.get(clears.size() - 1).writeDeletes(writeSet, invocation.watermark, this::finishWait)) {
+            long watermark = Math.min(invocation.expiryWatermark, services.watermarks.getExpiryLimit());
+            if (!clears.get(clears.size() - 1).writeDeletes(writeSet, watermark, this::finishWait)) {
                 invocation.outstandingReadCount++;
                 return false;
             }

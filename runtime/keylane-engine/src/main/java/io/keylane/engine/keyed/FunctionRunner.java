@@ -4,6 +4,7 @@ import io.keylane.api.function.Callback;
 import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
@@ -131,6 +132,7 @@ final class FunctionRunner {
         if (invocation.isProcessingTimer) {
             deleteFiredTimer(invocation, context);
         }
+        context.countRecord(RecordOutcome.DEAD_LETTERED);
         Object key = operator.operation.keySerializer().fromBytes(invocation.key.bytes);
         operator.output.emit(
                 tag,

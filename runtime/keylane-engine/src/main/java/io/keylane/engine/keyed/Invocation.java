@@ -1,11 +1,14 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.api.function.Callback;
+import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.epoch.Epoch;
+import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.keyed.WatermarkEpochs.WatermarkEpoch;
+import io.keylane.engine.timer.TaskClock;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.protocol.format.StorageKeys;
 import java.nio.charset.StandardCharsets;
@@ -47,6 +50,9 @@ public final class Invocation {
     TimerCursor cursor;
 
     long watermark;
+
+    /** The watermark at which state expires. It differs from {@code watermark} only after the end of bounded input. */
+    long expiryWatermark;
 
     /** Whether the record found other work in the queue of its key. */
     boolean isBlocked;
@@ -116,7 +122,6 @@ public final class Invocation {
         writer.writeBytes(key.bytes);
     }
 
-    /** An event-time timer sees the watermark just below its time. */
     static Invocation createTimer(OperatorKey key, Epoch epoch, byte[] timerKey, StorageKeys.DecodedKey decoded) {
         TimeDomain domain = decoded.isProcessingTimer() ? TimeDomain.PROCESSING_TIME : TimeDomain.EVENT_TIME;
         Timer input = new Timer(decoded.timeMillis(), new String(decoded.suffix(), StandardCharsets.UTF_8), domain);
@@ -125,9 +130,15 @@ public final class Invocation {
             timer.isProcessingTimer = true;
         } else {
             timer.timerKey = timerKey;
-            timer.watermark = decoded.timeMillis() - 1;
         }
         return timer;
+    }
+
+    /** Only an event-time timer before the final watermark sees state expire beyond {@code expiryLimit}, as on endless input. */
+    void setWatermark(long effectiveWatermark, long expiryLimit) {
+        boolean ignoresLimit = timerKey != null && effectiveWatermark < TaskClock.FINAL_WATERMARK;
+        watermark = effectiveWatermark;
+        expiryWatermark = ignoresLimit ? effectiveWatermark : Math.min(effectiveWatermark, expiryLimit);
     }
 
     /** Loads this object and its last read, and returns bits of them. In a loop over many records, the loads overlap. */
@@ -164,6 +175,12 @@ public final class Invocation {
     /** Returns whether {@code dueTimerKey} precedes this record in the order of its key. */
     boolean followsTimer(byte[] dueTimerKey) {
         return Objects.requireNonNull(cursor).isDue(dueTimerKey) || StorageKeys.getTimerTime(dueTimerKey) <= watermark;
+    }
+
+    void countOutcome(RecordOutcome outcome, RecordCounter counter) {
+        if (!isShadow) {
+            counter.countRecord(epoch, outcome, key.operator.operation.name(), partition, offset);
+        }
     }
 
     OperatorException locateException(Throwable cause) {

@@ -1,10 +1,13 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.function.Timer;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
+import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.engine.timer.TimerCursor;
+import io.keylane.engine.timer.TimerExecutor;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.ArrayDeque;
@@ -29,7 +32,7 @@ import java.util.Objects;
  *   <li>An invocation counts as pending in its epoch until all its reads have returned.
  * </ul>
  */
-public final class KeyedExecutor {
+public final class KeyedExecutor implements TimerExecutor {
     /** The approximate heap size of an invocation with its reads, without its input and the fetched cells. */
     public static final int INVOCATION_OVERHEAD_BYTES = 512;
 
@@ -47,7 +50,7 @@ public final class KeyedExecutor {
     private final EpochQueue epochs;
 
     private final TimerService timers;
-    private final long[] keyGroupWatermarks;
+    private final OperatorWatermarks watermarks;
     private final KeyMonitor monitor;
     private final Listener listener;
     private final StateLoader loader;
@@ -77,13 +80,12 @@ public final class KeyedExecutor {
             StateClient client,
             FunctionServices services,
             OutboxTarget outboxTarget,
-            long[] keyGroupWatermarks,
             KeyMonitor monitor,
             Listener listener) {
         this.monitor = monitor;
         this.epochs = epochs;
         this.timers = timers;
-        this.keyGroupWatermarks = keyGroupWatermarks;
+        this.watermarks = services.watermarks;
         this.listener = listener;
         loader = new StateLoader(cache, client, this::handleReadsComplete, listener::handleProgress);
         runner = new FunctionRunner(loader, services, outboxTarget);
@@ -152,12 +154,12 @@ public final class KeyedExecutor {
         return pendingCount;
     }
 
-    /** Returns the lowest watermark at which unfinished work was queued, or {@link Long#MAX_VALUE}. */
+    @Override
     public long findOldestWatermark() {
         return watermarkEpochs.findOldestWatermark();
     }
 
-    /** Returns whether every submitted record has finished or waits for a barrier. */
+    @Override
     public boolean isDrained() {
         return queues.isEmpty();
     }
@@ -190,15 +192,17 @@ public final class KeyedExecutor {
         return effects.getFiredTimerCount();
     }
 
+    @Override
     public long getDueTimersSet() {
         return effects.getDueTimersSet();
     }
 
+    @Override
     public long getTimersSetByRecords() {
         return effects.getTimersSetByRecords();
     }
 
-    /** Queues a due timer. A processing-time timer is ordered like a record. */
+    /** Queues a due timer. A processing-time timer is ordered like a record. Any other sees the watermark just below its time. */
     void submitTimer(Invocation timer) {
         if (timer.isProcessingTimer) {
             startTimer(timer);
@@ -210,6 +214,7 @@ public final class KeyedExecutor {
             queue = new KeyQueue(timer.key);
             registerQueue(queue);
         }
+        timer.setWatermark(((Timer) timer.input).timeMillis() - 1, watermarks.getExpiryLimit());
         enqueueTimer(queue, timer, watermarkEpochs.getEpoch(timer.watermark));
         admittedTimers.add(timer);
     }
@@ -244,8 +249,9 @@ public final class KeyedExecutor {
         }
         TimerCursor cursor = timers.getCursor();
         record.cursor = cursor;
-        // After rescaling, a key group can be ahead of the task's cursor.
-        record.watermark = Math.max(cursor.watermark(), keyGroupWatermarks[record.key.shard]);
+        // After a restore, an operator can be ahead of the task's cursor.
+        long restoredWatermark = record.key.operator.restoredWatermarks[record.key.shard];
+        record.setWatermark(Math.max(cursor.watermark(), restoredWatermark), watermarks.getExpiryLimit());
         loader.awaitReads(record);
         KeyQueue queue = queues.get(record.key);
         if (queue == null) {
@@ -273,7 +279,7 @@ public final class KeyedExecutor {
 
     private void enqueueDueTimer(Invocation cause, byte[] timerKey, Epoch epoch, long watermark) {
         Invocation timer = Invocation.createTimer(cause.key, epoch, timerKey, StorageKeys.decodeKey(timerKey));
-        timer.watermark = watermark;
+        timer.setWatermark(watermark, watermarks.getExpiryLimit());
         enqueueTimer(Objects.requireNonNull(cause.queue), timer, Objects.requireNonNull(cause.watermarkEpoch));
         awaitTimerReads(timer);
     }

@@ -4,6 +4,8 @@ import io.keylane.api.function.Output;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.State;
+import io.keylane.engine.timer.OperatorWatermarks;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateCatalog;
 import java.util.Arrays;
 
@@ -15,15 +17,24 @@ public final class KeyedOperator {
     /** The state id of the operator's timers, which also identifies the operator. */
     final int id;
 
+    // By key group, at the attempt's parent checkpoint.
+    final long[] restoredWatermarks;
+    final long[] restoredCleanupWatermarks;
+
     private final State<?>[] states;
     private final int[] stateIds;
     private final Serializer<?>[] valueSerializers;
 
     public KeyedOperator(
-            Operation.Process<Object, Object, Object> operation, StateCatalog catalog, Output<Object> output) {
+            Operation.Process<Object, Object, Object> operation,
+            StateCatalog catalog,
+            OperatorWatermarks watermarks,
+            Output<Object> output) {
         this.operation = operation;
         this.output = output;
         id = catalog.getStateId(operation.name(), "");
+        restoredWatermarks = watermarks.getRestoredWatermarks(operation.name(), EventTimeState.Kind.EFFECTIVE);
+        restoredCleanupWatermarks = watermarks.getRestoredWatermarks(operation.name(), EventTimeState.Kind.CLEANUP);
         states = operation.states().toArray(State<?>[]::new);
         stateIds = operation.states().stream()
                 .mapToInt(state -> catalog.getStateId(operation.name(), state.getName()))

@@ -1,6 +1,8 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.epoch.RecordCounter;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,7 @@ public final class OutboxTarget {
 
     public void setWriter(ByteWriter outboxWriter) {
         writer = outboxWriter;
+        invocation = null;
     }
 
     void setInvocation(Invocation runningInvocation) {
@@ -21,6 +24,14 @@ public final class OutboxTarget {
     /** Returns the record or timer whose callback is running. */
     public Invocation getInvocation() {
         return Objects.requireNonNull(invocation);
+    }
+
+    /** Counts the record or timer whose callback is running. Returns false if a source's record is running instead. */
+    public boolean countInvocation(RecordOutcome outcome, RecordCounter counter) {
+        if (invocation != null) {
+            invocation.countOutcome(outcome, counter);
+        }
+        return invocation != null;
     }
 
     /** Appends {@code record} in the outbox format, or nothing if it is refused. */

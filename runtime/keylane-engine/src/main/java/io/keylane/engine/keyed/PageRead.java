@@ -126,7 +126,7 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         for (Map.Entry<byte[], byte[]> write :
                 writeSet.findCells(prefix, request.fromKey()).entrySet()) {
             cursor.readCell(new ByteReader(write.getValue()));
-            boolean isLive = cursor.isLive(invocation.watermark);
+            boolean isLive = cursor.isLive(invocation.expiryWatermark);
             ownWrites.put(
                     Arrays.copyOfRange(write.getKey(), prefix.length, write.getKey().length),
                     isLive ? Cell.copyCell(write.getValue(), cursor) : null);

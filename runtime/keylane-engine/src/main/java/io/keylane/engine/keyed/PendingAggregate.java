@@ -48,7 +48,8 @@ final class PendingAggregate<I, A, R> {
     }
 
     private @Nullable A discardIfExpired(@Nullable A accumulator) {
-        return accumulator != null && EntryCursor.isUnexpired(state.computeExpiry(accumulator), invocation.watermark)
+        return accumulator != null
+                        && EntryCursor.isUnexpired(state.computeExpiry(accumulator), invocation.expiryWatermark)
                 ? accumulator
                 : null;
     }

@@ -37,7 +37,7 @@ final class RunAhead {
         Invocation shadow = new Invocation(
                 record.key, record.epoch, input, record.partition, record.offset, Invocation.NO_SENDER, 0);
         shadow.isShadow = true;
-        shadow.watermark = record.watermark;
+        shadow.setWatermark(record.watermark, record.expiryWatermark);
         shadow.epoch.addPendingWork();
         pendingCount++;
         runner.runBody(shadow, operation.keySerializer().fromBytes(record.key.bytes));

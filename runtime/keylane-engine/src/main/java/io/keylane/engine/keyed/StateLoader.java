@@ -183,7 +183,7 @@ final class StateLoader {
                     read.cellLength);
         }
         cell.readCell(cellReader);
-        return cell.isLive(read.invocation.watermark)
+        return cell.isLive(read.invocation.expiryWatermark)
                 ? serializer.read(cellReader.reset(cellReader.getArray(), cell.getValueOffset(), cell.getValueLength()))
                 : null;
     }

@@ -4,12 +4,13 @@ import io.keylane.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the source partitions that have had no record for their idle timeout. Its clock stops while the task refuses to
- * read, and a pause of the process counts as at most one check interval.
+ * Finds the source partitions that have had no record for their idle timeout, and have no unread input. Its clock
+ * stops while the task refuses to read, and a pause of the process counts as at most one check interval.
  *
  * <p>Thread ownership: the task's loop.
  */
@@ -25,22 +26,25 @@ public final class IdlePartitions {
     static final class Activity {
         private final LongSupplier offset;
         private final LongSupplier responseCount;
+        private final BooleanSupplier hasUnreadInput;
         private final long timeoutNanos;
         private long checkedOffset;
         private long activeNanos;
         private long responseCountAtTimeout = NO_COUNT;
         private boolean hasTimedOut;
 
-        private Activity(LongSupplier offset, LongSupplier responseCount, long timeoutNanos) {
+        private Activity(
+                LongSupplier offset, LongSupplier responseCount, BooleanSupplier hasUnreadInput, long timeoutNanos) {
+            this.hasUnreadInput = hasUnreadInput;
             this.responseCount = responseCount;
             this.offset = offset;
             this.timeoutNanos = timeoutNanos;
             checkedOffset = offset.getAsLong();
         }
 
-        /** A record ends the idleness at once, so the watermark that follows it never ignores its partition. */
+        /** Input ends the idleness at once, so the watermark that follows it never ignores its partition. */
         boolean isIdle() {
-            return hasTimedOut && offset.getAsLong() == checkedOffset;
+            return hasTimedOut && offset.getAsLong() == checkedOffset && !hasUnreadInput.getAsBoolean();
         }
 
         /** Returns whether the source has answered since the timeout, so that the silence is not an outage. */
@@ -68,8 +72,9 @@ public final class IdlePartitions {
         this.loop = loop;
     }
 
-    Activity addPartition(LongSupplier offset, LongSupplier responseCount, Duration timeout) {
-        Activity activity = new Activity(offset, responseCount, timeout.toNanos());
+    Activity addPartition(
+            LongSupplier offset, LongSupplier responseCount, BooleanSupplier hasUnreadInput, Duration timeout) {
+        Activity activity = new Activity(offset, responseCount, hasUnreadInput, timeout.toNanos());
         partitions.add(activity);
         intervalNanos = Math.min(intervalNanos, timeout.toNanos() / CHECKS_PER_TIMEOUT);
         return activity;
@@ -105,7 +110,7 @@ public final class IdlePartitions {
     private void checkPartitions(Runnable onIdle) {
         updateClock();
         for (Activity partition : partitions) {
-            if (partition.offset.getAsLong() != partition.checkedOffset) {
+            if (partition.offset.getAsLong() != partition.checkedOffset || partition.hasUnreadInput.getAsBoolean()) {
                 partition.checkedOffset = partition.offset.getAsLong();
                 partition.activeNanos = readyNanos;
                 partition.hasTimedOut = false;

@@ -1,16 +1,19 @@
 package io.keylane.engine.source;
 
+import io.keylane.api.JobGraph;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.Output;
-import io.keylane.api.function.Timer;
+import io.keylane.api.function.RecordOutcome;
+import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.epoch.Epoch;
+import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.exchange.Exchange;
-import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.timer.TaskClock;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import java.time.Duration;
@@ -23,55 +26,35 @@ import org.jspecify.annotations.Nullable;
 
 /** Polls the source partitions of one task, and tracks their offsets and watermarks. */
 public final class SourceDriver {
-    private static final class Partition {
-        final SourcePosition start;
-        long offset;
-        long watermark;
-
-        /** Whether the source has partitions that this attempt does not read, and whose records must not be late. */
-        boolean isWatermarkHeld;
-
-        /** Null without an idle timeout. */
-        IdlePartitions.@Nullable Activity activity;
-
-        Partition(SourcePosition start) {
-            this.start = start;
-            offset = start.offset();
-            watermark = start.watermark();
-        }
-
-        boolean isIdle() {
-            return activity != null && activity.isIdle() && !isWatermarkHeld && watermark != Timer.END_OF_INPUT_MILLIS;
-        }
-
-        /** Only the end of the partition leads to the final watermark, or to a higher one. */
-        void raiseWatermark(long newWatermark) {
-            if (!isWatermarkHeld) {
-                watermark = Math.max(watermark, Math.min(newWatermark, FunctionServices.FINAL_WATERMARK - 1));
-            }
-        }
-    }
-
     private final class Input implements SourceOutput<Object> {
         final Operation.Read<Object> operation;
-        final boolean hasEventTime;
+
+        /** In a job without event time, all sources do, so that the end of its input fires its timers. */
+        final boolean determinesWatermark;
+
+        final boolean feedsKeyedOperator;
         final Output<Object> output;
-        final Map<Integer, Partition> partitions = new TreeMap<>();
+        final Map<Integer, SourcePartition> partitions = new TreeMap<>();
 
         /** Over all tasks. */
         int assignedPartitionCount;
 
         volatile @Nullable SourceReader<Object> reader;
 
-        Input(Operation.Read<Object> operation, boolean hasEventTime, Output<Object> output) {
+        Input(
+                Operation.Read<Object> operation,
+                boolean determinesWatermark,
+                boolean feedsKeyedOperator,
+                Output<Object> output) {
             this.operation = operation;
-            this.hasEventTime = hasEventTime;
+            this.determinesWatermark = determinesWatermark;
+            this.feedsKeyedOperator = feedsKeyedOperator;
             this.output = output;
         }
 
         @Override
         public void emitRecord(int partition, long offset, Object record) {
-            Partition state = selectPartition(partition);
+            SourcePartition state = selectPartition(partition);
             state.offset = offset;
             try {
                 output.emit(record);
@@ -85,8 +68,15 @@ public final class SourceDriver {
 
         @Override
         public void advanceOffset(int partition, long nextOffset) {
-            Partition state = selectPartition(partition);
+            SourcePartition state = selectPartition(partition);
             state.offset = Math.max(state.offset, nextOffset);
+        }
+
+        @Override
+        public void skipRecord(int partition, long offset) {
+            advanceOffset(partition, offset);
+            countRecord(RecordOutcome.SKIPPED);
+            advanceOffset(partition, offset + 1);
         }
 
         @Override
@@ -96,7 +86,7 @@ public final class SourceDriver {
 
         @Override
         public void endPartition(int partition) {
-            selectPartition(partition).watermark = Timer.END_OF_INPUT_MILLIS;
+            selectPartition(partition).hasEnded = true;
         }
 
         @Override
@@ -106,8 +96,23 @@ public final class SourceDriver {
             }
         }
 
-        private Partition selectPartition(int partition) {
-            Partition state = currentPartition;
+        IdlePartitions.Activity trackActivity(SourcePartition state, Duration idleTimeout) {
+            int partition = state.start.partition();
+            return idlePartitions.addPartition(
+                    () -> state.offset,
+                    () -> state.hasEnded ? -1 : getReader().getResponseCount(partition),
+                    () -> !state.hasEnded
+                            && (getReader().hasUnreadInput(partition)
+                                    || getReader().getEndOffset(partition) > state.offset),
+                    idleTimeout);
+        }
+
+        private SourceReader<Object> getReader() {
+            return Objects.requireNonNull(reader);
+        }
+
+        private SourcePartition selectPartition(int partition) {
+            SourcePartition state = currentPartition;
             if (state == null || state.start.partition() != partition) {
                 state = Objects.requireNonNull(partitions.get(partition), "The source emitted an unassigned partition");
                 currentPartition = state;
@@ -120,45 +125,57 @@ public final class SourceDriver {
     private final List<AssignedPartition> assignedPartitions;
     private final IdlePartitions idlePartitions;
     private final OutboxTarget outboxTarget;
+    private final TaskClock clock;
+    private final RecordCounter counter;
     private final List<Input> inputs = new ArrayList<>();
     private Epoch epoch;
-    private @Nullable Partition currentPartition;
+    private @Nullable Input currentInput;
+    private @Nullable SourcePartition currentPartition;
     private int nextInputIndex;
     private long recordCount;
-    private boolean hasAnyEventTime;
-    private boolean hasIdleTimeout;
+    private long maxLeadMillis;
+
+    /** The latest event time that advanced the watermark when the clock was last read. */
+    private long maxEventTimeMillis = Long.MIN_VALUE;
 
     public SourceDriver(
             int taskIndex,
             List<AssignedPartition> assignedPartitions,
             IdlePartitions idlePartitions,
             Epoch firstEpoch,
-            OutboxTarget outboxTarget) {
+            OutboxTarget outboxTarget,
+            TaskClock clock,
+            RecordCounter counter) {
         this.taskIndex = taskIndex;
         this.assignedPartitions = assignedPartitions;
         this.idlePartitions = idlePartitions;
         this.epoch = firstEpoch;
         this.outboxTarget = outboxTarget;
+        this.clock = clock;
+        this.counter = counter;
     }
 
-    public void addSource(
-            Operation.Read<Object> operation, Operation.@Nullable EventTime<?> eventTime, Output<Object> output) {
-        hasAnyEventTime |= eventTime != null;
+    @SuppressWarnings("unchecked") // The engine treats all records as objects.
+    public void addSource(JobGraph graph, GraphNode source, Output<Object> output) {
+        var operation = (Operation.Read<Object>) source.operation();
+        Operation.EventTime<?> eventTime = graph.findEventTime(source.index());
         Duration idleTimeout = eventTime == null ? null : eventTime.idleTimeout();
-        hasIdleTimeout |= idleTimeout != null;
-        Input input = new Input(operation, eventTime != null, output);
+        maxLeadMillis = graph.getMaxEventTimeLeadMillis();
+        Input input = new Input(
+                operation,
+                eventTime != null
+                        || graph.getOperations(Operation.EventTime.class).isEmpty(),
+                graph.getNodes().stream()
+                        .anyMatch(node -> node.operation() instanceof Operation.Process
+                                && node.findSourceIndexes().contains(source.index())),
+                output);
         for (AssignedPartition assigned : assignedPartitions) {
             SourcePosition position = assigned.position();
             if (position.source().equals(operation.name())) {
                 input.assignedPartitionCount++;
                 if (assigned.task() == taskIndex) {
-                    Partition partition = new Partition(position);
-                    partition.activity = idleTimeout == null
-                            ? null
-                            : idlePartitions.addPartition(
-                                    () -> partition.offset,
-                                    () -> Objects.requireNonNull(input.reader).getResponseCount(position.partition()),
-                                    idleTimeout);
+                    SourcePartition partition = new SourcePartition(position);
+                    partition.activity = idleTimeout == null ? null : input.trackActivity(partition, idleTimeout);
                     input.partitions.put(position.partition(), partition);
                 }
             }
@@ -184,6 +201,7 @@ public final class SourceDriver {
         for (int pollCount = 0; pollCount < inputs.size(); pollCount++) {
             Input input = inputs.get(nextInputIndex);
             nextInputIndex = (nextInputIndex + 1) % inputs.size();
+            currentInput = input;
             currentPartition = null;
             int polledCount = Objects.requireNonNull(input.reader).pollRecords(input, maxRecordCount);
             if (polledCount > 0) {
@@ -195,46 +213,51 @@ public final class SourceDriver {
     }
 
     public void observeEventTime(long eventTimeMillis, long maxOutOfOrdernessMillis) {
-        Partition state = Objects.requireNonNull(currentPartition);
-        if (eventTimeMillis > Long.MIN_VALUE + maxOutOfOrdernessMillis) {
+        SourcePartition state = Objects.requireNonNull(currentPartition);
+        if (isFutureDated(eventTimeMillis)) {
+            countRecord(RecordOutcome.FUTURE_DATED);
+        } else if (eventTimeMillis > Long.MIN_VALUE + maxOutOfOrdernessMillis) {
             state.raiseWatermark(eventTimeMillis - maxOutOfOrdernessMillis - 1);
         }
     }
 
+    /** Counts the record that a source is emitting. */
+    public void countRecord(RecordOutcome outcome) {
+        String source = Objects.requireNonNull(currentInput).operation.name();
+        counter.countRecord(epoch, outcome, source, getCurrentPartition(), getCurrentOffset());
+    }
+
+    /** Returns the minimum over the task's partitions, in the {@link WatermarkEncoding}. */
     public long getWatermark() {
         long watermark = Exchange.NO_WATERMARK_INPUT;
         for (Input input : inputs) {
-            // In a job without event time, all partitions count, so that the end of its input fires its timers.
-            if (input.hasEventTime || !hasAnyEventTime) {
-                for (Partition state : input.partitions.values()) {
-                    watermark = Math.min(
-                            watermark,
-                            hasIdleTimeout
-                                    ? IdleWatermarks.encodeWatermark(
-                                            state.watermark, state.isIdle() && !state.isWatermarkHeld)
-                                    : state.watermark);
+            for (SourcePartition state : input.partitions.values()) {
+                if (input.determinesWatermark) {
+                    watermark = Math.min(watermark, state.encodeWatermark());
+                } else if (input.feedsKeyedOperator && !state.hasEnded) {
+                    watermark = Math.min(watermark, WatermarkEncoding.WITHOUT_EVENT_TIME);
                 }
             }
         }
         return watermark;
     }
 
-    /** Returns the job's watermark, given the minimum of {@link #getWatermark} over all tasks. */
-    public long decodeWatermark(long minimum) {
-        return hasIdleTimeout ? IdleWatermarks.decodeWatermark(minimum) : minimum;
-    }
-
     /** Records the positions at the end of the current epoch. */
     public void switchEpoch(Epoch nextEpoch) {
-        epoch.setPositions(inputs.stream()
+        List<SourcePartition> partitions = inputs.stream()
                 .flatMap(input -> input.partitions.values().stream())
+                .toList();
+        List<SourcePosition> positions = partitions.stream()
                 .map(state -> new SourcePosition(
                         state.start.source(),
                         state.start.partition(),
                         state.start.identity(),
                         state.offset,
-                        state.watermark))
-                .toList());
+                        state.getStoredWatermark()))
+                .toList();
+        epoch.setPositions(
+                positions,
+                partitions.stream().mapToLong(state -> state.watermark).max().orElse(Long.MIN_VALUE));
         epoch = nextEpoch;
     }
 
@@ -255,7 +278,7 @@ public final class SourceDriver {
         long lag = -1;
         for (Input input : inputs) {
             SourceReader<Object> reader = input.reader;
-            for (Partition state : input.partitions.values()) {
+            for (SourcePartition state : input.partitions.values()) {
                 long endOffset = reader == null ? -1 : reader.getEndOffset(state.start.partition());
                 if (endOffset >= 0) {
                     lag = Math.max(0, lag) + Math.max(0, endOffset - state.offset);
@@ -275,5 +298,12 @@ public final class SourceDriver {
                 input.reader.close();
             }
         }
+    }
+
+    private boolean isFutureDated(long eventTimeMillis) {
+        if (eventTimeMillis > maxEventTimeMillis) {
+            maxEventTimeMillis = Math.min(clock.getProcessingTime(), Long.MAX_VALUE - maxLeadMillis) + maxLeadMillis;
+        }
+        return eventTimeMillis > maxEventTimeMillis;
     }
 }

@@ -4,14 +4,17 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.function.FlatMapFunction;
 import io.keylane.api.function.Output;
+import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.keyed.KeyedOperator;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.engine.routing.RecordRouter;
 import io.keylane.engine.source.SourceDriver;
+import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.protocol.StateCatalog;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,42 +33,37 @@ final class Pipeline {
     private final SourceDriver sources;
     private final RecordRouter router;
     private final OutboxTarget outboxTarget;
+    private final OperatorWatermarks watermarks;
+    private final RecordCounter counter;
     private final Map<Integer, Consumer<Object>> consumersByNodeIndex = new HashMap<>();
 
-    private Pipeline(
+    Pipeline(
             JobGraph graph,
             StateCatalog catalog,
             @Nullable Stage stage,
             SourceDriver sources,
             RecordRouter router,
-            OutboxTarget outboxTarget) {
+            OutboxTarget outboxTarget,
+            OperatorWatermarks watermarks,
+            RecordCounter counter) {
         this.graph = graph;
         this.catalog = catalog;
         this.stage = stage;
         this.sources = sources;
         this.router = router;
         this.outboxTarget = outboxTarget;
+        this.watermarks = watermarks;
+        this.counter = counter;
     }
 
     /** Registers the graph's sources with {@code sources} and its keyed operators with {@code router}, as far as they are in {@code stage}. */
-    @SuppressWarnings("unchecked")
-    static void connectGraph(
-            JobGraph graph,
-            StateCatalog catalog,
-            @Nullable Stage stage,
-            SourceDriver sources,
-            RecordRouter router,
-            OutboxTarget outboxTarget) {
-        Pipeline pipeline = new Pipeline(graph, catalog, stage, sources, router, outboxTarget);
+    void connectGraph() {
         for (GraphNode node : graph.getNodes()) {
-            if (node.operation() instanceof Operation.Read<?> read && (stage == null || stage.getIndex() == 0)) {
-                sources.addSource(
-                        (Operation.Read<Object>) read,
-                        graph.findEventTime(node.index()),
-                        pipeline.createSourceOutput(node));
+            if (node.operation() instanceof Operation.Read && (stage == null || stage.getIndex() == 0)) {
+                sources.addSource(graph, node, createSourceOutput(node));
             } else if (node.operation() instanceof Operation.Process<?, ?, ?> process && stage != null) {
                 if (node.keyedDepth() == stage.getIndex()) {
-                    pipeline.addOperator(node);
+                    addOperator(node);
                 } else {
                     router.addForeignOperator(catalog.getStateId(process.name(), ""));
                 }
@@ -82,13 +80,13 @@ final class Pipeline {
             stage.beginSourceRecord(source.index(), sources.getCurrentPartition(), sources.getCurrentOffset());
             output.emit(record);
         };
-        return new FanOut(List.of(consumer), Map.of());
+        return new FanOut(List.of(consumer), Map.of(), List.of());
     }
 
     @SuppressWarnings("unchecked")
     private RecordRouter.Route addOperator(GraphNode node) {
         return router.addOperator(new KeyedOperator(
-                (Operation.Process<Object, Object, Object>) node.operation(), catalog, createOutput(node)));
+                (Operation.Process<Object, Object, Object>) node.operation(), catalog, watermarks, createOutput(node)));
     }
 
     private Output<Object> createOutput(GraphNode node) {
@@ -103,7 +101,13 @@ final class Pipeline {
                 }
             }
         }
-        return new FanOut(mainConsumers, sideConsumers);
+        return new FanOut(mainConsumers, sideConsumers, List.of(record -> countRecord(RecordOutcome.DROPPED)));
+    }
+
+    private void countRecord(RecordOutcome outcome) {
+        if (!outboxTarget.countInvocation(outcome, counter)) {
+            sources.countRecord(outcome);
+        }
     }
 
     /** The inputs of a union share what follows it. */
@@ -152,8 +156,11 @@ final class Pipeline {
         return record -> outboxTarget.writeRecord(encoder, record);
     }
 
+    /** {@code defaultSideConsumers} receive the side outputs that the graph does not use. */
     private record FanOut(
-            List<Consumer<Object>> mainConsumers, Map<SideOutput<?>, List<Consumer<Object>>> sideConsumers)
+            List<Consumer<Object>> mainConsumers,
+            Map<SideOutput<?>, List<Consumer<Object>>> sideConsumers,
+            List<Consumer<Object>> defaultSideConsumers)
             implements Output<Object> {
         @Override
         public void emit(Object record) {
@@ -162,7 +169,7 @@ final class Pipeline {
 
         @Override
         public <S> void emit(SideOutput<S> tag, S record) {
-            emitTo(sideConsumers.getOrDefault(tag, List.of()), record);
+            emitTo(sideConsumers.getOrDefault(tag, defaultSideConsumers), record);
         }
 
         private static void emitTo(List<Consumer<Object>> consumers, Object record) {

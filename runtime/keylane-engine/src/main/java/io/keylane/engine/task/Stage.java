@@ -4,6 +4,7 @@ import io.keylane.api.connector.Sink;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.timer.OperatorWatermarks;
 import java.util.function.BiConsumer;
 
 /**
@@ -13,8 +14,8 @@ import java.util.function.BiConsumer;
 public interface Stage {
     int getIndex();
 
-    /** Returns the watermark of this stage's operators in each key group, at the attempt's parent checkpoint. */
-    long[] getKeyGroupWatermarks();
+    /** Returns the instance that all stages of the task share. */
+    OperatorWatermarks getWatermarks();
 
     /** Precedes the outputs of a source record. {@code sourceIndex} is the index of its graph node. */
     void beginSourceRecord(int sourceIndex, int partition, long offset);

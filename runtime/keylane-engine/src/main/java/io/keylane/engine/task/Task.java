@@ -1,12 +1,15 @@
 package io.keylane.engine.task;
 
 import io.keylane.api.JobGraph;
+import io.keylane.api.function.RecordOutcome;
+import io.keylane.api.graph.Operation;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
+import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.keyed.KeyMonitor;
@@ -19,11 +22,16 @@ import io.keylane.engine.routing.PrefetchWindow;
 import io.keylane.engine.routing.RecordRouter;
 import io.keylane.engine.source.IdlePartitions;
 import io.keylane.engine.source.SourceDriver;
-import io.keylane.engine.time.ProcessingTimers;
-import io.keylane.engine.time.TimerAdmission;
-import io.keylane.engine.time.WatermarkLatency;
+import io.keylane.engine.source.WatermarkEncoding;
+import io.keylane.engine.timer.OperatorWatermarks;
+import io.keylane.engine.timer.ProcessingTimers;
+import io.keylane.engine.timer.TaskClock;
+import io.keylane.engine.timer.TimerAdmission;
+import io.keylane.engine.timer.TimerCursor;
 import io.keylane.engine.timer.TimerService;
+import io.keylane.engine.timer.WatermarkLatency;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
@@ -54,6 +62,8 @@ public final class Task implements TaskInput, ExchangeReceiver {
     private static final int MAX_CALLBACKS_PER_ROUND = 4096;
 
     private final int attempt;
+    private final boolean isLastStage;
+    private final List<Operation.Process<?, ?, ?>> operators;
     private final boolean isSourceStage;
     private final TaskLimits limits;
     private final EventLoop loop;
@@ -62,6 +72,8 @@ public final class Task implements TaskInput, ExchangeReceiver {
     private final TaskMeters meters;
     private final StateCache cache;
     private final TimerService timers;
+    private final OperatorWatermarks watermarks;
+    private final RecordCounter counter;
     private final EpochQueue epochs;
     private final FunctionServices services;
     private final KeyedExecutor executor;
@@ -78,7 +90,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
     private final ProcessingTimers processingTimers;
     private final IdlePartitions idlePartitions;
     private final ExchangeInput inputs;
-    private final Runnable connectGraph;
+    private final Pipeline pipeline;
     private boolean isRunning;
     private boolean isClosed;
     private boolean isRoundScheduled;
@@ -101,6 +113,11 @@ public final class Task implements TaskInput, ExchangeReceiver {
         this.client = client;
         this.listener = listener;
         isSourceStage = stage != null && stage.getIndex() == 0;
+        int keyedDepth = stage == null ? 1 : stage.getIndex();
+        isLastStage = graph.getKeyedOperators(keyedDepth + 1).isEmpty();
+        operators = graph.getKeyedOperators(keyedDepth).stream()
+                .<Operation.Process<?, ?, ?>>map(node -> (Operation.Process<?, ?, ?>) node.operation())
+                .toList();
         attempt = assignment.attempt();
         completedEpoch = assignment.parent().epoch();
 
@@ -109,36 +126,43 @@ public final class Task implements TaskInput, ExchangeReceiver {
                 .filter(shard -> owners[shard] == taskIndex)
                 .toArray();
         OutboxTarget outboxTarget = new OutboxTarget();
-        long[] keyGroupWatermarks = stage == null ? assignment.keyGroupWatermarks() : stage.getKeyGroupWatermarks();
+        watermarks = stage == null
+                ? new OperatorWatermarks(taskIndex, owners, assignment.keyGroupWatermarks(), assignment.eventTime())
+                : stage.getWatermarks();
+        counter = new RecordCounter(environment.wallClockMillis());
         meters = new TaskMeters(registry, taskIndex, stage);
         inputCredits = new InputCredits(assignment.workers().size(), limits.outputCreditBytes(), listener);
         cache = new StateCache(limits.stateCacheBytes(), completedEpoch);
         timers = new TimerService(
                 client,
                 shards,
-                keyGroupWatermarks,
+                assignment.keyGroupWatermarks(),
                 assignment.parent(),
                 limits.stateCacheBytes() / 4,
                 this::scheduleRound);
-        epochs = new EpochQueue(completedEpoch, shards, cache, timers, client, this::acknowledgeEpoch);
+        TaskClock clock = new TaskClock(environment.wallClockMillis(), timers);
+        epochs = new EpochQueue(
+                completedEpoch,
+                shards,
+                cache,
+                timers,
+                // The next stage needs the effective watermark, so the ChainedTask applies the limit.
+                stage == null ? watermarks::getExpiryLimit : () -> Long.MAX_VALUE,
+                client,
+                this::acknowledgeEpoch);
         if (stage != null) {
             epochs.setOutboxFilter(stage::splitOutbox);
         }
         services = new FunctionServices(
                 new CollectionCache(cache, client, assignment.parent(), limits.stateCacheBytes() / 4),
                 new CallScheduler(loop, !environment.isWarmUp()),
-                environment.wallClockMillis());
+                clock,
+                watermarks,
+                counter,
+                environment.isWarmUp());
         keyMonitor = new KeyMonitor(loop::getNanos, limits.drainTimeNanos());
         executor = new KeyedExecutor(
-                epochs,
-                cache,
-                timers,
-                client,
-                services,
-                outboxTarget,
-                keyGroupWatermarks,
-                keyMonitor,
-                new ExecutorListener());
+                epochs, cache, timers, client, services, outboxTarget, keyMonitor, new ExecutorListener());
         if (!limits.isPrefetchEnabled()) {
             executor.disablePrefetch();
         }
@@ -159,21 +183,31 @@ public final class Task implements TaskInput, ExchangeReceiver {
         router = new RecordRouter(taskIndex, owners, timerDispatcher, window, stage != null);
         inputs = new ExchangeInput(epochs, executor, router, window, limits.pendingRecordBytes());
         timerAdmission = new TimerAdmission(
-                executor, timerDispatcher, limits.timersPerEpoch(), MAX_TIMERS_PER_ROUND, budgets::canAdmitNewWork);
-        processingTimers =
-                new ProcessingTimers(loop, shards, services, timers, executor, timerAdmission, this::scheduleRound);
+                executor,
+                timerDispatcher::dispatchTimer,
+                limits.timersPerEpoch(),
+                MAX_TIMERS_PER_ROUND,
+                budgets::canAdmitNewWork);
+        processingTimers = new ProcessingTimers(
+                loop, shards, services.getCollections(), clock, timers, executor, timerAdmission, this::scheduleRound);
         idlePartitions = new IdlePartitions(loop);
         sources = new SourceDriver(
-                taskIndex, assignment.partitions(), idlePartitions, epochs.getOpenEpoch(), outboxTarget);
+                taskIndex,
+                assignment.partitions(),
+                idlePartitions,
+                epochs.getOpenEpoch(),
+                outboxTarget,
+                clock,
+                counter);
         polling = new SourcePolling(loop, limits, sources, router, budgets, listener, isSourceStage);
-        connectGraph = () -> Pipeline.connectGraph(graph, assignment.catalog(), stage, sources, router, outboxTarget);
+        pipeline = new Pipeline(graph, assignment.catalog(), stage, sources, router, outboxTarget, watermarks, counter);
     }
 
     @Override
     public void start() {
         isRunning = !isClosed;
         runGuarded(() -> {
-            connectGraph.run();
+            pipeline.connectGraph();
             registerMeters();
             timers.startLoading();
             processingTimers.startLoading(limits.stateCacheBytes() / 8);
@@ -354,10 +388,12 @@ public final class Task implements TaskInput, ExchangeReceiver {
         return executor.getFinishedRecordCount() + executor.getFiredTimerCount();
     }
 
-    private void applyWatermark(long watermark, long arrivalNanos) {
-        processingTimers.raiseInputWatermark(sources.decodeWatermark(watermark));
+    private void applyWatermark(long encodedWatermark, long arrivalNanos) {
+        long watermark = WatermarkEncoding.decodeWatermark(encodedWatermark);
+        watermarks.raiseExpiryLimit(WatermarkEncoding.decodeExpiryLimit(encodedWatermark));
+        processingTimers.raiseInputWatermark(watermark);
         timers.advanceCursor(timerAdmission);
-        watermarkLatency.addWatermark(sources.decodeWatermark(watermark), arrivalNanos);
+        watermarkLatency.addWatermark(watermark, arrivalNanos);
         watermarkLatency.recordProgress(timers.getCursor().watermark(), loop.getNanos());
     }
 
@@ -373,8 +409,13 @@ public final class Task implements TaskInput, ExchangeReceiver {
     }
 
     private void acknowledgeEpoch(Epoch epoch, byte[] outbox, int placementVersion) {
+        TimerCursor cursor = epoch.getEndCursor();
+        var summary = new EpochSummary(
+                watermarks.describeWatermarks(operators, cursor, isLastStage),
+                epoch.getHighestSourceWatermark(),
+                counter.finishEpoch(epoch));
         listener.acknowledgeEpoch(new TaskCheckpoint(
-                epoch.getNumber(), placementVersion, epoch.getPositions(), epoch.getEndWatermark(), outbox));
+                epoch.getNumber(), placementVersion, epoch.getPositions(), cursor.watermark(), outbox, summary));
     }
 
     private void registerMeters() {
@@ -390,6 +431,10 @@ public final class Task implements TaskInput, ExchangeReceiver {
         meters.addGauge("keylane.task.cache.bytes", () -> cache.getByteCount() + budgets.getReservedCacheBytes());
         meters.addGauge("keylane.task.calls.in.flight", services.getCalls()::getRunningCount);
         meters.addCounter("keylane.task.call.timeouts", services.getCalls()::getTimeoutCount);
+        for (RecordOutcome outcome : RecordOutcome.values()) {
+            meters.addCounter(
+                    "keylane.task.record.outcomes", () -> counter.getTotal(outcome), "outcome", outcome.getLabel());
+        }
         if (!isSourceStage) {
             meters.addGauge("keylane.task.watermark", () -> timers.getCursor().watermark());
         }

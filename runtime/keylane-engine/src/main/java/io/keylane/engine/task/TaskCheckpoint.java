@@ -1,5 +1,6 @@
 package io.keylane.engine.task;
 
+import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.SourcePosition;
 import java.util.List;
 
@@ -9,4 +10,14 @@ import java.util.List;
  * @param outbox the epoch's output, repeated: length (variable-width), then the bytes that a sink encoded
  */
 public record TaskCheckpoint(
-        long epoch, int placementVersion, List<SourcePosition> positions, long watermark, byte[] outbox) {}
+        long epoch,
+        int placementVersion,
+        List<SourcePosition> positions,
+        long watermark,
+        byte[] outbox,
+        EpochSummary summary) {
+    public static EpochSummary combineSummaries(List<TaskCheckpoint> checkpoints) {
+        return EpochSummary.combineSummaries(
+                checkpoints.stream().map(TaskCheckpoint::summary).toList());
+    }
+}

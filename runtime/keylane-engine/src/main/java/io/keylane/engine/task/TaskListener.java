@@ -11,7 +11,7 @@ public interface TaskListener {
      * Passes on records for other tasks, then the task's source watermark, then a barrier if {@code closesEpoch}.
      * Records for the task itself bypass the exchange.
      *
-     * @param watermark the minimum over the task's partitions that have event time, or {@link
+     * @param watermark the minimum of the encoded watermarks of the task's partitions, or {@link
      *     Exchange#NO_WATERMARK_INPUT}
      */
     void emitOutput(long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, boolean closesEpoch);

@@ -47,10 +47,11 @@ final class TaskMeters {
         watermarkLatency.record(latencyNanos, TimeUnit.NANOSECONDS);
     }
 
-    void addCounter(String name, LongSupplier supplier) {
+    /** {@code extraTags} are pairs of key and value. */
+    void addCounter(String name, LongSupplier supplier, String... extraTags) {
         suppliers.add(supplier);
         meters.add(FunctionCounter.builder(name, supplier, value -> (double) value.getAsLong())
-                .tags(tags)
+                .tags(tags.and(extraTags))
                 .register(registry));
     }
 

@@ -19,4 +19,9 @@ public record TimerCursor(byte[] bound, long watermark) {
     public boolean isDue(byte[] timerKey) {
         return Arrays.compareUnsigned(timerKey, bound) < 0;
     }
+
+    /** Returns the latest time of which any timer may be due: {@code watermark}, or 1 ms more within a burst. */
+    long getLatestDueTime() {
+        return Arrays.equals(bound, StorageKeys.getTimerUpperBound(watermark)) ? watermark : watermark + 1;
+    }
 }

@@ -1,4 +1,4 @@
-/** A task's timers, which are stored remotely and loaded shortly before they are due. */
+/** A task's watermarks and timers. Timers are stored remotely, and loaded shortly before they are due. */
 @NullMarked
 package io.keylane.engine.timer;
 

@@ -39,7 +39,8 @@ final class EpochCollector {
                         .min()
                         .orElseThrow(),
                 checkpoints.stream().flatMap(part -> part.positions().stream()).toList(),
-                checkpoints.stream().mapToLong(TaskCheckpoint::watermark).toArray()));
+                checkpoints.stream().mapToLong(TaskCheckpoint::watermark).toArray(),
+                TaskCheckpoint.combineSummaries(checkpoints)));
         return checkpoints;
     }
 

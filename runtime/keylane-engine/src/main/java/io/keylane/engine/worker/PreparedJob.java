@@ -66,6 +66,7 @@ public record PreparedJob(
      */
     String computeFingerprint() {
         StringBuilder description = new StringBuilder();
+        description.append(graphs.get(0).getMaxEventTimeLeadMillis()).append('\n');
         for (GraphNode node : graphs.get(0).getNodes()) {
             for (GraphNode.Edge input : node.inputs()) {
                 description

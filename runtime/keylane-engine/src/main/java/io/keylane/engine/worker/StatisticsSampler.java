@@ -63,7 +63,8 @@ final class StatisticsSampler {
                 context.job().name(),
                 graph,
                 measurements,
-                keys.stream().sorted(KeyReport.BY_SEVERITY).limit(MAX_KEY_COUNT).toList());
+                keys.stream().sorted(KeyReport.BY_SEVERITY).limit(MAX_KEY_COUNT).toList(),
+                context.job().graphs().get(0).getMaxEventTimeLeadMillis());
     }
 
     private long sumMeters(String name) {

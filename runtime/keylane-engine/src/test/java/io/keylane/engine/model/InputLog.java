@@ -21,6 +21,7 @@ public final class InputLog<T> implements Source<T> {
     private final List<Reader> waitingReaders = new ArrayList<>();
     private long[] readOffsets;
     private final BitSet endedPartitions = new BitSet();
+    private final BitSet withheldPartitions = new BitSet();
     private boolean startsAtEnd;
     private long replayCount;
     private long responseCount = -1;
@@ -54,6 +55,11 @@ public final class InputLog<T> implements Source<T> {
     public void endPartition(int partition) {
         endedPartitions.set(partition);
         wakeReaders();
+    }
+
+    /** Makes readers return no record of {@code partition}, as if they were busy with another. */
+    public void withholdPartition(int partition) {
+        withheldPartitions.set(partition);
     }
 
     public boolean hasEnded(int partition) {
@@ -164,7 +170,9 @@ public final class InputLog<T> implements Source<T> {
             for (int step = 0; step < offsets.length; step++) {
                 int index = (firstIndex + step) % offsets.length;
                 int partition = partitionIndexes[index];
-                while (recordCount < maxRecordCount && offsets[index] < getEndOffset(partition)) {
+                while (recordCount < maxRecordCount
+                        && !withheldPartitions.get(partition)
+                        && offsets[index] < getEndOffset(partition)) {
                     long offset = offsets[index]++;
                     Optional<T> record = findRecord(partition, offset);
                     if (record.isPresent()) {

@@ -5,6 +5,8 @@ import static io.keylane.engine.model.PromiseViolation.Promise.P4;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.function.Timer;
+import io.keylane.api.window.Windows;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.format.KeyGroups;
 import java.util.ArrayList;
@@ -53,6 +55,9 @@ public final class JobModel {
     private final Map<String, WindowModel> windowsByKey = new TreeMap<>();
     private long[] keyGroupWatermarks;
 
+    /** No stored entry expires beyond it. */
+    private long highestSourceWatermark = Long.MIN_VALUE;
+
     public JobModel(
             Program program, InputLog<InputRecord> input, List<SourcePosition> startPositions, int keyGroupCount) {
         this.program = program;
@@ -71,7 +76,10 @@ public final class JobModel {
      * @param outputs all since the previous completed checkpoint, in order for each key
      */
     public List<ShardState> checkCheckpoint(
-            List<SourcePosition> positions, long[] newKeyGroupWatermarks, List<Observation> outputs) {
+            List<SourcePosition> positions,
+            long[] newKeyGroupWatermarks,
+            EventTimeState eventTime,
+            List<Observation> outputs) {
         if (positions.stream().map(SourcePosition::partition).distinct().count() != offsets.length) {
             throw new PromiseViolation(P2, "positions=%s must have partitionCount=%d", positions, offsets.length);
         }
@@ -90,19 +98,20 @@ public final class JobModel {
                         keyGroupWatermarks[keyGroup],
                         inputWatermark);
             }
-            shards.add(new ShardState(watermark, new HashMap<>(), new HashSet<>()));
+            shards.add(new ShardState(Math.min(watermark, highestSourceWatermark), new HashMap<>(), new HashSet<>()));
         }
         keyGroupWatermarks = newKeyGroupWatermarks.clone();
         keys.forEach((operatorKey, model) -> {
-            ShardState shard = shards.get(getKeyGroup(operatorKey.key()));
-            model.checkCut(
-                    shard.watermark(),
-                    program.features().hasChainedOperator()
-                            && !operatorKey.operator().equals(Program.CHAINED_OPERATOR));
-            shard.keyWatermarks().put(List.of(operatorKey.operator(), operatorKey.key()), model.getWatermark());
+            int keyGroup = getKeyGroup(operatorKey.key());
+            ShardState shard = shards.get(keyGroup);
+            model.checkCut(Math.max(
+                    keyGroupWatermarks[keyGroup],
+                    eventTime.getWatermark(operatorKey.operator(), EventTimeState.Kind.EFFECTIVE, keyGroup)));
+            long expiryWatermark = Math.min(model.getWatermark(), highestSourceWatermark);
+            shard.keyWatermarks().put(List.of(operatorKey.operator(), operatorKey.key()), expiryWatermark);
             shard.entries()
                     .addAll(StoredEntry.renumberLists(
-                            model.streamEntries().filter(entry -> !entry.isExpired(model.getWatermark()))));
+                            model.streamEntries().filter(entry -> !entry.isExpired(expiryWatermark))));
         });
         windowsByKey.forEach((key, model) -> model.checkCut(keyGroupWatermarks[getKeyGroup(key)]));
         return shards;
@@ -116,9 +125,16 @@ public final class JobModel {
     /** Returns whether the last checkpoint covers all input, and all timers that the input makes due. */
     public boolean isCaughtUp() {
         long inputWatermark = getInputWatermark();
+        // The stage after a session window trails by 1 ms.
+        boolean isDelayed = program.features().hasChainedOperator()
+                && program.features().window() != null
+                && program.features().window().windows() instanceof Windows.Sessions
+                && inputWatermark != Long.MIN_VALUE
+                && inputWatermark != Timer.END_OF_INPUT_MILLIS;
+        long expectedWatermark = isDelayed ? inputWatermark - 1 : inputWatermark;
         return IntStream.range(0, offsets.length)
                         .allMatch(partition -> offsets[partition] == input.getEndOffset(partition))
-                && Arrays.stream(keyGroupWatermarks).allMatch(watermark -> watermark == inputWatermark)
+                && Arrays.stream(keyGroupWatermarks).allMatch(watermark -> watermark == expectedWatermark)
                 && keys.values().stream().noneMatch(KeyModel::hasProcessingTimers);
     }
 
@@ -147,7 +163,8 @@ public final class JobModel {
             } else if (output.operator().equals(Program.CHAINED_OPERATOR)) {
                 chainedOutputs.add(output);
             } else {
-                getKeyModel(output.operator(), output.key()).checkOutput(output, inputWatermark);
+                getKeyModel(output.operator(), output.key())
+                        .checkOutput(output, inputWatermark, highestSourceWatermark);
                 if (program.features().hasChainedOperator()
                         && output.operator().equals(Program.FIRST_OPERATOR)
                         && output.isForwarded()) {
@@ -163,8 +180,8 @@ public final class JobModel {
             getKeyModel(Program.CHAINED_OPERATOR, Program.formatKey(record.keyIndex()))
                     .addRecord(record, output.watermark());
         }
-        chainedOutputs.forEach(
-                output -> getKeyModel(output.operator(), output.key()).checkOutput(output, inputWatermark));
+        chainedOutputs.forEach(output -> getKeyModel(output.operator(), output.key())
+                .checkOutput(output, inputWatermark, highestSourceWatermark));
     }
 
     private void readInput(SourcePosition position) {
@@ -196,6 +213,7 @@ public final class JobModel {
         }
         partitionWatermarks[record.partition()] =
                 Math.max(priorWatermark, record.eventTimeMillis() - program.maxOutOfOrdernessMillis() - 1);
+        highestSourceWatermark = Math.max(highestSourceWatermark, partitionWatermarks[record.partition()]);
     }
 
     private KeyModel getKeyModel(String operator, String key) {

@@ -21,7 +21,7 @@ import io.keylane.api.state.PageRequest;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
-import io.keylane.engine.keyed.FunctionServices;
+import io.keylane.engine.timer.TaskClock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -52,6 +52,7 @@ final class KeyInterpreter implements KeyContext<Observation> {
     private @Nullable Callback<Observation> nextCallback;
     private long appendCount;
     private long watermark;
+    private long expiryWatermark;
 
     KeyInterpreter(Program program, String operator, String key) {
         this.function = new ProgramFunction(program, operator, () -> {}, request -> {
@@ -62,8 +63,12 @@ final class KeyInterpreter implements KeyContext<Observation> {
     }
 
     /** Runs an {@link InputRecord} or a {@link Timer} at {@code causeWatermark}, and returns its outputs. */
-    List<Observation> run(Object cause, long causeWatermark) {
+    List<Observation> run(Object cause, long causeWatermark, long highestSourceWatermark) {
         watermark = causeWatermark;
+        boolean hasOwnTime = cause instanceof Timer timer
+                && timer.domain() == TimeDomain.EVENT_TIME
+                && watermark < TaskClock.FINAL_WATERMARK;
+        expiryWatermark = hasOwnTime ? watermark : Math.min(watermark, highestSourceWatermark);
         outputs.clear();
         if (cause instanceof Timer timer) {
             (timer.domain() == TimeDomain.EVENT_TIME ? timers : processingTimers).remove(timer);
@@ -184,7 +189,7 @@ final class KeyInterpreter implements KeyContext<Observation> {
 
     @Override
     public void setProcessingTimer(long timeMillis, String tag) {
-        if (watermark < FunctionServices.FINAL_WATERMARK) {
+        if (watermark < TaskClock.FINAL_WATERMARK) {
             processingTimers.add(new Timer(timeMillis, tag, TimeDomain.PROCESSING_TIME));
         }
     }
@@ -232,7 +237,7 @@ final class KeyInterpreter implements KeyContext<Observation> {
     private <V, E> Page<E> createPage(CollectionState<V, E> state, PageRequest<E> request) {
         TreeMap<byte[], E> elements = new TreeMap<>(Arrays::compareUnsigned);
         for (StoredEntry entry : values.values()) {
-            if (entry.state().equals(state.getName()) && !entry.isExpired(watermark)) {
+            if (entry.state().equals(state.getName()) && !entry.isExpired(expiryWatermark)) {
                 byte[] entryKey = entry.suffix().getBytes(UTF_8);
                 elements.put(
                         entryKey,
@@ -250,7 +255,7 @@ final class KeyInterpreter implements KeyContext<Observation> {
 
     private <V> StateFuture<V> readValue(State<V> state, Object mapKey) {
         StoredEntry entry = values.get(new Address(state.getName(), mapKey));
-        V value = entry == null || entry.isExpired(watermark)
+        V value = entry == null || entry.isExpired(expiryWatermark)
                 ? null
                 : state.getValueSerializer().fromBytes(entry.value().getBytes(UTF_8));
         return () -> value;

@@ -36,7 +36,7 @@ final class KeyModel {
     }
 
     /** {@code inputWatermark} is the job's watermark at the offsets of the output's checkpoint. */
-    void checkOutput(Observation actual, long inputWatermark) {
+    void checkOutput(Observation actual, long inputWatermark, long highestSourceWatermark) {
         if (expectedOutputs.isEmpty()) {
             if (actual.cause() instanceof Timer timer && timer.domain() == TimeDomain.PROCESSING_TIME) {
                 acceptProcessingTimer(actual, timer, inputWatermark);
@@ -45,7 +45,7 @@ final class KeyModel {
             } else {
                 acceptRecord(actual, (InputRecord) actual.cause(), inputWatermark);
             }
-            expectedOutputs.addAll(interpreter.run(actual.cause(), watermark));
+            expectedOutputs.addAll(interpreter.run(actual.cause(), watermark, highestSourceWatermark));
         }
         Observation expected = expectedOutputs.remove();
         if (!actual.equals(expected)) {
@@ -53,11 +53,8 @@ final class KeyModel {
         }
     }
 
-    /**
-     * Checks that the checkpoint is an exact cut, with {@code checkpointWatermark} for the key's key group. Only an operator
-     * that precedes the last stage of a chained job may be ahead of that watermark.
-     */
-    void checkCut(long checkpointWatermark, boolean mayBeAhead) {
+    /** Checks that the checkpoint is an exact cut, with {@code checkpointWatermark} for the key's operator and key group. */
+    void checkCut(long checkpointWatermark) {
         if (!expectedOutputs.isEmpty()) {
             throw new PromiseViolation(P2, "The checkpoint lacks the output %s", expectedOutputs.peek());
         }
@@ -66,7 +63,7 @@ final class KeyModel {
                 throw new PromiseViolation(P2, "The offsets cover %s, which has no output", records.peek());
             }
         }
-        if (checkpointWatermark < watermark && !mayBeAhead) {
+        if (checkpointWatermark < watermark) {
             throw new PromiseViolation(
                     P4, "checkpointWatermark=%d is below a callback's watermark=%d", checkpointWatermark, watermark);
         }

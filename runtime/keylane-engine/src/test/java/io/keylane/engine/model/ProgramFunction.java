@@ -19,7 +19,7 @@ import io.keylane.api.state.PageRequest;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
-import io.keylane.engine.keyed.FunctionServices;
+import io.keylane.engine.timer.TaskClock;
 import io.keylane.protocol.testing.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -145,7 +145,7 @@ final class ProgramFunction implements KeyedFunction<String, InputRecord, Observ
             beforeCallback.run();
             if (cause instanceof Timer timer
                     && timer.domain() == TimeDomain.PROCESSING_TIME
-                    && context.getWatermark() < FunctionServices.FINAL_WATERMARK) {
+                    && context.getWatermark() < TaskClock.FINAL_WATERMARK) {
                 assertThat(context.getProcessingTime())
                         .as("P4: processing time")
                         .isGreaterThanOrEqualTo(timer.timeMillis());

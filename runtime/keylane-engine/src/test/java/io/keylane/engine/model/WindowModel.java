@@ -80,7 +80,7 @@ final class WindowModel {
         openEntries.removeIf(entry -> {
             if (program.windows() instanceof Windows.Sessions sessions) {
                 boolean isReported = firingsByEntry.containsKey(entry) || lateEntries.contains(entry);
-                require(isReported || watermark < latestMillis + sessions.gapMillis() - 1, "is in a session", entry);
+                require(isReported || watermark < latestMillis + sessions.gapMillis(), "is in a session", entry);
                 return isReported;
             }
             List<Window> windows = findWindows(entry);
@@ -135,17 +135,26 @@ final class WindowModel {
                         output);
             }
         }
+        lastFirings.forEach((earlier, earlierEntries) -> require(
+                earlier.endMillis() < window.startMillis()
+                        || window.endMillis() < earlier.startMillis()
+                        || entries.containsAll(earlierEntries),
+                "is apart from or an update of " + earlier,
+                output));
         for (Entry entry : openEntries) {
             boolean isTouching =
                     entry.getTime() <= window.endMillis() && entry.getTime() + gapMillis >= window.startMillis();
-            if (isTouching && entry.priorWatermark() < window.getMaxTimeMillis() && !entries.contains(entry)) {
+            if (isTouching && entry.priorWatermark() < window.endMillis() && !entries.contains(entry)) {
                 require(firingsByEntry.containsKey(entry) || lateEntries.contains(entry), "includes " + entry, output);
             }
         }
     }
 
+    /** The earliest session that a record touches ends at the record's time. */
     private boolean mayBeClosed(Window window, Entry entry) {
-        return entry.priorWatermark() >= window.getMaxTimeMillis() + program.latenessMillis();
+        long firingTimeMillis =
+                program.windows() instanceof Windows.Sessions ? entry.getTime() : window.getMaxTimeMillis();
+        return entry.priorWatermark() >= firingTimeMillis + program.latenessMillis();
     }
 
     /** Returns the windows of a record by their definition, the earliest first. */

@@ -136,7 +136,7 @@ class ChainedOrderTest {
         IntStream.range(0, partitionCount).forEach(input::endPartition);
         simulation.runUntil(
                 () -> IntStream.range(0, KEY_GROUP_COUNT)
-                        .allMatch(shard -> cluster.storage.getWatermark(shard) == Timer.END_OF_INPUT_MILLIS),
+                        .allMatch(shard -> cluster.getWatermark(shard) == Timer.END_OF_INPUT_MILLIS),
                 Duration.ofHours(1));
         return outputs;
     }

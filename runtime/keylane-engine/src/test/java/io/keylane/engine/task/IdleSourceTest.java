@@ -72,6 +72,18 @@ class IdleSourceTest {
         assertThat(getWatermark()).isEqualTo(499);
     }
 
+    @Test
+    void doesNotTreatUnreadInputAsIdle() {
+        input.withholdPartition(1);
+        cluster.startAttempt(1);
+        sendEachSecond(1, 101, 101);
+        sendEachSecond(0, 500, 500);
+
+        cluster.simulation.runFor(IDLE_TIMEOUT.multipliedBy(10));
+
+        assertThat(getWatermark()).isEqualTo(Long.MIN_VALUE);
+    }
+
     private void sendEachSecond(int partition, long firstTimeMillis, long lastTimeMillis) {
         for (long timeMillis = firstTimeMillis; timeMillis <= lastTimeMillis; timeMillis++) {
             input.appendRecord(partition, new Event("key", timeMillis, ""));

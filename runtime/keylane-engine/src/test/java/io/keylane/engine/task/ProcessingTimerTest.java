@@ -3,8 +3,8 @@ package io.keylane.engine.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.function.Timer;
-import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
+import io.keylane.engine.timer.TaskClock;
 import io.keylane.protocol.testing.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -57,7 +57,7 @@ class ProcessingTimerTest {
         scenario.input.endPartition(0);
 
         scenario.runUntil(() -> IntStream.range(0, 4)
-                .allMatch(shard -> scenario.cluster.storage.getWatermark(shard) == Timer.END_OF_INPUT_MILLIS));
+                .allMatch(shard -> scenario.cluster.getWatermark(shard) == Timer.END_OF_INPUT_MILLIS));
 
         assertThat(scenario.outputs).containsExactly("periodic 1000000000");
     }
@@ -72,13 +72,13 @@ class ProcessingTimerTest {
         List<Integer> delays = IntStream.range(600_000, 603_000).boxed().toList();
         delays.forEach(delay -> scenario.sendEvent("key", delay, "periodic"));
         scenario.input.endPartition(0);
-        scenario.runUntil(() -> scenario.cluster.storage.getWatermark(0) == FunctionServices.FINAL_WATERMARK);
+        scenario.runUntil(() -> scenario.cluster.getWatermark(0) == TaskClock.FINAL_WATERMARK);
         assertThat(scenario.outputs).hasSizeLessThan(delays.size());
 
         scenario.cluster.simulation.findRunningNode("worker").setPaused(true);
         scenario.cluster.simulation.runFor(Duration.ofMinutes(20));
         scenario.cluster.startAttempt(1);
-        scenario.runUntil(() -> scenario.cluster.storage.getWatermark(0) == Timer.END_OF_INPUT_MILLIS);
+        scenario.runUntil(() -> scenario.cluster.getWatermark(0) == Timer.END_OF_INPUT_MILLIS);
 
         assertThat(scenario.outputs)
                 .isEqualTo(delays.stream().map(delay -> "periodic " + delay).toList());

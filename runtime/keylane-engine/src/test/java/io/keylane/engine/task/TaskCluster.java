@@ -6,6 +6,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
@@ -19,6 +20,7 @@ import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -28,7 +30,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the tasks of one job against fake storage, and stands in for the coordinator. */
 final class TaskCluster {
-    record Checkpoint(List<SourcePosition> positions, long[] keyGroupWatermarks, List<byte[]> outboxes) {}
+    record Checkpoint(
+            List<SourcePosition> positions,
+            long[] keyGroupWatermarks,
+            EventTimeState eventTime,
+            List<byte[]> outboxes) {}
 
     final SimulatedCluster simulation;
     final VersionedStorage storage;
@@ -47,6 +53,8 @@ final class TaskCluster {
     private @Nullable SimulatedNode node;
     private List<SourcePosition> positions = new ArrayList<>();
     private int[] keyGroupOwners = {};
+    private final long[] keyGroupWatermarks;
+    private EventTimeState eventTime = EventTimeState.INITIAL;
     private CheckpointId completed = CheckpointId.INITIAL;
     private int attempt;
     private long triggeredEpoch;
@@ -64,6 +72,8 @@ final class TaskCluster {
         this.timing = timing;
         this.random = simulation.createRandom();
         this.storage = new VersionedStorage(keyGroupCount);
+        this.keyGroupWatermarks = new long[keyGroupCount];
+        Arrays.fill(keyGroupWatermarks, Long.MIN_VALUE);
         JobGraph graph = graphs.get();
         this.catalog = new StateCatalog(StateSchema.describeGraph(graph));
         for (Operation.Read<?> read : graph.getOperations(Operation.Read.class)) {
@@ -111,6 +121,10 @@ final class TaskCluster {
         return positions;
     }
 
+    long getWatermark(int keyGroup) {
+        return keyGroupWatermarks[keyGroup];
+    }
+
     long getCompletedEpoch() {
         return completed.epoch();
     }
@@ -146,16 +160,20 @@ final class TaskCluster {
         List<byte[]> outboxes = new ArrayList<>();
         for (long epoch = completed.epoch() + 1; epoch <= lastEpoch; epoch++) {
             positions = new ArrayList<>();
+            List<TaskCheckpoint> checkpoints = new ArrayList<>();
             for (int taskIndex = 0; taskIndex < hosts.size(); taskIndex++) {
                 TaskCheckpoint checkpoint = hosts.get(taskIndex).checkpoints.remove(epoch);
                 applySegments(taskIndex, checkpoint);
                 positions.addAll(checkpoint.positions());
                 outboxes.add(checkpoint.outbox());
+                checkpoints.add(checkpoint);
             }
+            eventTime = eventTime.advanceTo(
+                    TaskCheckpoint.combineSummaries(checkpoints), keyGroupOwners, keyGroupWatermarks);
         }
         completed = new CheckpointId(attempt, lastEpoch);
         hosts.forEach(host -> host.callTask(task -> task.completeCheckpoint(lastEpoch)));
-        checkpointListener.accept(new Checkpoint(positions, getKeyGroupWatermarks(), outboxes));
+        checkpointListener.accept(new Checkpoint(positions, getKeyGroupWatermarks(), eventTime, outboxes));
     }
 
     private void applySegments(int taskIndex, TaskCheckpoint checkpoint) {
@@ -166,7 +184,9 @@ final class TaskCluster {
                 .toList();
         assertThat(staged.segments().stream().map(Segment::shard).sorted().toList())
                 .isEqualTo(shards);
-        assertThat(staged.watermark()).isEqualTo(checkpoint.watermark());
+        assertThat(staged.watermark()).isLessThanOrEqualTo(checkpoint.watermark());
+        shards.forEach(
+                shard -> keyGroupWatermarks[shard] = Math.max(keyGroupWatermarks[shard], checkpoint.watermark()));
         for (Segment segment : staged.segments()) {
             assertThat(OutboxCodec.decodeOutbox(segment.outbox()))
                     .isEqualTo(segment.shard() == shards.get(0) ? checkpoint.outbox() : new byte[0]);
@@ -175,9 +195,7 @@ final class TaskCluster {
     }
 
     private long[] getKeyGroupWatermarks() {
-        return IntStream.range(0, keyGroupCount)
-                .mapToLong(storage::getWatermark)
-                .toArray();
+        return keyGroupWatermarks.clone();
     }
 
     private Assignment createAssignment(int taskCount) {
@@ -197,6 +215,7 @@ final class TaskCluster {
                         .toList(),
                 catalog,
                 new Placement(1, List.of(), new int[keyGroupCount * Placement.REPLICA_COUNT], List.of()),
-                new Takeover(taskCount, List.of(), completed.epoch()));
+                new Takeover(taskCount, List.of(), completed.epoch()),
+                eventTime);
     }
 }

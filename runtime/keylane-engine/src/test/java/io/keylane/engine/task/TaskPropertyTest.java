@@ -98,8 +98,8 @@ class TaskPropertyTest {
         List<Observation> outputs = checkpoint.outboxes().stream()
                 .flatMap(outbox -> EncodingSink.decodeOutbox(outbox, Observation::read).stream())
                 .toList();
-        List<JobModel.ShardState> shards =
-                model.checkCheckpoint(checkpoint.positions(), checkpoint.keyGroupWatermarks(), outputs);
+        List<JobModel.ShardState> shards = model.checkCheckpoint(
+                checkpoint.positions(), checkpoint.keyGroupWatermarks(), checkpoint.eventTime(), outputs);
         for (int shard = 0; shard < shards.size(); shard++) {
             List<StoredEntry> entries =
                     StoredEntry.decodeEntries(cluster.storage.readLatestEntries(shard), cluster.catalog);

@@ -56,7 +56,8 @@ final class ScriptedCoordinator implements MessageHandler {
                 List.of(new ControlMessage.AssignedPartition(position, 0)),
                 new StateCatalog(registrations.get("worker-0").schemas()),
                 template.placement(),
-                template.takeover());
+                template.takeover(),
+                template.eventTime());
         triggeredEpoch = completed.epoch();
     }
 

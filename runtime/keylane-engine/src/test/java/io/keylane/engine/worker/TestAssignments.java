@@ -2,6 +2,7 @@ package io.keylane.engine.worker;
 
 import io.keylane.engine.client.FakeStorageNode;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.testing.SimulatedNode;
@@ -34,6 +35,7 @@ public final class TestAssignments {
                 List.of(),
                 new StateCatalog(List.of()),
                 FakeStorageNode.createPlacement(1, Math.max(taskCount, 8)),
-                takeover);
+                takeover,
+                EventTimeState.INITIAL);
     }
 }

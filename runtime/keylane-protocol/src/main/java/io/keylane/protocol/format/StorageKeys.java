@@ -62,7 +62,7 @@ public final class StorageKeys {
         return PROCESSING_TIMER_PREFIX.clone();
     }
 
-    /** Returns the key of the entry in which a job with chained keyed operators keeps their watermarks. */
+    /** Returns the key of the entry in which the first release kept the watermarks of chained keyed operators. */
     public static byte[] getStageWatermarkKey() {
         return STAGE_WATERMARK_KEY.clone();
     }

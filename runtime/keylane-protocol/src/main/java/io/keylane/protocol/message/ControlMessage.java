@@ -2,6 +2,8 @@ package io.keylane.protocol.message;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.DiskUsage;
+import io.keylane.protocol.EpochSummary;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.GraphVertex;
 import io.keylane.protocol.KeyReport;
@@ -94,7 +96,11 @@ public sealed interface ControlMessage extends Message {
      * @param taskWatermarks the effective watermark of each of the worker's tasks, in task order
      */
     record EpochAcknowledgment(
-            long epoch, int placementVersion, List<SourcePosition> positions, long[] taskWatermarks) {}
+            long epoch,
+            int placementVersion,
+            List<SourcePosition> positions,
+            long[] taskWatermarks,
+            EpochSummary summary) {}
 
     /**
      * The heartbeat of a worker.
@@ -123,7 +129,12 @@ public sealed interface ControlMessage extends Message {
             implements ControlMessage {}
 
     /** Sent to the leader each second, for display only. */
-    record WorkerStatistics(String jobName, List<GraphVertex> graph, Measurements measurements, List<KeyReport> keys)
+    record WorkerStatistics(
+            String jobName,
+            List<GraphVertex> graph,
+            Measurements measurements,
+            List<KeyReport> keys,
+            long maxEventTimeLeadMillis)
             implements ControlMessage {}
 
     /**
@@ -182,7 +193,8 @@ public sealed interface ControlMessage extends Message {
             List<AssignedPartition> partitions,
             StateCatalog catalog,
             Placement placement,
-            Takeover takeover)
+            Takeover takeover,
+            EventTimeState eventTime)
             implements ControlMessage {}
 
     /** Sent to a worker or storage node whose report has an older placement version. */
@@ -256,9 +268,15 @@ public sealed interface ControlMessage extends Message {
      *
      * @param publishedEpoch outboxes up to this epoch may be deleted
      * @param pins checkpoints that must stay readable; a pin first appears together with its checkpoint's completion
+     * @param expiryLimit at {@code completed}, no replica has reclaimed an entry that is live at this watermark
      */
     record StorageJobDirective(
-            int jobId, int attempt, CheckpointId completed, long publishedEpoch, List<CheckpointId> pins) {}
+            int jobId,
+            int attempt,
+            CheckpointId completed,
+            long publishedEpoch,
+            List<CheckpointId> pins,
+            long expiryLimit) {}
 
     /** Sent on each commit and in answer to each report. Pins come from the highest term and sequence number. */
     record StorageDirective(long term, long sequenceNumber, List<StorageJobDirective> jobs) implements ControlMessage {}

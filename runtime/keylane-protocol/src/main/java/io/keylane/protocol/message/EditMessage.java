@@ -1,6 +1,7 @@
 package io.keylane.protocol.message;
 
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
@@ -24,16 +25,27 @@ public sealed interface EditMessage extends Message {
      * @param instanceId the instance id of the job, unless an unfinished import continues
      * @param keyGroupCount 0 to choose it as for a new job with {@code positions}
      * @param replacesJob whether a job of the same name may exist
+     * @param eventTime null if the imported state has only the watermarks of its key groups
      */
     record ImportPlan(
             String instanceId,
             int keyGroupCount,
             List<SourcePosition> positions,
             StateCatalog catalog,
-            boolean replacesJob) {}
+            boolean replacesJob,
+            @Nullable EventTimeState eventTime) {}
 
-    /** An epoch that has a quorum. {@code progress} is opaque, and tells a later editor where to continue. */
-    record StagedEdit(long epoch, int placementVersion, String progress) {}
+    /**
+     * An epoch that has a quorum.
+     *
+     * @param progress opaque; it tells a later editor where to continue
+     * @param maxWatermark if not null, the commit lowers all watermarks to it
+     */
+    record StagedEdit(
+            long epoch,
+            int placementVersion,
+            String progress,
+            @Nullable Long maxWatermark) {}
 
     /**
      * Sent to all coordinators every 100 ms, and when it changes.
@@ -61,7 +73,8 @@ public sealed interface EditMessage extends Message {
             CheckpointId completed,
             String progress,
             StateCatalog catalog,
-            Placement placement) {}
+            Placement placement,
+            long expiryLimit) {}
 
     enum EditStatus {
         WAITING,

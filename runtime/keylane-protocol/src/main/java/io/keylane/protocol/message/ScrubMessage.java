@@ -5,8 +5,12 @@ public sealed interface ScrubMessage extends Message {
     /**
      * Asks for the digest of {@code shard} at the committed checkpoint with {@code epoch}. The initiator repeats it
      * until the comparison ends; a replica abandons a {@code comparisonId} that is no longer requested.
+     *
+     * @param attempt that of the checkpoint, or else the request is refused: a shard's watermark can fall between attempts
+     * @param expiryLimit at least each watermark of the earlier attempts
      */
-    record DigestRequest(long comparisonId, int jobId, int shard, long epoch) implements ScrubMessage {}
+    record DigestRequest(long comparisonId, int jobId, int shard, long epoch, int attempt, long expiryLimit)
+            implements ScrubMessage {}
 
     /** {@code digest} is empty while it is being computed, and if the request {@code isRefused}. */
     record DigestResponse(long comparisonId, boolean isRefused, String digest) implements ScrubMessage {}

@@ -23,10 +23,13 @@ public final class JobControl {
 
     private boolean hasPlacement;
     private boolean hasDirective;
+    private StorageJobDirective latestDirective;
 
     public JobControl(StorageContext context, JobReplica job) {
         this.context = context;
         this.job = job;
+        latestDirective =
+                new StorageJobDirective(job.getJobId(), 0, CheckpointId.INITIAL, 0, List.of(), Long.MIN_VALUE);
     }
 
     /** {@code isLatest} says that no directive with a higher term and sequence number has arrived. */
@@ -34,6 +37,9 @@ public final class JobControl {
         if (isLatest) {
             job.getPins().setCheckpoints(directive.pins());
             job.getApplier().raiseDirectiveEpoch(directive.completed().epoch());
+        }
+        if (directive.completed().isAfter(latestDirective.completed())) {
+            latestDirective = directive;
         }
         job.getProgress().raiseAttempt(directive.attempt());
         job.getProgress().raisePublishedEpoch(directive.publishedEpoch());
@@ -131,6 +137,11 @@ public final class JobControl {
         CheckpointId older =
                 findCommitOlderThan(2 * context.getSettings().repair().delayNanos());
         return new CommitRate(job.getJobId(), epoch, older.equals(CheckpointId.INITIAL) ? 0 : epoch - older.epoch());
+    }
+
+    /** Returns the directive with the highest completed checkpoint. */
+    public StorageJobDirective getLatestDirective() {
+        return latestDirective;
     }
 
     /** Returns whether checkpoints have stopped completing, as they do when any shard has no quorum. */

@@ -34,6 +34,8 @@ final class DigestServer {
 
     private final class Session {
         final long comparisonId;
+        final int attempt;
+        final long expiryLimit;
         final JobReplica job;
         final ShardReplica shard;
         final long generation;
@@ -51,6 +53,8 @@ final class DigestServer {
 
         Session(DigestRequest request, JobReplica job, ShardReplica shard) {
             this.comparisonId = request.comparisonId();
+            this.attempt = request.attempt();
+            this.expiryLimit = request.expiryLimit();
             this.job = job;
             this.shard = shard;
             this.generation = shard.getGeneration();
@@ -65,10 +69,12 @@ final class DigestServer {
 
         void setSnapshot(Optional<ShardSnapshot> result) {
             snapshot = result.orElse(null);
-            if (snapshot == null || isClosed) {
+            if (snapshot == null
+                    || isClosed
+                    || snapshot.getPosition().checkpoint().attempt() != attempt) {
                 close();
             } else {
-                computation = new SnapshotDigest(snapshot);
+                computation = new SnapshotDigest(snapshot, expiryLimit);
                 startStep();
             }
         }

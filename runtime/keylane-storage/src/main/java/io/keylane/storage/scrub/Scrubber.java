@@ -2,6 +2,7 @@ package io.keylane.storage.scrub;
 
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
+import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ScrubMessage;
 import io.keylane.protocol.message.ScrubMessage.DigestRequest;
 import io.keylane.protocol.message.ScrubMessage.DigestResponse;
@@ -146,7 +147,14 @@ public final class Scrubber {
             // The request must reach each replica before that one applies the epoch. A stopped job has no lead.
             JobControl.CommitRate rate = target.job.control.getCommitRate();
             long epoch = rate.epoch() + rate.recentEpochCount();
-            DigestRequest request = new DigestRequest(random.nextLong(), rate.jobId(), target.shard.getIndex(), epoch);
+            StorageJobDirective directive = target.job.control.getLatestDirective();
+            DigestRequest request = new DigestRequest(
+                    random.nextLong(),
+                    rate.jobId(),
+                    target.shard.getIndex(),
+                    epoch,
+                    directive.completed().attempt(),
+                    directive.expiryLimit());
             comparison = new ReplicaComparison(request, holders, context.getNanos());
         }
     }

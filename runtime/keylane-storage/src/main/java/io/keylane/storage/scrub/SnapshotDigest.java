@@ -17,6 +17,7 @@ final class SnapshotDigest {
     private static final byte[] UNBOUNDED_KEY = new byte[0];
 
     private final ShardSnapshot snapshot;
+    private final long expiryLimit;
     private final CRC32C checksum = new CRC32C();
     private long entryCount;
     private long entryBytes;
@@ -24,7 +25,8 @@ final class SnapshotDigest {
     private boolean isVerified;
     private boolean isComplete;
 
-    SnapshotDigest(ShardSnapshot snapshot) {
+    SnapshotDigest(ShardSnapshot snapshot, long expiryLimit) {
+        this.expiryLimit = expiryLimit;
         this.snapshot = snapshot;
     }
 
@@ -57,7 +59,7 @@ final class SnapshotDigest {
     }
 
     private void addPage(byte[] entries) {
-        long watermark = snapshot.getPosition().watermark();
+        long watermark = Math.max(snapshot.getPosition().watermark(), expiryLimit);
         ByteReader reader = new ByteReader(entries);
         EntryCursor entry = new EntryCursor();
         while (reader.getRemainingBytes() > 0) {

@@ -184,7 +184,9 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
             throw new PromiseViolation(P2, "checkpoint=%s was committed after %s", checkpoint, getCompleted());
         }
         expectedStates.put(
-                checkpoint, model.checkCheckpoint(point.positions(), point.keyGroupWatermarks(), observations));
+                checkpoint,
+                model.checkCheckpoint(
+                        point.positions(), point.keyGroupWatermarks(), point.getEventTime(), observations));
         outputs.addCommittedOutputs(observations);
     }
 

@@ -150,8 +150,8 @@ public final class StateOperations {
             return;
         }
         String instanceId = new UUID(random.nextLong(), random.nextLong()).toString();
-        StateEditor editor = startEditor(
-                new ImportPlan(instanceId, pin.keyGroupWatermarks().length, pin.positions(), pin.catalog(), true));
+        StateEditor editor = startEditor(new ImportPlan(
+                instanceId, pin.keyGroupWatermarks().length, pin.positions(), pin.catalog(), true, pin.eventTime()));
         superviseTool(
                 editor.startEdit().thenCompose(grant -> writeBlocks(editor, grant, savepoint.blocks)
                         .thenCompose(checkpoint -> {

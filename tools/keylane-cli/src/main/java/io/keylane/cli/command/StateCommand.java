@@ -3,19 +3,25 @@ package io.keylane.cli.command;
 import io.keylane.api.JobGraph;
 import io.keylane.cli.state.StateExporter;
 import io.keylane.cli.transfer.StateEraser;
+import io.keylane.cli.transfer.WatermarkEditor;
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.node.StartupException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "state", description = "Reads, imports and erases committed state.")
+@Command(name = "state", description = "Reads, imports and changes committed state.")
 public final class StateCommand {
     /** Unlike {@code System.out}, it reports a closed pipe or a full disk. */
     private static final OutputStream STANDARD_OUTPUT = new FileOutputStream(FileDescriptor.out);
@@ -55,6 +61,26 @@ public final class StateCommand {
                 new StateLoads(client, target.getJobName(), graph, replacesJob, repeatsOutput).importFiles(paths));
     }
 
+    @Command(
+            name = "lower-watermark",
+            description = "Lowers all watermarks to a time, and restores the expired state that is still stored.")
+    void lowerWatermark(
+            @Mixin ClusterTarget target,
+            @Parameters(paramLabel = "TIME", description = "Such as 2026-06-30T21:15:00Z, or milliseconds since 1970.")
+                    String time)
+            throws IOException {
+        Instant watermark = parseTime(time);
+        target.runOperation(client -> {
+            if (client.getStatus().jobState() == JobState.FINISHED) {
+                throw new StartupException("The job has finished, so it has no watermark to lower");
+            }
+            var result = WatermarkEditor.lowerWatermarks(client, target.getJobName(), watermark.toEpochMilli());
+            System.out.printf(
+                    "No watermark is above %s at checkpoint %s. %d expired entries are restored.%n",
+                    watermark, result.checkpoint(), result.restoredEntryCount());
+        });
+    }
+
     @Command(name = "discard-import", description = "Deletes what an unfinished import or restore has loaded.")
     void discardImport(@Mixin ClusterTarget target) throws IOException {
         target.runOperation(client -> System.out.println(
@@ -85,5 +111,19 @@ public final class StateCommand {
                         erasure -> System.out.printf(
                                 "Erased %d entries at checkpoint %s.%n", erasure.entryCount(), erasure.checkpoint())));
         System.out.println("No storage node's files hold the erased entries any more.");
+    }
+
+    private static Instant parseTime(String time) {
+        try {
+            return Instant.ofEpochMilli(
+                    time.matches("-?\\d+")
+                            ? Long.parseLong(time)
+                            : OffsetDateTime.parse(time).toInstant().toEpochMilli());
+        } catch (DateTimeException | NumberFormatException | ArithmeticException exception) {
+            throw new StartupException(
+                    "TIME='%s' must be a time with an offset, such as 2026-06-30T21:15:00Z, or milliseconds since 1970"
+                            .formatted(time),
+                    exception);
+        }
     }
 }

@@ -60,6 +60,7 @@ public final class StatusCommand implements Callable<Integer> {
                 printField("  record", "partition %d, offset %d".formatted(failure.partition(), failure.offset()));
             }
         }
+        status.recordCounts().forEach(count -> printField("Counted", count.describeCount()));
         for (KeyStatus key : status.keys()) {
             printField(
                     key.isSlow() ? "Slow key" : "Hot key",

@@ -62,6 +62,7 @@ final class RunMonitor {
         try {
             String checkpoint = client.stopJob(timeout).lastCheckpoint();
             System.out.printf("Stopped at checkpoint %s. The same command resumes the job.%n", checkpoint);
+            printRecordCounts(findStatus());
         } catch (ClusterUnavailableException | StartupException exception) {
             System.out.println(
                     "Stopped without a last checkpoint. The same command resumes the job from the one before.");
@@ -94,6 +95,7 @@ final class RunMonitor {
                             ? "Job %s had already finished, so nothing was processed. %s"
                                     .formatted(status.job(), describeFreshStart())
                             : "Job %s has finished, and all its output is published.".formatted(status.job()));
+            printRecordCounts(status);
             return true;
         }
         CheckpointSummary checkpoint = status.lastCheckpoint();
@@ -132,6 +134,12 @@ final class RunMonitor {
                             .formatted(failure.operator(), location, failure.message(), logFile));
         } else if (isNewFailure) {
             System.out.println("Restarting from the last checkpoint: " + failure.message());
+        }
+    }
+
+    private static void printRecordCounts(@Nullable StatusResponse status) {
+        if (status != null) {
+            status.recordCounts().forEach(count -> System.out.println("Warning: " + count.describeCount()));
         }
     }
 

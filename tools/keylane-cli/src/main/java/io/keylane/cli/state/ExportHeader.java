@@ -3,7 +3,10 @@ package io.keylane.cli.state;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.core.JacksonException;
+import io.keylane.api.JobGraph;
 import io.keylane.api.Limits;
+import io.keylane.api.graph.Operation;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.SourcePosition;
 import java.io.IOException;
@@ -11,6 +14,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param formatVersion absent in version 1
  * @param keyGroupWatermarks present only if the watermarks differ
+ * @param expiryLimit see {@link EventTimeState}
  */
 @JsonInclude(Include.NON_NULL)
 public record ExportHeader(
@@ -28,7 +35,9 @@ public record ExportHeader(
         @Nullable Integer keyGroupCount,
         @Nullable Long minWatermark,
         @Nullable Long maxWatermark,
-        @Nullable List<@Nullable Long> keyGroupWatermarks) {
+        @Nullable List<@Nullable Long> keyGroupWatermarks,
+        @Nullable Long expiryLimit,
+        @Nullable List<@Nullable OperatorTime> operators) {
 
     private static final int FORMAT_VERSION = 2;
 
@@ -40,7 +49,17 @@ public record ExportHeader(
             @Nullable Long offset,
             @Nullable Long watermark) {}
 
-    static ExportHeader describeCheckpoint(PinnedCheckpoint pin) {
+    /**
+     * The watermarks of one operator that differ from those of the key groups. Each list has one number for all key groups,
+     * or one for each.
+     */
+    @JsonInclude(Include.NON_NULL)
+    public record OperatorTime(
+            @Nullable String name,
+            @Nullable List<@Nullable Long> watermarks,
+            @Nullable List<@Nullable Long> cleanupWatermarks) {}
+
+    static ExportHeader describeCheckpoint(PinnedCheckpoint pin, EventTimeState eventTime) {
         long[] watermarks = pin.keyGroupWatermarks();
         long minimum = Arrays.stream(watermarks).min().orElseThrow();
         long maximum = Arrays.stream(watermarks).max().orElseThrow();
@@ -62,7 +81,14 @@ public record ExportHeader(
                         ? null
                         : Arrays.stream(watermarks)
                                 .<@Nullable Long>mapToObj(Long::valueOf)
-                                .toList());
+                                .toList(),
+                eventTime.expiryLimit(),
+                pin.catalog().listOperators().stream()
+                        .<@Nullable OperatorTime>map(name -> new OperatorTime(
+                                name,
+                                listWatermarks(eventTime, name, EventTimeState.Kind.EFFECTIVE, watermarks.length),
+                                listWatermarks(eventTime, name, EventTimeState.Kind.CLEANUP, watermarks.length)))
+                        .toList());
     }
 
     /** @throws IllegalArgumentException if the bytes are not a valid header */
@@ -96,6 +122,7 @@ public record ExportHeader(
                     "key_group_watermarks must have key_group_count=%d numbers; remove it to change the count"
                             .formatted(header.keyGroupCount));
         }
+        header.toEventTime(false);
         return header;
     }
 
@@ -133,6 +160,67 @@ public record ExportHeader(
                         ? getMinWatermark()
                         : Objects.requireNonNull(keyGroupWatermarks.get(keyGroup)));
         return watermarks;
+    }
+
+    /** Returns whether a job with {@code graph} adds both a source and an operator, which must then catch up. */
+    public boolean isExtendedBy(JobGraph graph) {
+        Set<String> sources = toPositions().stream().map(SourcePosition::source).collect(Collectors.toSet());
+        return operators != null
+                && keyGroupCount != null
+                && graph.getOperations(Operation.Read.class).stream().anyMatch(read -> !sources.contains(read.name()))
+                && graph.getOperations(Operation.Process.class).stream()
+                        .anyMatch(process -> !listOperators().contains(process.name()));
+    }
+
+    /** {@code isExtended} is the result of {@link #isExtendedBy}. Returns null if the header lists no operators. */
+    public @Nullable EventTimeState toEventTime(boolean isExtended) {
+        if (operators == null) {
+            return null;
+        }
+        var state = new EventTimeState(List.of(), Objects.requireNonNullElse(expiryLimit, Long.MAX_VALUE));
+        for (OperatorTime operator : operators) {
+            if (operator == null || operator.name == null) {
+                throw new IllegalArgumentException("each element of operators needs a name");
+            }
+            state = raiseWatermarks(state, operator.name, EventTimeState.Kind.EFFECTIVE, operator.watermarks);
+            state = raiseWatermarks(state, operator.name, EventTimeState.Kind.CLEANUP, operator.cleanupWatermarks);
+        }
+        return isExtended
+                ? state.keepWatermarks(listOperators(), toWatermarks(Objects.requireNonNull(keyGroupCount)))
+                : state;
+    }
+
+    private List<String> listOperators() {
+        return Objects.requireNonNull(operators).stream()
+                .map(operator -> Objects.requireNonNull(Objects.requireNonNull(operator).name))
+                .toList();
+    }
+
+    private EventTimeState raiseWatermarks(
+            EventTimeState state, String operator, EventTimeState.Kind kind, @Nullable List<@Nullable Long> numbers) {
+        if (numbers == null) {
+            return state;
+        } else if (keyGroupCount == null
+                || numbers.contains(null)
+                || (numbers.size() != 1 && numbers.size() != keyGroupCount)) {
+            throw new IllegalArgumentException(
+                    "the watermarks of operator='%s' need a key_group_count, and must be 1 or key_group_count=%d numbers"
+                            .formatted(operator, keyGroupCount));
+        }
+        long[] watermarks = new long[keyGroupCount];
+        Arrays.setAll(watermarks, keyGroup -> Objects.requireNonNull(numbers.get(keyGroup % numbers.size())));
+        return state.raiseWatermarks(new EventTimeState.OperatorEntry(operator, kind, watermarks));
+    }
+
+    private static @Nullable List<@Nullable Long> listWatermarks(
+            EventTimeState state, String operator, EventTimeState.Kind kind, int keyGroupCount) {
+        List<@Nullable Long> watermarks = IntStream.range(0, keyGroupCount)
+                .<@Nullable Long>mapToObj(keyGroup -> state.getWatermark(operator, kind, keyGroup))
+                .toList();
+        if (watermarks.stream().distinct().count() > 1) {
+            return watermarks;
+        }
+        return watermarks.contains(Long.MIN_VALUE) ? null : watermarks.subList(0, 1);
     }
 
     private long getMinWatermark() {

@@ -3,14 +3,21 @@ package io.keylane.cli.state;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.keylane.api.JobGraph;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.engine.chain.StoredStageWatermarks;
 import io.keylane.engine.edit.ShardRange;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.format.KeyGroups;
+import io.keylane.protocol.format.StorageKeys;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Writes all state of one checkpoint, or that of one key, as JSON. */
 final class StateQuery {
@@ -29,7 +36,7 @@ final class StateQuery {
     /** Writes a header line, then one line per entry. */
     void writeAllEntries() throws IOException {
         generator.setRootValueSeparator(null);
-        generator.writePOJO(ExportHeader.describeCheckpoint(checkpoint));
+        generator.writePOJO(ExportHeader.describeCheckpoint(checkpoint, readEventTime()));
         generator.writeRaw('\n');
         scanner.scanRanges(ShardRange.listShardRanges(checkpoint.keyGroupWatermarks().length), entry -> {
             writeEntry(entry);
@@ -43,9 +50,10 @@ final class StateQuery {
         byte[] key = operatorFormats.get(0).key().serializeArgument(keyText);
         int shard = KeyGroups.getKeyGroup(key, checkpoint.keyGroupWatermarks().length);
         generator.writeStartObject();
-        JsonNode header = ValueJson.MAPPER.valueToTree(ExportHeader.describeCheckpoint(checkpoint));
+        JsonNode header =
+                ValueJson.MAPPER.valueToTree(ExportHeader.describeCheckpoint(checkpoint, checkpoint.eventTime()));
         for (Map.Entry<String, JsonNode> field : header.properties()) {
-            if (!field.getKey().equals("key_group_watermarks")) {
+            if (!Set.of("key_group_watermarks", "operators").contains(field.getKey())) {
                 generator.writePOJOField(field.getKey(), field.getValue());
             }
         }
@@ -64,6 +72,25 @@ final class StateQuery {
         generator.writeEndArray();
         generator.writeEndObject();
         generator.writeRaw('\n');
+    }
+
+    private EventTimeState readEventTime() throws IOException {
+        byte[] key = StorageKeys.getStageWatermarkKey();
+        var stored = new StoredStageWatermarks();
+        scanner.scanPages(
+                IntStream.range(0, checkpoint.keyGroupWatermarks().length)
+                        .mapToObj(shard -> new ShardRange(shard, key, StorageKeys.getPrefixEnd(key)))
+                        .toList(),
+                (shard, entries, isLast) -> {
+                    if (entries.length > 0) {
+                        EntryCursor entry = new EntryCursor();
+                        entry.readEntry(new ByteReader(entries));
+                        stored.addCell(
+                                shard,
+                                new ByteReader(entries, entry.getCellOffset(), entries.length - entry.getCellOffset()));
+                    }
+                });
+        return stored.raiseWatermarks(checkpoint.eventTime(), checkpoint.catalog(), checkpoint.keyGroupWatermarks());
     }
 
     private void writeEntry(StateEntry entry) throws IOException {

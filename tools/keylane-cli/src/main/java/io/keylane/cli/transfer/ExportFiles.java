@@ -9,6 +9,7 @@ import io.keylane.cli.state.JsonLine;
 import io.keylane.cli.state.StateFormat;
 import io.keylane.engine.edit.ShardEntries;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
@@ -23,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ public final class ExportFiles implements ImportSource {
     private final List<Path> files;
     private final long totalBytes;
     private final ExportHeader header;
+    private final boolean isExtended;
     private final StateCatalog catalog;
     private final List<StateFormat> formats;
     private final ExecutorService parsers = Executors.newFixedThreadPool(THREAD_COUNT);
@@ -57,6 +60,7 @@ public final class ExportFiles implements ImportSource {
         }
         totalBytes = byteCount;
         header = findHeader(files);
+        isExtended = header.isExtendedBy(graph);
         catalog = new StateCatalog(StateSchema.describeGraph(graph));
         formats = StateFormat.listFormats(graph, catalog);
         chunks = new LineChunks(files);
@@ -85,7 +89,14 @@ public final class ExportFiles implements ImportSource {
 
     @Override
     public long[] getWatermarks(int keyGroupCount) {
-        return header.toWatermarks(keyGroupCount);
+        return isExtended
+                ? LongStream.generate(() -> Long.MIN_VALUE).limit(keyGroupCount).toArray()
+                : header.toWatermarks(keyGroupCount);
+    }
+
+    @Override
+    public @Nullable EventTimeState getEventTime() {
+        return header.toEventTime(isExtended);
     }
 
     @Override

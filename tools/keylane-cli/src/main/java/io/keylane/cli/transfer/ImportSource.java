@@ -1,6 +1,7 @@
 package io.keylane.cli.transfer;
 
 import io.keylane.engine.edit.ShardEntries;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import java.io.Closeable;
@@ -30,6 +31,10 @@ public interface ImportSource extends Closeable {
     int getKeyGroupCount();
 
     long[] getWatermarks(int keyGroupCount);
+
+    /** Returns null if the source has only the watermarks of its key groups. */
+    @Nullable
+    EventTimeState getEventTime();
 
     /**
      * Moves to the position after an earlier batch, or to the start if {@code progress} is empty. Returns false if that

@@ -1,11 +1,13 @@
 package io.keylane.cli.transfer;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param streamCount the output streams of the job instance
  * @param shardFileBytes the size of each shard's file
+ * @param eventTime null in a savepoint of the first release
  */
 public record SavepointManifest(
         String job,
@@ -30,7 +33,8 @@ public record SavepointManifest(
         List<SourcePosition> sourceOffsets,
         StateCatalog catalog,
         long[] keyGroupWatermarks,
-        long[] shardFileBytes) {
+        long[] shardFileBytes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventTimeState eventTime) {
     static final String FILE_NAME = "manifest.json";
 
     private static final int FORMAT_VERSION = 2;

@@ -3,6 +3,7 @@ package io.keylane.cli.transfer;
 import io.keylane.cli.process.ProgressReporter;
 import io.keylane.engine.edit.ShardEntries;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import java.io.IOException;
@@ -71,6 +72,11 @@ public final class SavepointSource implements ImportSource {
     @Override
     public long[] getWatermarks(int keyGroupCount) {
         return manifest.keyGroupWatermarks();
+    }
+
+    @Override
+    public @Nullable EventTimeState getEventTime() {
+        return manifest.eventTime();
     }
 
     @Override

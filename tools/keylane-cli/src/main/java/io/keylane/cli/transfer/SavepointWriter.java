@@ -94,7 +94,8 @@ public final class SavepointWriter {
                 pin.positions(),
                 pin.catalog(),
                 pin.keyGroupWatermarks(),
-                fileBytes);
+                fileBytes,
+                pin.eventTime());
     }
 
     /** A restored job starts after the checkpoint's offsets, so it would never publish that output. Returns the job's name. */

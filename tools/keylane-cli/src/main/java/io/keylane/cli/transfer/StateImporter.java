@@ -84,7 +84,12 @@ public final class StateImporter {
     /** Returns false if a new editor must continue. */
     private boolean tryImport(boolean isLastAttempt) throws IOException {
         var plan = new ImportPlan(
-                UUID.randomUUID().toString(), source.getKeyGroupCount(), positions, source.getCatalog(), replacesJob);
+                UUID.randomUUID().toString(),
+                source.getKeyGroupCount(),
+                positions,
+                source.getCatalog(),
+                replacesJob,
+                source.getEventTime());
         try (ToolSession session = new ToolSession(client.getAccess())) {
             var editor = new StateEditor(
                     session.getEnvironment(), client.getAccess().coordinators(), jobName, plan, ClientSettings.DEFAULT);

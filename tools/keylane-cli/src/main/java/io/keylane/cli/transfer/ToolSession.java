@@ -1,9 +1,15 @@
 package io.keylane.cli.transfer;
 
 import io.keylane.cli.admin.ClusterAccess;
+import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.admin.ClusterUnavailableException;
 import io.keylane.cli.process.ProgressReporter;
+import io.keylane.engine.client.ClientSettings;
+import io.keylane.engine.edit.EditException;
+import io.keylane.engine.edit.StateEditor;
 import io.keylane.node.ClientEnvironment;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.message.EditMessage.EditGrant;
 import io.keylane.protocol.runtime.Environment;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,12 +21,44 @@ import java.util.function.Supplier;
 final class ToolSession implements AutoCloseable {
     private static final long POLL_MILLIS = 200;
 
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    /** The job completes no checkpoint while the command waits for its attempt. */
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
+
+    /** Changes a job's state in place, and finishes the edit. */
+    interface Edit<T> {
+        T applyEdit(ToolSession session, StateEditor editor, EditGrant grant) throws IOException;
+    }
+
     private final CompletableFuture<Boolean> loopFailure = new CompletableFuture<>();
     private final ClientEnvironment environment;
 
     ToolSession(ClusterAccess access) {
         environment = ClientEnvironment.open(
                 access.securityDirectory(), access.isTlsEnabled(), loopFailure::completeExceptionally);
+    }
+
+    /** Interrupts the job and runs {@code edit}, again if another attempt fences it. */
+    static <T> T runEdit(ClusterClient client, String jobName, ProgressReporter progress, Edit<T> edit)
+            throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try (ToolSession session = new ToolSession(client.getAccess())) {
+                var editor = new StateEditor(
+                        session.getEnvironment(),
+                        client.getAccess().coordinators(),
+                        jobName,
+                        null,
+                        ClientSettings.DEFAULT);
+                EditGrant grant = session.awaitStep(
+                        session.submitStep(editor::startEdit), START_TIMEOUT, editor::getWaitReason, progress);
+                return edit.applyEdit(session, editor, grant);
+            } catch (EditException exception) {
+                if (!exception.isFenced() || attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw new StartupException(String.valueOf(exception.getMessage()), exception);
+                }
+            }
+        }
     }
 
     Environment getEnvironment() {

@@ -9,15 +9,18 @@ import io.keylane.cli.admin.ClusterUnavailableException;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.edit.ShardRange;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.StorageKeys;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -34,9 +37,11 @@ class CheckpointScannerTest {
             1,
             new CheckpointId(1, 7),
             List.of(),
-            new StateCatalog(List.of()),
+            new StateCatalog(
+                    Collections.nCopies(8, new StateSchema("operator", "state", StateSchema.Kind.VALUE, "", "", ""))),
             new Placement(1, List.of(), new int[0], List.of()),
-            LongStream.range(0, SHARD_COUNT).toArray());
+            LongStream.range(0, SHARD_COUNT).toArray(),
+            new EventTimeState(List.of(), SHARD_COUNT));
 
     /** Every shard has these entries. */
     private final NavigableMap<byte[], Long> expiryByKey = new TreeMap<>(Arrays::compareUnsigned);

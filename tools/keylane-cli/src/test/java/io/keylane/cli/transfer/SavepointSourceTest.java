@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.engine.edit.ShardEntries;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.StateCatalog;
@@ -33,7 +34,8 @@ class SavepointSourceTest {
             List.of(),
             StateCatalog.EMPTY,
             new Placement(1, List.of(), new int[0], List.of()),
-            new long[SHARD_COUNT]);
+            new long[SHARD_COUNT],
+            EventTimeState.INITIAL);
 
     @TempDir
     Path directory;
@@ -61,7 +63,8 @@ class SavepointSourceTest {
                         List.of(),
                         PIN.catalog(),
                         PIN.keyGroupWatermarks(),
-                        fileBytes)
+                        fileBytes,
+                        PIN.eventTime())
                 .writeManifest(directory);
     }
 

@@ -1,9 +1,5 @@
-package io.keylane.engine.time;
+package io.keylane.engine.timer;
 
-import io.keylane.engine.keyed.FunctionServices;
-import io.keylane.engine.keyed.KeyedExecutor;
-import io.keylane.engine.keyed.TimerDispatcher;
-import io.keylane.engine.timer.TimerService;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -16,12 +12,18 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
 
     private static final int BACKLOG_QUOTA_FACTOR = 16;
 
-    private final KeyedExecutor executor;
-    private final TimerDispatcher dispatcher;
+    /** Passes a due timer to the executor. */
+    public interface Dispatcher {
+        /** Returns false if the timer belongs to another stage. */
+        boolean dispatchTimer(int shard, byte[] timerKey);
+    }
+
+    private final TimerExecutor executor;
+    private final Dispatcher dispatcher;
     private final int maxPerEpoch;
     private final int maxPerRound;
     private final BooleanSupplier hasBudget;
-    private final CursorLead lead;
+    private final TimerLookahead lead;
     private long dueCountAtEpochStart;
     private boolean wasHeldInEpoch;
     private long epochCount;
@@ -35,8 +37,8 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
     private long sourceCountAtEpochStart;
 
     public TimerAdmission(
-            KeyedExecutor executor,
-            TimerDispatcher dispatcher,
+            TimerExecutor executor,
+            Dispatcher dispatcher,
             int maxPerEpoch,
             int maxPerRound,
             BooleanSupplier hasBudget) {
@@ -45,7 +47,7 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
         this.maxPerEpoch = maxPerEpoch;
         this.maxPerRound = maxPerRound;
         this.hasBudget = hasBudget;
-        lead = new CursorLead(executor, maxPerEpoch);
+        lead = new TimerLookahead(executor, maxPerEpoch);
     }
 
     public void beginRound() {
@@ -54,7 +56,7 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
         hasRefusedTimer = false;
     }
 
-    /** {@code otherTimerCount} is the total of {@link FunctionServices#getOtherTimerCount}. */
+    /** {@code otherTimerCount} is the total of processing-time timers, and of event-time timers that timers have set. */
     public void beginEpoch(long otherTimerCount) {
         carriedCount = otherTimerCount - otherCountAtEpochStart;
         otherCountAtEpochStart = otherTimerCount;

@@ -1,6 +1,4 @@
-package io.keylane.engine.time;
-
-import io.keylane.engine.keyed.KeyedExecutor;
+package io.keylane.engine.timer;
 
 /**
  * Limits how far the timer cursor may lead unfinished work. A timer that is set below the cursor runs in the current
@@ -9,11 +7,11 @@ import io.keylane.engine.keyed.KeyedExecutor;
  *
  * <p>The lead doubles while few such timers appear, so a jump costs a logarithmic number of round trips.
  */
-final class CursorLead {
+final class TimerLookahead {
     private static final long MIN_LEAD_MILLIS = 1000;
     private static final long NOT_HELD = Long.MIN_VALUE;
 
-    private final KeyedExecutor executor;
+    private final TimerExecutor executor;
     private final int maxDueTimersPerStep;
     private long leadMillis = MIN_LEAD_MILLIS;
 
@@ -22,7 +20,7 @@ final class CursorLead {
 
     private long dueTimerCountAtStepStart;
 
-    CursorLead(KeyedExecutor executor, int maxDueTimersPerStep) {
+    TimerLookahead(TimerExecutor executor, int maxDueTimersPerStep) {
         this.executor = executor;
         this.maxDueTimersPerStep = maxDueTimersPerStep;
     }

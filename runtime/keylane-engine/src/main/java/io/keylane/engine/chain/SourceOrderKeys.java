@@ -14,11 +14,11 @@ import io.keylane.api.serialization.ByteWriter;
  * The order of origins is that of a synchronous execution, in which each record passes through the whole graph before
  * the next. The outputs of one key keep their order.
  */
-final class Origins {
+final class SourceOrderKeys {
     /** Sorts after all sources. */
     static final int LAST_SOURCE = Integer.MAX_VALUE;
 
-    private Origins() {}
+    private SourceOrderKeys() {}
 
     /** Writes the number of significant bytes, then those bytes. */
     static void writeNumber(ByteWriter writer, long number) {

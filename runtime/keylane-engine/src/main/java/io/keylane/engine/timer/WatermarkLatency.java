@@ -1,6 +1,5 @@
-package io.keylane.engine.time;
+package io.keylane.engine.timer;
 
-import io.keylane.engine.keyed.KeyedExecutor;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 
@@ -15,12 +14,12 @@ public final class WatermarkLatency {
 
     private record Arrival(long watermark, long startNanos) {}
 
-    private final KeyedExecutor executor;
+    private final TimerExecutor executor;
     private final LongConsumer recorder;
     private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
 
     /** {@code recorder} receives nanoseconds. */
-    public WatermarkLatency(KeyedExecutor executor, LongConsumer recorder) {
+    public WatermarkLatency(TimerExecutor executor, LongConsumer recorder) {
         this.executor = executor;
         this.recorder = recorder;
     }

@@ -1,10 +1,8 @@
-package io.keylane.engine.time;
+package io.keylane.engine.timer;
 
 import io.keylane.api.function.Timer;
+import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.collection.StoredQueue;
-import io.keylane.engine.keyed.FunctionServices;
-import io.keylane.engine.keyed.KeyedExecutor;
-import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.format.StorageKeys;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -26,9 +24,10 @@ public final class ProcessingTimers {
 
     private final EventLoop loop;
     private final int[] shards;
-    private final FunctionServices services;
+    private final CollectionCache collections;
+    private final TaskClock clock;
     private final TimerService eventTimers;
-    private final KeyedExecutor executor;
+    private final TimerExecutor executor;
     private final TimerAdmission admission;
     private final Runnable onDue;
     private final ArrayDeque<ShardQueue> queues = new ArrayDeque<>();
@@ -44,14 +43,16 @@ public final class ProcessingTimers {
     public ProcessingTimers(
             EventLoop loop,
             int[] shards,
-            FunctionServices services,
+            CollectionCache collections,
+            TaskClock clock,
             TimerService eventTimers,
-            KeyedExecutor executor,
+            TimerExecutor executor,
             TimerAdmission admission,
             Runnable onDue) {
         this.loop = loop;
         this.shards = shards;
-        this.services = services;
+        this.collections = collections;
+        this.clock = clock;
         this.eventTimers = eventTimers;
         this.executor = executor;
         this.admission = admission;
@@ -63,7 +64,7 @@ public final class ProcessingTimers {
             queues.add(new ShardQueue(
                     shard,
                     new StoredQueue(
-                            services.getCollections(),
+                            collections,
                             shard,
                             StorageKeys.getProcessingTimerPrefix(),
                             budgetBytes / shards.length,
@@ -85,10 +86,11 @@ public final class ProcessingTimers {
      */
     public void raiseInputWatermark(long watermark) {
         if (watermark >= Timer.END_OF_INPUT_MILLIS) {
-            services.endInput();
+            clock.endInput();
+            collections.keepExpiredEntries();
             admission.removeQuota();
         }
-        eventTimers.raiseInputWatermark(Math.min(watermark, FunctionServices.FINAL_WATERMARK));
+        eventTimers.raiseInputWatermark(Math.min(watermark, TaskClock.FINAL_WATERMARK));
     }
 
     /** Returns true once, when it has passed on the final watermark. */
@@ -109,7 +111,7 @@ public final class ProcessingTimers {
         if (!hasChanged && nextTimeMillis == Long.MAX_VALUE && !isFiringEarly) {
             return;
         }
-        long nowMillis = isFiringEarly ? Long.MAX_VALUE : services.getProcessingTime();
+        long nowMillis = isFiringEarly ? Long.MAX_VALUE : clock.getProcessingTime();
         if (hasChanged || nextTimeMillis <= nowMillis) {
             hasChanged = false;
             nextTimeMillis = Long.MAX_VALUE;
@@ -125,7 +127,7 @@ public final class ProcessingTimers {
     }
 
     private boolean isFiringEarly() {
-        return services.isInputEnded() && eventTimers.getCursor().watermark() >= FunctionServices.FINAL_WATERMARK;
+        return clock.isInputEnded() && clock.hasFinalWatermark();
     }
 
     /** Returns the time of the first loaded timer that remains. */

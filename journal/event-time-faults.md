@@ -1,0 +1,26 @@
+# Faults of event time
+
+**Problem.** One number, the job's watermark, served as timer clock, TTL clock, lateness bound and end-of-input signal for all operators.
+Each reported wrong result came from two of these meanings parting.
+
+| Fault | Options | Choice |
+|---|---|---|
+| A record dated 2100 expires all state | Drop it; cap the watermark at the clock; ignore it for the watermark | Ignore and count. A cap would still jump over a backlog. The harness's clock starts at 0, so its bound uses the real time unless a test sets the clock. |
+| An added window finds its backlog late | A watermark per operator in the exchange; a floor per operator in each shard; a floor per operator in the checkpoint | The checkpoint. The cursor restarts at the minimum, and old operators keep theirs as a floor, so a running job pays nothing. With the shard entry, the export had omitted it once already, and a chained job wrote it to each shard in each epoch. |
+| A raised lateness reopens a window | Store the old lateness; refuse the change; store the highest `watermark - lateness` | The last. It merges by maximum like any watermark, so the coordinator knows nothing of windows. |
+| The end of one source ends the input | Let event time end alone; hold it | Hold. Ending alone would make the other source's records late in a shared window. The price: with an endless source without event time, the last windows of a file never fire. |
+| The end of input expires all state | Freeze expiry for all timers; only for those without an event time | The second, so that an event-time timer gives the same result on bounded and endless input. Ended partitions send their last real watermark in a range of their own, which makes the frozen value deterministic. |
+| Sessions split or overlap | A tombstone with a TTL; keep the closed session for one gap | Keep it. A tombstone's TTL is fixed when it is written, so a raised lateness defeats it. The price is one more timer per session. |
+
+A session must fire 1 ms later than other windows, and its result would then be late for a following window. That stage's watermark now trails by 1 ms.
+
+## Lowering a watermark
+
+Changing only the numbers would let replicas answer differently, because each has reclaimed other entries. Comparing the replicas and writing the
+differences is not enough either: a merge that still uses the old watermark can drop an entry after the comparison. The command therefore writes each
+affected entry again. That is linear in the state, with the job paused, and was not measured at scale.
+
+## Wrong guesses
+
+- Limiting the watermark that a task gives to storage also limited the one that a stage gives to the next, and chained jobs never finished.
+- The harness ran default methods of `KeyContext` on its proxy, so the new counts were 0 there.

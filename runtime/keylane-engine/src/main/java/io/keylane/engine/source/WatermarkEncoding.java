@@ -1,0 +1,52 @@
+package io.keylane.engine.source;
+
+import io.keylane.api.function.Timer;
+
+/**
+ * Encodes the watermark of a partition together with its condition, because a task and the exchange only take the
+ * minimum over partitions. The ranges are, from the lowest: active, idle, without event time, ended. Within the idle and
+ * the ended range, a later watermark is lower. So the minimum is the earliest active watermark or, if there is none, the
+ * latest idle one, and it is in the last range only once all partitions have ended.
+ *
+ * <p>Watermarks saturate 18 million years from 1970.
+ */
+public final class WatermarkEncoding {
+    static final long MAX_MAGNITUDE = 1L << 59;
+
+    // The encodings of a watermark of 0.
+    private static final long IDLE_ORIGIN = 3 * MAX_MAGNITUDE;
+    private static final long ENDED_ORIGIN = 7 * MAX_MAGNITUDE;
+
+    /** A partition without event time that has not ended. It holds back no watermark, but the end of the input. */
+    static final long WITHOUT_EVENT_TIME = 5 * MAX_MAGNITUDE;
+
+    private WatermarkEncoding() {}
+
+    /** Encodes an active watermark that is {@code delayMillis} behind {@code watermark}. */
+    public static long encodeDelayed(long watermark, long delayMillis) {
+        return Math.min(MAX_MAGNITUDE, Math.max(watermark, Long.MIN_VALUE + delayMillis) - delayMillis);
+    }
+
+    static long encodeIdle(long watermark) {
+        return IDLE_ORIGIN - Math.max(-MAX_MAGNITUDE, watermark);
+    }
+
+    /** {@code watermark} is the last one before the end. */
+    static long encodeEnded(long watermark) {
+        return ENDED_ORIGIN - Math.max(-MAX_MAGNITUDE, watermark);
+    }
+
+    /** Returns the job's watermark, given the {@code minimum} of the encodings of all partitions. */
+    public static long decodeWatermark(long minimum) {
+        return minimum > WITHOUT_EVENT_TIME ? Timer.END_OF_INPUT_MILLIS : decodeExpiryLimit(minimum);
+    }
+
+    /** Like {@link #decodeWatermark}, but returns the latest watermark before the end if all partitions have ended. */
+    public static long decodeExpiryLimit(long minimum) {
+        if (minimum <= MAX_MAGNITUDE) {
+            return minimum;
+        }
+        long watermark = (minimum > WITHOUT_EVENT_TIME ? ENDED_ORIGIN : IDLE_ORIGIN) - minimum;
+        return watermark <= -MAX_MAGNITUDE ? Long.MIN_VALUE : watermark;
+    }
+}

@@ -1,0 +1,91 @@
+package io.keylane.engine.timer;
+
+import io.keylane.api.graph.Operation;
+import io.keylane.protocol.EpochSummary;
+import io.keylane.protocol.EventTimeState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The watermarks of one task's operators at the attempt's parent checkpoint, and the task's expiry limit. An operator's
+ * effective watermark is the later of its restored one and the timer cursor. The stages of a task share one instance.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+public final class OperatorWatermarks {
+    private final int taskIndex;
+    private final int[] keyGroupOwners;
+    private final long[] keyGroupWatermarks;
+    private final EventTimeState restored;
+    private final Map<String, Long> lowestRestoredWatermarks = new HashMap<>();
+    private long expiryLimit;
+
+    public OperatorWatermarks(int taskIndex, int[] keyGroupOwners, long[] keyGroupWatermarks, EventTimeState restored) {
+        this.taskIndex = taskIndex;
+        this.keyGroupOwners = keyGroupOwners;
+        this.keyGroupWatermarks = keyGroupWatermarks;
+        this.restored = restored;
+        expiryLimit = restored.expiryLimit();
+    }
+
+    /** Returns the restored watermarks of {@code operator} by key group. */
+    public long[] getRestoredWatermarks(String operator, EventTimeState.Kind kind) {
+        long[] watermarks = new long[keyGroupWatermarks.length];
+        Arrays.setAll(
+                watermarks,
+                keyGroup -> Math.max(
+                        restored.getWatermark(operator, kind, keyGroup),
+                        kind == EventTimeState.Kind.EFFECTIVE ? keyGroupWatermarks[keyGroup] : Long.MIN_VALUE));
+        return watermarks;
+    }
+
+    /** Returns the highest watermark that records have caused. Only the end of bounded input moves the cursor beyond it. */
+    public long getExpiryLimit() {
+        return expiryLimit;
+    }
+
+    public void raiseExpiryLimit(long watermark) {
+        expiryLimit = Math.max(expiryLimit, watermark);
+    }
+
+    /**
+     * Returns what a checkpoint stores for {@code operators} if their timers are at {@code cursor}.
+     *
+     * @param isLastStage whether the cursor is stored anyway, as the task's watermark
+     */
+    public List<EpochSummary.TaskWatermark> describeWatermarks(
+            List<Operation.Process<?, ?, ?>> operators, TimerCursor cursor, boolean isLastStage) {
+        List<EpochSummary.TaskWatermark> watermarks = new ArrayList<>();
+        for (Operation.Process<?, ?, ?> operator : operators) {
+            String name = operator.name();
+            long restoredWatermark = lowestRestoredWatermarks.computeIfAbsent(name, this::findLowestRestoredWatermark);
+            if (!isLastStage) {
+                watermarks.add(new EpochSummary.TaskWatermark(
+                        name,
+                        EventTimeState.Kind.EFFECTIVE,
+                        taskIndex,
+                        Math.max(restoredWatermark, cursor.watermark())));
+            }
+            long cleanupWatermark =
+                    operator.function().getCleanupWatermark(Math.max(restoredWatermark, cursor.getLatestDueTime()));
+            if (cleanupWatermark != Long.MIN_VALUE) {
+                watermarks.add(
+                        new EpochSummary.TaskWatermark(name, EventTimeState.Kind.CLEANUP, taskIndex, cleanupWatermark));
+            }
+        }
+        return watermarks;
+    }
+
+    private long findLowestRestoredWatermark(String operator) {
+        long[] watermarks = getRestoredWatermarks(operator, EventTimeState.Kind.EFFECTIVE);
+        return IntStream.range(0, watermarks.length)
+                .filter(keyGroup -> keyGroupOwners[keyGroup] == taskIndex)
+                .mapToLong(keyGroup -> watermarks[keyGroup])
+                .min()
+                .orElseThrow();
+    }
+}

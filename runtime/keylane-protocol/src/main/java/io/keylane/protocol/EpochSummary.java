@@ -1,0 +1,30 @@
+package io.keylane.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What some tasks add to a checkpoint besides their source positions and their effective watermarks.
+ *
+ * @param highestSourceWatermark the highest watermark of their partitions, apart from the one that ends a partition
+ * @param recordCounts the totals since the start of the attempt
+ */
+public record EpochSummary(
+        List<TaskWatermark> operatorWatermarks, long highestSourceWatermark, List<RecordCount> recordCounts) {
+    public static final EpochSummary EMPTY = new EpochSummary(List.of(), Long.MIN_VALUE, List.of());
+
+    /** One watermark of one operator, in all key groups of {@code task}. */
+    public record TaskWatermark(String operator, EventTimeState.Kind kind, int task, long watermark) {}
+
+    public static EpochSummary combineSummaries(List<EpochSummary> summaries) {
+        List<TaskWatermark> watermarks = new ArrayList<>();
+        long highestWatermark = Long.MIN_VALUE;
+        List<RecordCount> counts = new ArrayList<>();
+        for (EpochSummary summary : summaries) {
+            watermarks.addAll(summary.operatorWatermarks);
+            highestWatermark = Math.max(highestWatermark, summary.highestSourceWatermark);
+            counts.addAll(summary.recordCounts);
+        }
+        return new EpochSummary(watermarks, highestWatermark, RecordCount.addCounts(counts, List.of()));
+    }
+}

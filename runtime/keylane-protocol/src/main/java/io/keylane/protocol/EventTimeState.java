@@ -1,0 +1,119 @@
+package io.keylane.protocol;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event time of a checkpoint, beyond its watermark per key group. That one is the lowest of all operators. An
+ * operator is ahead of it if it precedes another in a chain, or while an added operator catches up.
+ *
+ * @param expiryLimit the highest watermark that any source partition has had before its end. No entry expires beyond it,
+ *     so the end of bounded input deletes no state
+ */
+public record EventTimeState(List<OperatorEntry> operators, long expiryLimit) {
+    public static final EventTimeState INITIAL = new EventTimeState(List.of(), Long.MIN_VALUE);
+
+    /** The order of the constants is stored. */
+    public enum Kind {
+        /** The watermark that the operator's function sees. All its timers up to this one have fired. */
+        EFFECTIVE,
+        /** The latest time whose windows the operator has removed. */
+        CLEANUP
+    }
+
+    /** One kind of watermark of one operator, by key group. */
+    @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+    public record OperatorEntry(String operator, Kind kind, long[] keyGroupWatermarks) {}
+
+    /** Returns {@code stored}, or the state of a checkpoint that has only {@code keyGroupWatermarks}. */
+    public static EventTimeState resolveState(@Nullable EventTimeState stored, long[] keyGroupWatermarks) {
+        return stored != null
+                ? stored
+                : new EventTimeState(
+                        List.of(), Arrays.stream(keyGroupWatermarks).max().orElse(Long.MIN_VALUE));
+    }
+
+    /** Returns the watermark that this state holds, or {@link Long#MIN_VALUE}. */
+    public long getWatermark(String operator, Kind kind, int keyGroup) {
+        for (OperatorEntry entry : operators) {
+            if (entry.kind == kind && entry.operator.equals(operator)) {
+                return entry.keyGroupWatermarks[keyGroup];
+            }
+        }
+        return Long.MIN_VALUE;
+    }
+
+    /** Returns this state with the watermarks of one operator at least as high as {@code raised}. */
+    public EventTimeState raiseWatermarks(OperatorEntry raised) {
+        long[] watermarks = raised.keyGroupWatermarks.clone();
+        List<OperatorEntry> entries = new ArrayList<>();
+        for (OperatorEntry entry : operators) {
+            if (entry.kind == raised.kind && entry.operator.equals(raised.operator)) {
+                Arrays.setAll(
+                        watermarks, keyGroup -> Math.max(watermarks[keyGroup], entry.keyGroupWatermarks[keyGroup]));
+            } else {
+                entries.add(entry);
+            }
+        }
+        entries.add(new OperatorEntry(raised.operator, raised.kind, watermarks));
+        return new EventTimeState(List.copyOf(entries), expiryLimit);
+    }
+
+    /** Returns a state in which {@code operatorNames} keep {@code keyGroupWatermarks} after the checkpoint's are reset. */
+    public EventTimeState keepWatermarks(List<String> operatorNames, long[] keyGroupWatermarks) {
+        EventTimeState state = this;
+        for (String operator : operatorNames) {
+            state = state.raiseWatermarks(new OperatorEntry(operator, Kind.EFFECTIVE, keyGroupWatermarks));
+        }
+        return state;
+    }
+
+    /** Returns this state without a watermark above {@code maxWatermark}. Later windows are open again. */
+    public EventTimeState lowerWatermarks(long maxWatermark) {
+        List<OperatorEntry> entries = new ArrayList<>();
+        for (OperatorEntry entry : operators) {
+            long replacement = entry.kind == Kind.EFFECTIVE ? maxWatermark : Long.MIN_VALUE;
+            entries.add(new OperatorEntry(
+                    entry.operator,
+                    entry.kind,
+                    Arrays.stream(entry.keyGroupWatermarks)
+                            .map(watermark -> watermark > maxWatermark ? replacement : watermark)
+                            .toArray()));
+        }
+        return new EventTimeState(List.copyOf(entries), Math.min(expiryLimit, maxWatermark));
+    }
+
+    /** Returns the state at a later checkpoint, which has {@code summary} and {@code keyGroupWatermarks}. */
+    public EventTimeState advanceTo(EpochSummary summary, int[] keyGroupOwners, long[] keyGroupWatermarks) {
+        record Key(String operator, Kind kind) {}
+        Map<Key, Map<Integer, Long>> reported = new LinkedHashMap<>();
+        for (EpochSummary.TaskWatermark watermark : summary.operatorWatermarks()) {
+            reported.computeIfAbsent(new Key(watermark.operator(), watermark.kind()), unused -> new HashMap<>())
+                    .put(watermark.task(), watermark.watermark());
+        }
+        EventTimeState raised = this;
+        for (Map.Entry<Key, Map<Integer, Long>> entry : reported.entrySet()) {
+            long[] watermarks = Arrays.stream(keyGroupOwners)
+                    .mapToLong(task -> entry.getValue().getOrDefault(task, Long.MIN_VALUE))
+                    .toArray();
+            raised =
+                    raised.raiseWatermarks(new OperatorEntry(entry.getKey().operator, entry.getKey().kind, watermarks));
+        }
+        return new EventTimeState(
+                raised.operators.stream()
+                        .filter(entry -> entry.kind == Kind.CLEANUP || isAhead(entry, keyGroupWatermarks))
+                        .toList(),
+                Math.max(expiryLimit, summary.highestSourceWatermark()));
+    }
+
+    private static boolean isAhead(OperatorEntry entry, long[] keyGroupWatermarks) {
+        return IntStream.range(0, keyGroupWatermarks.length)
+                .anyMatch(keyGroup -> entry.keyGroupWatermarks[keyGroup] > keyGroupWatermarks[keyGroup]);
+    }
+}
