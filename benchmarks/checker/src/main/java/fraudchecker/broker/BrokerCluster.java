@@ -39,17 +39,23 @@ record BrokerCluster(List<String> addresses) {
                 IntStream.range(0, REPLICA_COUNT)
                         .mapToObj(voter -> (voter + 1) + "@" + getHost(voter) + ":" + (getPort(voter) + 1))
                         .collect(Collectors.joining(",")));
+        configureReplication(properties, addresses.size());
+        if (rack != null) {
+            properties.put("broker.rack", rack);
+        }
+    }
+
+    static void configureReplication(Properties properties, int brokerCount) {
         for (String prefix : List.of("default", "offsets.topic", "transaction.state.log")) {
             properties.put(prefix + ".replication.factor", Integer.toString(REPLICA_COUNT));
         }
         properties.put("min.insync.replicas", "2");
         properties.put("transaction.state.log.min.isr", "2");
-        properties.put("transaction.state.log.num.partitions", Integer.toString(4 * addresses.size()));
+        properties.put("transaction.state.log.num.partitions", Integer.toString(4 * brokerCount));
         properties.put("replica.socket.receive.buffer.bytes", "-1");
         properties.put("log.retention.check.interval.ms", "10000");
-        if (rack != null) {
-            properties.put("broker.rack", rack);
-        }
+        // A transaction marker for a broker that hangs is sent to the new leader only after this time.
+        properties.put("request.timeout.ms", "4000");
     }
 
     /** Each member derives the same id, so that none has to be distributed. */

@@ -65,7 +65,7 @@ public final class BrokerCommand implements Callable<Integer> {
         }
         properties.putAll(overrides);
         if (!Files.exists(logDirectory.resolve("meta.properties"))) {
-            formatStorage(properties, clusterId);
+            formatStorage(dataDirectory, properties, clusterId);
         } else if (brokerAddresses.isEmpty()) {
             fencePreviousBroker(properties);
         }
@@ -83,11 +83,16 @@ public final class BrokerCommand implements Callable<Integer> {
         return 0;
     }
 
-    private Properties createProperties(Path logDirectory, String advertisedAddress) throws IOException {
+    static Properties loadDefaults() throws IOException {
         Properties properties = new Properties();
         try (var defaults = BrokerCommand.class.getResourceAsStream("/broker.properties")) {
             properties.load(defaults);
         }
+        return properties;
+    }
+
+    private Properties createProperties(Path logDirectory, String advertisedAddress) throws IOException {
+        Properties properties = loadDefaults();
         String controllerAddress = "127.0.0.1:" + (port + 1);
         properties.put("listeners", "PLAINTEXT://" + host + ":" + port + ",CONTROLLER://" + controllerAddress);
         properties.put("advertised.listeners", "PLAINTEXT://" + advertisedAddress);
@@ -121,7 +126,7 @@ public final class BrokerCommand implements Callable<Integer> {
         }
     }
 
-    private void formatStorage(Properties properties, Uuid clusterId) throws IOException {
+    static void formatStorage(Path dataDirectory, Properties properties, Uuid clusterId) throws IOException {
         Path configFile = Files.createDirectories(dataDirectory).resolve("server.properties");
         try (Writer writer = Files.newBufferedWriter(configFile)) {
             properties.store(writer, null);

@@ -23,9 +23,12 @@ public final class TopicAdmin implements AutoCloseable {
     private static final int METADATA_ATTEMPT_COUNT = 50;
     private static final long METADATA_RETRY_DELAY_MS = 100;
 
-    /** A job may use event time as the record timestamp, so timestamps must cause neither deletion nor rejection. */
+    /** Input has event time as the record timestamp, so timestamps must cause neither deletion nor rejection. */
     private static final Map<String, String> TOPIC_CONFIG =
             Map.of("retention.ms", "-1", "message.timestamp.after.max.ms", Long.toString(Long.MAX_VALUE));
+
+    /** Lets Keylane publish without transactions. */
+    private static final Map<String, String> OUTPUT_CONFIG = Map.of("message.timestamp.before.max.ms", "300000");
 
     private final Topics topics;
     private final Admin admin;
@@ -48,6 +51,9 @@ public final class TopicAdmin implements AutoCloseable {
         List<NewTopic> newTopics = new ArrayList<>();
         partitionCounts.forEach((topic, count) -> {
             Map<String, String> config = new HashMap<>(TOPIC_CONFIG);
+            if (!topic.equals(topics.getPayments())) {
+                config.putAll(OUTPUT_CONFIG);
+            }
             config.putAll(configOverrides.getOrDefault(topic, Map.of()));
             newTopics.add(new NewTopic(topic, count, (short) -1).configs(config));
         });

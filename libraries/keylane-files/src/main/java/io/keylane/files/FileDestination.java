@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** An output directory. Its subdirectory {@code .keylane} holds the progress of each output stream. */
 record FileDestination(Path directory) implements Destination {
@@ -28,11 +30,25 @@ record FileDestination(Path directory) implements Destination {
                 requireNoOtherOutput(jobPrefix);
                 DurableFiles.createDirectories(getAdmissionMarker(jobTag));
             }
-            Path streamDirectory = directory.resolve(PROGRESS_DIRECTORY).resolve(jobTag + "-" + streamIndex);
+            Path streamDirectory = getStreamDirectory(jobTag, streamIndex);
             return new FileStreamWriter(
                     directory,
                     "%s%03d-".formatted(jobPrefix, streamIndex),
                     StreamOwnership.takeOwnership(streamDirectory));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    @Override
+    public @Nullable StreamSnapshot inspectStream(String jobInstanceId, int streamIndex) {
+        Path streamDirectory = getStreamDirectory(createJobTag(jobInstanceId), streamIndex);
+        try {
+            CommitRecord commit = Files.exists(streamDirectory)
+                    ? CommitRecord.readFile(
+                            StreamOwnership.findOwner(streamDirectory).resolve(FileStreamWriter.COMMIT_FILE_NAME))
+                    : null;
+            return commit == null ? null : new StreamSnapshot(commit.progress(), false, StreamSnapshot.Overlap.SHARED);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -54,6 +70,10 @@ record FileDestination(Path directory) implements Destination {
 
     private static String createJobTag(String jobInstanceId) {
         return UUID.nameUUIDFromBytes(jobInstanceId.getBytes(UTF_8)).toString().substring(0, JOB_TAG_LENGTH);
+    }
+
+    private Path getStreamDirectory(String jobTag, int streamIndex) {
+        return directory.resolve(PROGRESS_DIRECTORY).resolve(jobTag + "-" + streamIndex);
     }
 
     /** Returns the empty directory that exists once a job may write here, whatever output other jobs have or add. */

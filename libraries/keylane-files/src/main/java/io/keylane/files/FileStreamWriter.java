@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * moves, and deletes what was staged but not committed. Readers may therefore move or delete published files.
  */
 final class FileStreamWriter implements StreamWriter {
-    private static final String COMMIT_FILE_NAME = "commit";
+    static final String COMMIT_FILE_NAME = "commit";
     private static final String NEW_COMMIT_PREFIX = "new-commit-";
 
     private final Path outputDirectory;

@@ -20,14 +20,19 @@ final class StreamOwnership {
         if (!Files.exists(streamDirectory)) {
             createStream(streamDirectory);
         }
+
+        Path ownerDirectory = streamDirectory.resolve(UUID.randomUUID().toString());
+        DurableFiles.renameFile(findOwner(streamDirectory), ownerDirectory);
+        DurableFiles.syncDirectory(streamDirectory);
+        return ownerDirectory;
+    }
+
+    static Path findOwner(Path streamDirectory) throws IOException {
         List<Path> owners = DurableFiles.listDirectory(streamDirectory);
         if (owners.size() != 1) {
             throw new IOException("%s has %d entries, expected 1".formatted(streamDirectory, owners.size()));
         }
-        Path ownerDirectory = streamDirectory.resolve(UUID.randomUUID().toString());
-        DurableFiles.renameFile(owners.get(0), ownerDirectory);
-        DurableFiles.syncDirectory(streamDirectory);
-        return ownerDirectory;
+        return owners.get(0);
     }
 
     /** Of two concurrent calls one fails, because a rename never replaces a directory that has an entry. */

@@ -20,17 +20,36 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
     private static final List<String> PREFIXES = List.of(CONSUMER_PREFIX, PRODUCER_PREFIX, ADMIN_PREFIX);
 
     private static final Map<String, String> COMMON_DEFAULTS = Map.of(
-            "receive.buffer.bytes", "-1",
-            "send.buffer.bytes", "-1",
+            "receive.buffer.bytes",
+            "-1",
+            "send.buffer.bytes",
+            "-1",
             // With 10 s, one unreachable bootstrap server would use up the timeout of a whole request.
-            "socket.connection.setup.timeout.ms", "1000",
-            "enable.metrics.push", "false");
+            "socket.connection.setup.timeout.ms",
+            "1000",
+            // Below transaction.timeout.ms, so that a transaction survives a request without a response.
+            "request.timeout.ms",
+            "10000",
+            "retry.backoff.ms",
+            "20",
+            // These bound the delay after a failover.
+            "retry.backoff.max.ms",
+            "200",
+            "reconnect.backoff.max.ms",
+            "500",
+            "enable.metrics.push",
+            "false");
 
     /** The broker answers a fetch when it has 1 MiB or after 20 ms, so the cost per fetch is paid 50 times per second. */
     private static final Map<String, String> CONSUMER_DEFAULTS = Map.of(
-            "fetch.min.bytes", "1048576",
-            "fetch.max.wait.ms", "20",
-            "fetch.max.bytes", "8388608");
+            "fetch.min.bytes",
+            "1048576",
+            "fetch.max.wait.ms",
+            "20",
+            "max.partition.fetch.bytes",
+            "4194304",
+            "fetch.max.bytes",
+            "8388608");
 
     /** With the default backoff of 100 ms, a transaction that directly follows another stalls. */
     private static final Map<String, String> PRODUCER_DEFAULTS = Map.of(
@@ -87,12 +106,6 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
 
     Map<String, Object> createProducerConfig() {
         return mergeConfig(PRODUCER_PREFIX, PRODUCER_DEFAULTS, PRODUCER_REQUIREMENTS);
-    }
-
-    /** Returns the size of the largest batch that the producer accepts. */
-    long computeMaxProducerBytes() {
-        Map<String, Object> config = ProducerConfig.configDef().parse(createProducerConfig());
-        return (Integer) config.getOrDefault(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, 0);
     }
 
     private Map<String, Object> mergeConfig(

@@ -17,6 +17,16 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
     }
 
     @Override
+    public String describeOutage() {
+        return source.describeOutage();
+    }
+
+    @Override
+    public void commitOffsets(String jobName, List<PartitionOffset> offsets) {
+        source.commitOffsets(jobName, offsets);
+    }
+
+    @Override
     public SourceReader<T> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
         SourceReader<ConsumerRecord<byte[], byte[]>> reader = source.openReader(partitions, wakeUp);
         return new SourceReader<>() {
@@ -33,6 +43,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
             @Override
             public long getResponseCount(int partition) {
                 return reader.getResponseCount(partition);
+            }
+
+            @Override
+            public int getGeneration(int partition) {
+                return reader.getGeneration(partition);
             }
 
             @Override

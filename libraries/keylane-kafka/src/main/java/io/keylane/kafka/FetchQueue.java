@@ -46,6 +46,10 @@ final class FetchQueue implements FetchTarget {
     @Override
     public void setEndOffset(int partition, long endOffset) {
         endOffsets.put(partition, endOffset);
+    }
+
+    @Override
+    public void confirmCaughtUp(int partition) {
         responseCounts.merge(partition, 1L, Long::sum);
     }
 

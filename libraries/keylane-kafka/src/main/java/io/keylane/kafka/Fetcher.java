@@ -3,6 +3,9 @@ package io.keylane.kafka;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.kafka.client.BatchConsumer;
+import io.keylane.kafka.client.BrokerClient;
+import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.kafka.client.RetryLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,23 +13,18 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A thread that fetches one topic for all readers in this process, until the last one has left. A request costs more
- * than its records, so the tasks of a worker share their requests. A request can name a partition only once, so readers
- * of the same partition get different fetchers.
+ * A thread that fetches one topic for all readers in this process, and keeps its connections for the next attempt. A
+ * request costs more than its records, so the tasks of a worker share their requests. A request can name a partition only
+ * once, so readers of the same partition get different fetchers.
  *
  * <p>Thread ownership: any thread adds and removes readers, under the lock of {@code RUNNING}.
  */
 final class Fetcher {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Fetcher.class);
-    private static final long RETRY_BACKOFF_MILLIS = 100;
+    private static final long IDLE_TIMEOUT_MILLIS = 30_000;
 
     /** Each task builds its own job graph, so their sources share no object. */
     private static final List<Fetcher> RUNNING = new ArrayList<>();
@@ -65,8 +63,8 @@ final class Fetcher {
                     .findFirst()
                     .orElseGet(() -> startFetcher(topic));
             partitions.forEach(start -> fetcher.queuesByPartition.put(start.partition(), queue));
-            fetcher.submitChange(consumer ->
-                    partitions.forEach(start -> consumer.addPartition(start.partition(), start.offset(), queue)));
+            fetcher.submitChange(consumer -> partitions.forEach(
+                    start -> consumer.addPartition(start.partition(), start.offset(), start.generation() - 1, queue)));
             return fetcher;
         }
     }
@@ -75,9 +73,6 @@ final class Fetcher {
         synchronized (RUNNING) {
             queuesByPartition.values().removeIf(queue::equals);
             submitChange(consumer -> consumer.removeTarget(queue));
-            if (queuesByPartition.isEmpty() && RUNNING.remove(this)) {
-                thread.interrupt();
-            }
         }
     }
 
@@ -105,24 +100,35 @@ final class Fetcher {
             fetchRecords();
         } catch (RuntimeException exception) {
             failReaders(exception);
-        } catch (InterruptedException | Error exception) {
+        } catch (Error exception) {
             failReaders(new IllegalStateException("The fetcher of topic '" + topic.name() + "' failed", exception));
         }
     }
 
-    private void fetchRecords() throws InterruptedException {
-        var config = new ConsumerConfig(topic.properties().createConsumerConfig());
-        try (var consumer = new BatchConsumer(config, topic.name(), Uuid.fromString(topic.id()))) {
+    private void fetchRecords() {
+        SharedClients clients = SharedClients.forProperties(topic.properties());
+        try (BrokerClient client = clients.consumers.openClient()) {
+            var consumer = new BatchConsumer(client, clients.consumerConfig, topic.name(), Uuid.fromString(topic.id()));
             activeConsumer = consumer;
-            while (true) {
+            long activeMillis = BrokerClient.getMonotonicMillis();
+            while (BrokerClient.getMonotonicMillis() - activeMillis < IDLE_TIMEOUT_MILLIS || !tryStopFetcher()) {
                 for (var change = pendingChanges.poll(); change != null; change = pendingChanges.poll()) {
                     change.accept(consumer);
                 }
                 consumer.pollRecords();
-                if (consumer.pollTopicMismatch()) {
-                    checkTopicId();
+                if (consumer.hasPartitions()) {
+                    activeMillis = BrokerClient.getMonotonicMillis();
+                    if (consumer.hasTopicMismatch()) {
+                        checkTopicId(client);
+                    }
                 }
             }
+        }
+    }
+
+    private boolean tryStopFetcher() {
+        synchronized (RUNNING) {
+            return queuesByPartition.isEmpty() && RUNNING.remove(this);
         }
     }
 
@@ -136,15 +142,11 @@ final class Fetcher {
     }
 
     /** Asks again, since the metadata of one broker may be stale. */
-    private void checkTopicId() throws InterruptedException {
-        while (true) {
-            try (AdminSession session = new AdminSession(topic.properties())) {
-                topic.checkId(session.describeTopic(topic.name()).topicId().toString());
-                return;
-            } catch (RetriableException exception) {
-                LOGGER.warn("Waiting for Kafka at {}: {}", topic.properties(), exception.getMessage());
-                Thread.sleep(RETRY_BACKOFF_MILLIS);
-            }
-        }
+    private void checkTopicId(BrokerClient client) {
+        var admin = new ClusterAdmin(new RetryLoop(client, "find the input topic", Long.MAX_VALUE));
+        topic.checkId(admin.describeTopic(
+                        topic.name(), current -> current.id().toString().equals(topic.id()))
+                .id()
+                .toString());
     }
 }

@@ -1,25 +1,38 @@
 package io.keylane.kafka;
 
+import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
-import io.keylane.kafka.client.BatchProducer;
-import java.util.HashMap;
+import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.kafka.publish.ProducerSettings;
+import io.keylane.kafka.publish.StreamConfig;
+import io.keylane.kafka.publish.StreamProducer;
+import io.keylane.kafka.publish.TopicSettings;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.producer.ProducerConfig;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The output side of a {@link KafkaCluster}. The first sink that opens checks the topics of all, with one client. */
+/** The output side of a {@link KafkaCluster}.  */
 final class KafkaDestination implements Destination {
+    private static final Logger LOGGER = LoggerFactory.getLogger(KafkaDestination.class);
+
+    /** Version 2 changes the producer epoch with each transaction, so a delayed commit cannot end a later one. */
+    private static final int MIN_TRANSACTION_VERSION = 2;
+
     private final ClientProperties properties;
     private final String progressTopic;
     private final boolean allowsUnsafeTopics;
     private final Set<String> topics = new LinkedHashSet<>();
-    private final Map<String, TopicLimits> limitsByTopic = new HashMap<>();
+    private final Map<String, String> loggedSequenceProblems = new ConcurrentHashMap<>();
+    private boolean isClusterChecked;
 
     KafkaDestination(ClientProperties properties, String progressTopic, boolean allowsUnsafeTopics) {
         this.properties = properties;
@@ -34,44 +47,91 @@ final class KafkaDestination implements Destination {
         topics.add(topic);
     }
 
-    synchronized TopicLimits loadLimits(String topic) {
-        if (!limitsByTopic.containsKey(topic)) {
-            limitsByTopic.putAll(AdminSession.runStartupCheck(properties, "write topics " + topics, this::checkTopics));
+    /** Checks that the cluster and {@code topic} can keep the exactly-once guarantee. */
+    synchronized TopicEncoder openTopic(String topic) {
+        SharedClients clients = getClients();
+        return clients.runRequests("write topic '%s'".formatted(topic), retries -> {
+            var admin = new ClusterAdmin(retries);
+            if (!isClusterChecked) {
+                checkTransactionVersion(admin.getFeatureLevel("transaction.version"));
+                clients.catalog.prepareProgressTopic(admin, progressTopic).checkDurability(allowsUnsafeTopics);
+                isClusterChecked = true;
+            }
+            clients.catalog.readSettings(admin, topic).checkDurability(allowsUnsafeTopics);
+            return new TopicEncoder(topic, clients);
+        });
+    }
+
+    /** Reads the settings of {@code topic} and of the progress topic again, for all sinks and writers of this process. */
+    TopicSettings readSettings(String topic) {
+        TopicSettings settings = getClients()
+                .runRequests("read the settings of topic '%s'".formatted(topic), retries -> {
+                    getClients().catalog.readSettings(new ClusterAdmin(retries), progressTopic);
+                    return getClients().catalog.readSettings(new ClusterAdmin(retries), topic);
+                });
+        String problem = settings.sequenceProblem();
+        if (!problem.equals(loggedSequenceProblems.put(topic, problem))) {
+            LOGGER.info(
+                    "Topic '{}' is published {}",
+                    topic,
+                    problem.isEmpty()
+                            ? "without transactions"
+                            : "in transactions, so its consumers need isolation.level=read_committed: " + problem);
         }
-        return Objects.requireNonNull(limitsByTopic.get(topic));
-    }
-
-    private Map<String, TopicLimits> checkTopics(AdminSession session) {
-        OutputChecker checker = new OutputChecker(session, allowsUnsafeTopics);
-        checker.checkTransactionVersion();
-        long maxProducerBytes = properties.computeMaxProducerBytes();
-        Map<String, TopicLimits> limits = new HashMap<>();
-        topics.forEach(topic -> limits.put(topic, checker.checkOutputTopic(topic, maxProducerBytes)));
-        checker.prepareProgressTopic(progressTopic);
-        warmUpClients();
-        return limits;
-    }
-
-    /** Loads the classes of the producer and the consumer now, while the worker's start delays no running job. */
-    private void warmUpClients() {
-        Map<String, Object> config = properties.createProducerConfig();
-        config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "unused");
-        new BatchProducer(new ProducerConfig(config)).close();
-        new ProgressLog(properties, progressTopic, "").fetchOnce();
+        return settings;
     }
 
     @Override
     public StreamWriter openStream(String jobInstanceId, int streamIndex) {
-        String transactionalId = "keylane-" + jobInstanceId + "-" + streamIndex;
-        return KafkaStreamWriter.openWriter(
-                properties,
-                transactionalId,
-                new ProgressLog(properties, progressTopic, transactionalId),
-                listWrittenTopics());
+        return openStream(jobInstanceId, streamIndex, cancellation -> {});
     }
 
-    private synchronized List<String> listWrittenTopics() {
-        return Stream.concat(Stream.of(progressTopic), topics.stream()).toList();
+    @Override
+    public StreamWriter openStream(String jobInstanceId, int streamIndex, Consumer<Runnable> onCancellable) {
+        var writer = new KafkaStreamWriter(
+                new StreamProducer(createConfig(jobInstanceId, streamIndex)), getClients().producerConfig);
+        try {
+            onCancellable.accept(writer::close);
+            writer.fenceProducers();
+            return writer;
+        } catch (RuntimeException exception) {
+            writer.close();
+            throw exception;
+        }
+    }
+
+    @Override
+    public @Nullable StreamSnapshot inspectStream(String jobInstanceId, int streamIndex) {
+        return createConfig(jobInstanceId, streamIndex).inspectStream();
+    }
+
+    @Override
+    public String describeOutage() {
+        return getClients().monitor.describeOutage();
+    }
+
+    private synchronized StreamConfig createConfig(String jobInstanceId, int streamIndex) {
+        SharedClients clients = getClients();
+        return new StreamConfig(
+                "keylane-" + jobInstanceId + "-" + streamIndex,
+                progressTopic,
+                List.copyOf(topics),
+                allowsUnsafeTopics,
+                clients.producers,
+                clients.catalog,
+                ProducerSettings.parseConfig(clients.producerConfig));
+    }
+
+    private SharedClients getClients() {
+        return SharedClients.forProperties(properties);
+    }
+
+    private static void checkTransactionVersion(int version) {
+        if (version < MIN_TRANSACTION_VERSION) {
+            throw new ConnectorException(
+                    "Kafka has transaction.version=%d, but exactly-once output requires at least %d (Kafka 4.0)"
+                            .formatted(version, MIN_TRANSACTION_VERSION));
+        }
     }
 
     @Override

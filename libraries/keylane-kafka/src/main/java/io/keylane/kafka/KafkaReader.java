@@ -1,9 +1,11 @@
 package io.keylane.kafka;
 
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.kafka.client.FetchedRecords;
 import io.keylane.kafka.client.RecordCursor;
+import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,13 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     private final RecordCursor cursor = new RecordCursor();
     private @Nullable FetchedRecords currentRecords;
 
-    KafkaReader(FetchQueue queue, Fetcher fetcher) {
+    /** By partition: one more than the leader epoch of the batch before the next offset, or 0. */
+    private final int[] generations;
+
+    KafkaReader(FetchQueue queue, Fetcher fetcher, List<PartitionOffset> partitions) {
+        generations = new int
+                [partitions.stream().mapToInt(PartitionOffset::partition).max().orElse(0) + 1];
+        partitions.forEach(start -> generations[start.partition()] = start.generation());
         this.queue = queue;
         this.fetcher = fetcher;
     }
@@ -40,9 +48,11 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
             }
             ConsumerRecord<byte[], byte[]> record = cursor.readRecord();
             if (record == null) {
+                setLeaderEpoch(records.getPartition().partition(), records.getLastLeaderEpoch());
                 output.advanceOffset(records.getPartition().partition(), records.getNextOffset());
                 currentRecords = null;
             } else {
+                setLeaderEpoch(record.partition(), record.leaderEpoch().orElse(-1));
                 output.emitRecord(record.partition(), record.offset(), record);
                 recordCount++;
             }
@@ -61,6 +71,11 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     }
 
     @Override
+    public int getGeneration(int partition) {
+        return generations[partition];
+    }
+
+    @Override
     public void close() {
         fetcher.removeReader(queue);
         cursor.close();
@@ -73,5 +88,9 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
             cursor.openRecords(currentRecords);
         }
         return currentRecords;
+    }
+
+    private void setLeaderEpoch(int partition, int leaderEpoch) {
+        generations[partition] = leaderEpoch + 1;
     }
 }

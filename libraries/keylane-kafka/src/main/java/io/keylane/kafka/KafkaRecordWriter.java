@@ -1,6 +1,7 @@
 package io.keylane.kafka;
 
 import io.keylane.api.serialization.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -9,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * of {@link KafkaEncoder#encodeRecord}.
  *
  * <p>The stored format is a version byte, the sized topic name, and then fields: a tag byte and sized bytes. A header
- * has its sized name before its sized value.
+ * has its sized name before its sized value, if any. The last field is a tag and the partition, which version 1 lacks.
  */
 public final class KafkaRecordWriter {
-    static final byte FORMAT_VERSION = 1;
+    static final byte FORMAT_VERSION = 2;
     static final byte KEY_TAG = 1;
     static final byte VALUE_TAG = 2;
     static final byte HEADER_TAG = 3;
+    static final byte NULL_HEADER_TAG = 4;
+    static final byte PARTITION_TAG = 5;
 
     /** Covers the bytes that Kafka's signed lengths may need beyond the stored tag and lengths of a header. */
     private static final int HEADER_OVERHEAD_BYTES = 1;
@@ -66,14 +69,17 @@ public final class KafkaRecordWriter {
     }
 
     /** Adds a header whose value is UTF-8. */
-    public void addHeader(String name, String value) {
-        beginHeader(name);
-        output.writeString(value);
+    public void addHeader(String name, @Nullable String value) {
+        addHeader(name, value == null ? null : value.getBytes(StandardCharsets.UTF_8));
     }
 
-    public void addHeader(String name, byte[] value) {
-        beginHeader(name);
-        output.writeSizedBytes(value, 0, value.length);
+    public void addHeader(String name, byte @Nullable [] value) {
+        headerCount++;
+        output.writeByte(value == null ? NULL_HEADER_TAG : HEADER_TAG);
+        output.writeString(name);
+        if (value != null) {
+            output.writeSizedBytes(value, 0, value.length);
+        }
     }
 
     boolean hasKey() {
@@ -85,10 +91,9 @@ public final class KafkaRecordWriter {
         return output.getSize() - fieldsStart + (long) headerCount * HEADER_OVERHEAD_BYTES;
     }
 
-    private void beginHeader(String name) {
-        headerCount++;
-        output.writeByte(HEADER_TAG);
-        output.writeString(name);
+    void writePartition(int partition) {
+        output.writeByte(PARTITION_TAG);
+        output.writeVarLong(partition);
     }
 
     private <V> void writeField(byte tag, V value, BiConsumer<? super V, ByteWriter> encoder) {

@@ -4,7 +4,8 @@ import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializer;
-import java.nio.charset.StandardCharsets;
+import io.keylane.kafka.publish.TopicSettings;
+import java.util.Map;
 import java.util.function.Function;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -15,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaSink<T> implements Sink<T> {
     private final KafkaDestination destination;
     private final String topic;
-    private final byte[] topicBytes;
+
     private final KafkaEncoder<? super T> encoder;
-    private @Nullable TopicLimits limits;
+    private @Nullable TopicEncoder topicEncoder;
 
     private KafkaSink(KafkaDestination destination, String topic, KafkaEncoder<? super T> encoder) {
         this.destination = destination;
         this.topic = topic;
-        this.topicBytes = topic.getBytes(StandardCharsets.UTF_8);
+
         this.encoder = encoder;
     }
 
@@ -69,17 +70,29 @@ public final class KafkaSink<T> implements Sink<T> {
 
     @Override
     public void open() {
-        limits = destination.loadLimits(topic);
+        topicEncoder = destination.openTopic(topic);
+    }
+
+    @Override
+    public Map<String, Integer> discoverPartitionCounts() {
+        TopicSettings settings = destination.readSettings(topic);
+        return Map.of(TopicEncoder.getTargetName(settings), settings.partitionCount());
+    }
+
+    @Override
+    public void setPartitionCounts(Map<String, Integer> countsByTarget) {
+        getTopicEncoder().setPartitionCounts(countsByTarget);
     }
 
     @Override
     public void encodeRecord(T record, ByteWriter writer) {
-        TopicLimits topicLimits = limits;
-        if (topicLimits == null) {
+        getTopicEncoder().encodeRecord(record, encoder, writer);
+    }
+
+    private TopicEncoder getTopicEncoder() {
+        if (topicEncoder == null) {
             throw new IllegalStateException("The sink of topic '%s' is not open".formatted(topic));
         }
-        KafkaRecordWriter recordWriter = new KafkaRecordWriter(topicBytes, writer);
-        encoder.encodeRecord(record, recordWriter);
-        topicLimits.checkRecord(recordWriter);
+        return topicEncoder;
     }
 }

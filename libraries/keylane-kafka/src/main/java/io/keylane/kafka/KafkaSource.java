@@ -4,29 +4,40 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.serialization.Serializer;
-import java.util.Comparator;
+import io.keylane.kafka.client.BrokerClient;
+import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.kafka.client.ClusterView;
+import io.keylane.kafka.client.GroupOffsets;
+import io.keylane.kafka.client.OffsetQuery;
+import io.keylane.kafka.client.RetryLoop;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serde;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the committed records of one topic. Offsets are stored in checkpoints, not in a consumer group. */
+/** Reads the committed records of one topic. Offsets are stored in checkpoints. A consumer group gets a copy. */
 public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>> {
+    private static final long COMMIT_TIMEOUT_MILLIS = 5000;
+
     private final ClientProperties properties;
     private final String topic;
-    private final OffsetSpec start;
+    private final OffsetQuery.Target start;
+    private final @Nullable String groupId;
+    private @Nullable GroupOffsets group;
 
     private KafkaSource(Builder builder) {
         properties = builder.cluster.getProperties();
         topic = builder.topic;
         start = builder.start;
+        groupId = builder.groupId;
     }
 
     public static Builder builder(KafkaCluster cluster, String topic) {
@@ -35,7 +46,22 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     @Override
     public List<PartitionOffset> discoverPartitions() {
-        return AdminSession.runStartupCheck(properties, "read topic '%s'".formatted(topic), this::listStartOffsets);
+        return getClients().runRequests("read topic '%s'".formatted(topic), this::listStartOffsets);
+    }
+
+    @Override
+    public String describeOutage() {
+        return getClients().monitor.describeOutage();
+    }
+
+    @Override
+    public void commitOffsets(String jobName, List<PartitionOffset> offsets) {
+        if (group == null) {
+            group = new GroupOffsets(groupId == null ? "keylane-" + jobName : groupId);
+        }
+        try (BrokerClient client = getClients().consumers.openClient()) {
+            group.commitOffsets(new RetryLoop(client, "commit offsets", COMMIT_TIMEOUT_MILLIS), topic, offsets);
+        }
     }
 
     /** Returns a source of the values, as {@code format} reads them. It skips records without a value. */
@@ -54,20 +80,31 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
         return new DecodingSource<>(this, decoder);
     }
 
-    private List<PartitionOffset> listStartOffsets(AdminSession session) {
-        TopicDescription description = session.describeTopic(topic);
-        Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-        description.partitions().forEach(info -> request.put(new TopicPartition(topic, info.partition()), start));
-        ListOffsetsOptions options = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
-        String topicId = description.topicId().toString();
-        return session
-                .sendTopicRequest(
-                        topic, admin -> admin.listOffsets(request, options).all())
-                .entrySet()
-                .stream()
-                .map(entry -> new PartitionOffset(
-                        entry.getKey().partition(), topicId, entry.getValue().offset()))
-                .sorted(Comparator.comparingInt(PartitionOffset::partition))
+    private SharedClients getClients() {
+        return SharedClients.forProperties(properties);
+    }
+
+    private List<PartitionOffset> listStartOffsets(RetryLoop retries) {
+        ClusterView.Topic description = new ClusterAdmin(retries).describeTopic(topic);
+        List<TopicPartition> partitions = IntStream.range(
+                        0, description.partitions().size())
+                .mapToObj(index -> new TopicPartition(topic, index))
+                .toList();
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        if (start.timestamp() >= 0) {
+            // A partition without a record from the timestamp on starts at the end that it had before the search.
+            offsets.putAll(OffsetQuery.listOffsets(retries, partitions, OffsetQuery.Target.LAST_STABLE));
+        }
+        OffsetQuery.listOffsets(retries, partitions, start).forEach((partition, offset) -> {
+            if (offset >= 0) {
+                offsets.put(partition, offset);
+            }
+        });
+        return partitions.stream()
+                .map(partition -> new PartitionOffset(
+                        partition.partition(),
+                        description.id().toString(),
+                        Objects.requireNonNull(offsets.get(partition))))
                 .toList();
     }
 
@@ -80,14 +117,15 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
                 new Fetcher.Topic(properties, topic, partitions.get(0).identity());
         partitions.forEach(offset -> identifiedTopic.checkId(offset.identity()));
         FetchQueue queue = new FetchQueue(wakeUp);
-        return new KafkaReader(queue, Fetcher.addReader(identifiedTopic, List.copyOf(partitions), queue));
+        return new KafkaReader(queue, Fetcher.addReader(identifiedTopic, List.copyOf(partitions), queue), partitions);
     }
 
     /** Collects the settings of a {@link KafkaSource}. The start position applies only to a new job. */
     public static final class Builder {
         private final KafkaCluster cluster;
         private final String topic;
-        private OffsetSpec start = OffsetSpec.earliest();
+        private OffsetQuery.Target start = OffsetQuery.Target.LOG_START;
+        private @Nullable String groupId;
 
         private Builder(KafkaCluster cluster, String topic) {
             this.cluster = cluster;
@@ -96,13 +134,32 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
         /** Starts at the oldest retained record. This is the default. */
         public Builder startAtEarliest() {
-            start = OffsetSpec.earliest();
+            start = OffsetQuery.Target.LOG_START;
             return this;
         }
 
         /** Starts after the records that are visible when the job is created. */
         public Builder startAtLatest() {
-            start = OffsetSpec.latest();
+            start = OffsetQuery.Target.LAST_STABLE;
+            return this;
+        }
+
+        /** Starts each partition at its first record whose timestamp is at least {@code timestamp}, or else at its end. */
+        public Builder startAtTimestamp(Instant timestamp) {
+            if (timestamp.isBefore(Instant.EPOCH)) {
+                throw new IllegalArgumentException(
+                        "timestamp=%s must not be before %s".formatted(timestamp, Instant.EPOCH));
+            }
+            start = new OffsetQuery.Target(timestamp.toEpochMilli(), IsolationLevel.READ_COMMITTED);
+            return this;
+        }
+
+        /** Names the consumer group that shows the job's offsets. The default is {@code keylane-} and the job's name. */
+        public Builder setConsumerGroup(String newGroupId) {
+            if (newGroupId.isBlank()) {
+                throw new IllegalArgumentException("groupId must not be empty");
+            }
+            groupId = newGroupId;
             return this;
         }
 

@@ -3,8 +3,10 @@ package io.keylane.kafka;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamWriter;
-import io.keylane.kafka.client.BatchProducer;
-import java.util.List;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.kafka.publish.OutputRecord;
+import io.keylane.kafka.publish.StreamProducer;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.InvalidRecordException;
@@ -14,78 +16,99 @@ import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The transactional producer of one output stream. It never aborts or retries a transaction: after a failure, the next
- * writer's fencing decides the open transaction, and the progress record tells it the outcome.
- */
+/** Adapts a {@link StreamProducer} to the engine: it decodes stored records and classifies failures. */
 final class KafkaStreamWriter implements StreamWriter {
-    private final BatchProducer producer;
-    private final ProgressLog progressLog;
+    private final StreamProducer producer;
+    private final ProducerConfig config;
     private final RecordDecoder decoder = new RecordDecoder();
 
-    private KafkaStreamWriter(BatchProducer producer, ProgressLog progressLog) {
+    /** For stored records that name no partition. */
+    private final Map<String, RecordPartitioner> partitionersByTopic = new HashMap<>();
+
+    KafkaStreamWriter(StreamProducer producer, ProducerConfig config) {
         this.producer = producer;
-        this.progressLog = progressLog;
+        this.config = config;
     }
 
-    /** Returns once all earlier producers of {@code transactionalId} are fenced and their transactions have ended. */
-    static KafkaStreamWriter openWriter(
-            ClientProperties properties, String transactionalId, ProgressLog progressLog, List<String> topics) {
-        Map<String, Object> config = properties.createProducerConfig();
-        config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
-        KafkaStreamWriter writer = new KafkaStreamWriter(new BatchProducer(new ProducerConfig(config)), progressLog);
-        try (AdminSession session = new AdminSession(properties)) {
-            writer.producer.fenceProducers(topics);
-            HangingTransactions.checkLastTransaction(session, transactionalId, topics);
-            return writer;
-        } catch (RuntimeException exception) {
-            writer.close();
-            throw classifyFailure(exception);
-        }
+    void fenceProducers() {
+        runAction(producer::fenceProducers);
     }
 
     @Override
     public byte @Nullable [] readProgress() {
         try {
-            return progressLog.readProgress();
+            byte[] progress = producer.readProgress();
+            return progress.length == 0 ? null : progress;
         } catch (KafkaException exception) {
             throw classifyFailure(exception);
         }
     }
 
     @Override
-    public synchronized void publishRecords(EncodedRecords records, byte[] progress) {
-        try {
-            records.forEachRecord(reader -> decoder.appendRecord(reader, producer));
-            progressLog.appendProgress(progress, producer);
-            producer.commitTransaction();
-        } catch (KafkaException exception) {
-            throw classifyFailure(exception);
-        }
+    public void startAttempt(byte[] progress) {
+        runAction(() -> producer.startAttempt(progress));
+    }
+
+    @Override
+    public void publishRecords(EncodedRecords records, byte[] progress) {
+        runAction(() -> producer.publishRecords(
+                target -> records.forEachRecord(reader -> appendRecord(reader, target)), progress));
+    }
+
+    @Override
+    public boolean defersProgress() {
+        return producer.defersProgress();
+    }
+
+    @Override
+    public void storeProgress(boolean isFinal) {
+        runAction(() -> producer.storeProgress(isFinal));
     }
 
     @Override
     public void close() {
-        progressLog.cancelReads();
         producer.cancelCalls();
         // A cancelled call may still be in a DNS lookup.
-        Thread closingThread = new Thread(this::closeProducer, "kafka-producer-close");
+        Thread closingThread = new Thread(producer::close, "kafka-producer-close");
         closingThread.setDaemon(true);
         closingThread.start();
     }
 
-    private synchronized void closeProducer() {
-        producer.close();
+    private void appendRecord(ByteReader reader, StreamProducer.RecordTarget target) {
+        OutputRecord record = decoder.decodeRecord(reader);
+        int partition = decoder.getPartition();
+        if (partition == RecordDecoder.NO_PARTITION) {
+            partition = partitionersByTopic
+                    .computeIfAbsent(
+                            decoder.getTopic(),
+                            topic -> new RecordPartitioner(
+                                    topic,
+                                    target.getPartitionCount(topic),
+                                    RecordPartitioner.createUserPartitioner(config)))
+                    .selectPartition(record);
+        }
+        target.appendRecord(decoder.getTopic(), partition, record);
+    }
+
+    private static void runAction(Runnable action) {
+        try {
+            action.run();
+        } catch (KafkaException exception) {
+            throw classifyFailure(exception);
+        }
     }
 
     /** Returns a {@link ConnectorException} if a restart would fail in the same way. */
-    private static RuntimeException classifyFailure(RuntimeException exception) {
+    private static RuntimeException classifyFailure(KafkaException exception) {
         for (Throwable cause = exception; cause != null; cause = cause.getCause()) {
             if (cause instanceof AuthorizationException
                     || cause instanceof RecordTooLargeException
                     || cause instanceof RecordBatchTooLargeException
                     || cause instanceof InvalidRecordException) {
-                return new ConnectorException("Kafka refused the job's output: " + cause.getMessage(), exception);
+                return new ConnectorException(
+                        "Kafka refused the job's output, which stays stored until the topic accepts it again: "
+                                + cause.getMessage(),
+                        exception);
             }
         }
         return exception;

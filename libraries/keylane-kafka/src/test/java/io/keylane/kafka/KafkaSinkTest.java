@@ -1,11 +1,14 @@
 package io.keylane.kafka;
 
+import static io.keylane.kafka.TestOutput.openSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
@@ -16,11 +19,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +43,7 @@ class KafkaSinkTest extends BrokerFixture {
     void publishesKeyValueAndHeaders() throws Exception {
         sink = KafkaSink.create(cluster, topic, (text, writer) -> {
             writer.addHeader("name", "é");
+            writer.addHeader("absent", (byte[]) null);
             writer.writeKey(7, Serializers.INTEGER::write);
             writer.writeValue(text.isEmpty() ? null : text.getBytes(UTF_8));
         });
@@ -49,7 +54,8 @@ class KafkaSinkTest extends BrokerFixture {
             publishValues(writer, 1, "", "a");
             assertThat(reader.readThrough("a")).containsExactly(null, "a");
             assertThat(reader.records.get(0).key()).containsExactly(0, 0, 0, 7);
-            assertThat(reader.records.get(0).headers()).containsExactly(new RecordHeader("name", "é".getBytes(UTF_8)));
+            assertThat(reader.records.get(0).headers())
+                    .containsExactly(new RecordHeader("name", "é".getBytes(UTF_8)), new RecordHeader("absent", null));
         }
     }
 
@@ -77,10 +83,8 @@ class KafkaSinkTest extends BrokerFixture {
             otherStream.send(new ProducerRecord<>(topic, "abandoned")).get();
             publishValues(former, 2, "b");
             try (StreamWriter current = openStream(0)) {
-                CompletableFuture<byte[]> progress = CompletableFuture.supplyAsync(current::readProgress);
-                assertThatThrownBy(() -> progress.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+                assertThat(current.readProgress()).containsExactly(2);
                 openStream(1).close();
-                assertThat(progress.get()).containsExactly(2);
                 assertVisibleOutput(current, "a", "b");
             }
         }
@@ -215,6 +219,92 @@ class KafkaSinkTest extends BrokerFixture {
     }
 
     @Test
+    void refusesRecordAfterLimitWasLowered() throws Exception {
+        sink.encodeRecord("x".repeat(2000), new ByteWriter());
+        broker.changeConfig(new ConfigResource(ConfigResource.Type.TOPIC, topic), "max.message.bytes", "1000");
+        sink.discoverPartitionCounts();
+        assertThatThrownBy(() -> sink.encodeRecord("x".repeat(2000), new ByteWriter()))
+                .hasMessageContaining("max.message.bytes");
+    }
+
+    @Test
+    void usesAddedPartitionsOnlyForRecordsEncodedAfterAttemptHasSetThem() throws Exception {
+        sink = KafkaSink.create(cluster, topic, (text, writer) -> writer.writeKey(text));
+        sink.open();
+        try (AdminSession session = broker.openAdmin()) {
+            session.sendRequest(admin -> admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3)))
+                    .all());
+        }
+        while (!sink.discoverPartitionCounts().containsValue(3)) {
+            Thread.sleep(20);
+        }
+        try (StreamWriter writer = openStream(0);
+                TestReader reader = openReader()) {
+            publishValues(writer, 1, "a");
+            reader.pollUntil(() -> reader.records.size() == 1);
+            sink.setPartitionCounts(sink.discoverPartitionCounts());
+            publishValues(writer, 2, "a");
+            reader.pollUntil(() -> reader.records.size() == 2);
+            assertThat(reader.records).extracting(ConsumerRecord::partition).containsExactly(0, 1);
+        }
+    }
+
+    @Test
+    void inspectsStreamWithoutFencingAndTellsOtherTopicsApart() throws Exception {
+        broker.createTopic("shadow", Map.of());
+        Destination shadow = openSink(createClusterBuilder(broker.getAddress()).build(), "shadow")
+                .getDestination();
+        try (StreamWriter writer = openStream(0)) {
+            writer.startAttempt(new byte[] {7});
+            assertThat(shadow.inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.NONE);
+            assertThat(sink.getDestination().inspectStream(topic, 0).overlap())
+                    .isEqualTo(StreamSnapshot.Overlap.SHARED);
+            assertThat(shadow.inspectStream(topic, 1)).isNull();
+            assertVisibleOutput(writer);
+        }
+    }
+
+    @Test
+    void continuesFromProgressAndRecordsOfFormatVersion1() throws Exception {
+        try (var former = broker.openProducer("keylane-" + topic + "-0")) {
+            former.beginTransaction();
+            former.send(new ProducerRecord<>(topic + "-progress", "keylane-" + topic + "-0", "\1committed"))
+                    .get();
+            former.commitTransaction();
+            former.beginTransaction();
+            former.send(new ProducerRecord<>(topic + "-progress", "keylane-" + topic + "-0", "\1open"))
+                    .get();
+            ByteWriter stored = new ByteWriter();
+            stored.writeByte(1);
+            stored.writeString(topic);
+            stored.writeByte(KafkaRecordWriter.VALUE_TAG);
+            stored.writeString("a");
+            try (StreamWriter current = openStream(0)) {
+                assertThat(current.readProgress()).asString(UTF_8).isEqualTo("\1committed");
+                current.publishRecords(consumer -> consumer.accept(new ByteReader(stored.toByteArray())), new byte[1]);
+                assertVisibleOutput(current, "a");
+            }
+        }
+    }
+
+    @Test
+    void cancelsOpeningSoThatItNeverFencesSuccessor() throws Exception {
+        Destination proxied = openSink(
+                        createClusterBuilder(broker.getProxy().getAddress()).build(), topic)
+                .getDestination();
+        var interception = broker.getProxy().holdNextRequest(ApiKeys.INIT_PRODUCER_ID);
+        var cancellation = new CompletableFuture<Runnable>();
+        var opening = CompletableFuture.supplyAsync(() -> proxied.openStream(topic, 0, cancellation::complete));
+        RequestProxy.HeldRequest request = interception.get();
+        cancellation.get().run();
+        assertThatThrownBy(opening::get).hasCauseInstanceOf(KafkaException.class);
+        try (StreamWriter current = openStream(0)) {
+            request.client().close();
+            assertVisibleOutput(current);
+        }
+    }
+
+    @Test
     void refusesUnusableTopics() {
         broker.createTopic("compacted", Map.of("cleanup.policy", "compact"));
         assertThatThrownBy(() -> openSink(cluster, "compacted").encodeRecord("a", new ByteWriter()))
@@ -240,13 +330,12 @@ class KafkaSinkTest extends BrokerFixture {
                     .isInstanceOf(ConnectorException.class)
                     .hasMessageContaining("min.insync.replicas=1");
             openSink(builder.setAllowsUnsafeTopics(true).build(), "unsafe");
+            second.stopServer();
+            assertThatThrownBy(() ->
+                            openSink(createClusterBuilder(first.getAddress()).build(), "unsafe"))
+                    .as("with one of two brokers running")
+                    .hasMessageContaining("min.insync.replicas=1");
         }
-    }
-
-    private static KafkaSink<String> openSink(KafkaCluster target, String outputTopic) {
-        KafkaSink<String> newSink = KafkaSink.create(target, outputTopic, (text, writer) -> writer.writeValue(text));
-        newSink.open();
-        return newSink;
     }
 
     private StreamWriter openStream(int streamIndex) {
@@ -257,12 +346,7 @@ class KafkaSinkTest extends BrokerFixture {
         TestOutput.publishRecords(sink, writer, List.of(values), progress);
     }
 
-    /** Publishes a last value, and checks that exactly {@code expectedValues} are visible before it. */
     private void assertVisibleOutput(StreamWriter writer, String... expectedValues) throws InterruptedException {
-        publishValues(writer, 99, "last");
-        try (TestReader reader = openReader()) {
-            List<String> values = reader.readThrough("last");
-            assertThat(values.subList(0, values.size() - 1)).containsExactly(expectedValues);
-        }
+        TestOutput.assertVisibleOutput(sink, writer, source, expectedValues);
     }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.api.connector.PartitionOffset;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +117,58 @@ class KafkaSourceTest extends BrokerFixture {
     }
 
     @Test
+    void startsAtTimestampOrAtEnd() throws Exception {
+        try (var producer = broker.openProducer(topic);
+                TestReader reader = openReader()) {
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(topic, 0, 1000L, "", "old")).get();
+            producer.send(new ProducerRecord<>(topic, 0, 3000L, "", "new")).get();
+            producer.commitTransaction();
+            reader.pollUntil(() -> reader.nextOffset == 3);
+        }
+        KafkaSource.Builder builder = KafkaSource.builder(cluster, topic);
+        assertThat(builder.startAtTimestamp(Instant.ofEpochMilli(2000)).build().discoverPartitions())
+                .extracting(PartitionOffset::offset)
+                .containsExactly(1L);
+        assertThat(builder.startAtTimestamp(Instant.parse("2999-01-01T00:00:00Z"))
+                        .build()
+                        .discoverPartitions())
+                .extracting(PartitionOffset::offset)
+                .containsExactly(3L);
+    }
+
+    @Test
+    void showsOffsetsInConsumerGroupWithoutReadingThem() throws Exception {
+        produceTransaction(true, "a", "b");
+        source.commitOffsets("job", List.of(new PartitionOffset(0, "", 2)));
+        try (AdminSession session = broker.openAdmin()) {
+            var offsets = session.sendRequest(
+                    admin -> admin.listConsumerGroupOffsets("keylane-job").partitionsToOffsetAndMetadata());
+            assertThat(offsets.get(new TopicPartition(topic, 0)).offset()).isEqualTo(2);
+        }
+        assertThat(source.discoverPartitions())
+                .extracting(PartitionOffset::offset)
+                .containsExactly(0L);
+    }
+
+    @Test
+    void confirmsNoIdlenessBehindOpenTransaction() throws Exception {
+        topic += "-two";
+        broker.createTopic(new NewTopic(topic, 2, (short) 1));
+        source = KafkaSource.builder(cluster, topic).build();
+        try (var producer = broker.openProducer(topic)) {
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(topic, 0, null, "open")).get();
+            try (TestReader reader = openReader()) {
+                while (reader.getResponseCount(1) < 2) {
+                    Thread.sleep(10);
+                }
+                assertThat(reader.getResponseCount(0)).isZero();
+            }
+        }
+    }
+
+    @Test
     void namesMissingTopic() {
         assertThatThrownBy(KafkaSource.builder(cluster, "missing").build()::discoverPartitions)
                 .isInstanceOf(ConnectorException.class)
@@ -126,8 +180,9 @@ class KafkaSourceTest extends BrokerFixture {
         broker.stopServer();
         try {
             assertThatThrownBy(source::discoverPartitions)
-                    .isInstanceOf(ConnectorException.class)
+                    .isInstanceOf(ConnectorUnavailableException.class)
                     .hasMessageContainingAll(broker.getAddress(), "no broker answered");
+            assertThat(source.describeOutage()).isEqualTo("Kafka at " + broker.getAddress() + " is unreachable");
         } finally {
             broker.startServer();
         }

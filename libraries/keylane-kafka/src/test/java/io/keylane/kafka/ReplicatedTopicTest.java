@@ -4,21 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.EncodedRecords;
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.StreamWriter;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -88,6 +96,7 @@ class ReplicatedTopicTest {
             topic.transferValue("a");
             third.stopServer();
             topic.transferValue("lost");
+            List<PartitionOffset> checkpoint = topic.reader.getCheckpoint();
             second.stopServer();
             third.startServer();
             topic.session.sendRequest(admin -> admin.electLeaders(ElectionType.UNCLEAN, Set.of(topic.partition))
@@ -95,7 +104,62 @@ class ReplicatedTopicTest {
             assertThatThrownBy(() -> topic.reader.pollUntil(() -> false))
                     .isInstanceOf(ConnectorException.class)
                     .hasMessageContaining("truncation");
+            assertThatThrownBy(() -> topic.transferValue("next")).hasMessageContaining("lost output");
+            try (var producer = first.openProducer("other")) {
+                producer.beginTransaction();
+                for (int index = 0; index < 10; index++) {
+                    producer.send(new ProducerRecord<>("truncated", "new")).get();
+                }
+                producer.commitTransaction();
+            }
+            try (var restarted = new TestReader(topic.source, checkpoint)) {
+                assertThatThrownBy(() -> restarted.pollUntil(() -> !restarted.records.isEmpty()))
+                        .as("after the log has grown again")
+                        .hasMessageContaining("truncation");
+            }
+
             second.startServer();
+        }
+    }
+
+    @Test
+    void republishesOnlyPartitionWhoseCommitMarkerKafkaOmitted() throws Exception {
+        try (var unmarked = new OpenTopic("unmarked", List.of(3), Map.of());
+                var marked = new OpenTopic("marked", List.of(1), Map.of())) {
+            EncodedRecords records =
+                    consumer -> List.of(unmarked.sink, marked.sink).forEach(sink -> {
+                        ByteWriter bytes = new ByteWriter();
+                        sink.encodeRecord("a", bytes);
+                        consumer.accept(new ByteReader(bytes.toByteArray()));
+                    });
+            KafkaCluster proxied = KafkaCluster.builder(first.getProxy().getAddress())
+                    .setAllowsUnsafeTopics(true)
+                    .setProperty("request.timeout.ms", "100000")
+                    .build();
+            try (StreamWriter former =
+                    TestOutput.openSink(proxied, "marked").getDestination().openStream("omitting", 0)) {
+                var interception = first.getProxy().holdNextRequest(ApiKeys.END_TXN);
+                var publication = CompletableFuture.runAsync(() -> former.publishRecords(records, new byte[1]));
+                RequestProxy.HeldRequest commit = interception.get();
+                third.stopServer();
+                unmarked.waitUntil(info -> !hasLeader(info, 3));
+                commit.client().close();
+                while (marked.session
+                                .sendRequest(admin -> admin.describeTransactions(List.of("keylane-omitting-0"))
+                                        .description("keylane-omitting-0"))
+                                .state()
+                        != TransactionState.COMPLETE_COMMIT) {
+                    LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+                }
+                third.startServer();
+                assertThatThrownBy(publication::get).hasMessageContaining("omitted a commit marker");
+            }
+            try (StreamWriter current = marked.sink.getDestination().openStream("omitting", 0)) {
+                assertThat(current.readProgress()).isNull();
+                current.publishRecords(records, new byte[1]);
+            }
+            assertThat(unmarked.transferValue("b")).containsExactly("a", "b");
+            assertThat(marked.transferValue("b")).containsExactly("a", "b");
         }
     }
 
@@ -110,6 +174,7 @@ class ReplicatedTopicTest {
         final AdminSession session = first.openAdmin();
         final KafkaSink<String> sink;
         final StreamWriter writer;
+        final KafkaSource source;
         final TestReader reader;
 
         OpenTopic(String name, List<Integer> replicas, Map<String, String> properties) {
@@ -123,7 +188,7 @@ class ReplicatedTopicTest {
             sink = KafkaSink.create(cluster, name, (text, record) -> record.writeValue(text));
             sink.open();
             writer = sink.getDestination().openStream(name, 0);
-            KafkaSource source = KafkaSource.builder(cluster, name).build();
+            source = KafkaSource.builder(cluster, name).build();
             reader = new TestReader(source, source.discoverPartitions());
         }
 

@@ -15,14 +15,17 @@ import java.util.Properties;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
 
 /** A real Kafka broker in the test's JVM. It has a second listener that clients reach through a {@link RequestProxy}. */
 final class TestBroker implements AutoCloseable {
-    private static final TestPorts PORTS = new TestPorts(14_000);
+    static final TestPorts PORTS = new TestPorts(14_000);
 
     private static final String CLUSTER_ID = "a2V5bGFuZS10ZXN0LWlkMQ";
 
@@ -60,6 +63,9 @@ final class TestBroker implements AutoCloseable {
         properties.put("transaction.state.log.replication.factor", "1");
         properties.put("transaction.state.log.min.isr", "1");
         properties.put("transaction.state.log.num.partitions", "1");
+        properties.put("producer.id.expiration.check.interval.ms", "100");
+        properties.put("offsets.topic.replication.factor", "1");
+        properties.put("offsets.topic.num.partitions", "1");
         properties.putAll(extraProperties);
         Path configFile = directory.resolve("server.properties");
         try (Writer writer = Files.newBufferedWriter(configFile)) {
@@ -105,6 +111,23 @@ final class TestBroker implements AutoCloseable {
         try (AdminSession session = openAdmin()) {
             session.sendRequest(admin -> admin.createTopics(List.of(topic)).all());
             session.describeTopic(topic.name());
+        }
+    }
+
+    /** Returns once the broker reports the new value. */
+    void changeConfig(ConfigResource resource, String name, String value) throws InterruptedException {
+        var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+        try (AdminSession session = openAdmin()) {
+            session.sendRequest(admin -> admin.incrementalAlterConfigs(Map.of(resource, List.of(change)))
+                    .all());
+            while (!session.sendRequest(
+                            admin -> admin.describeConfigs(List.of(resource)).all())
+                    .get(resource)
+                    .get(name)
+                    .value()
+                    .equals(value)) {
+                Thread.sleep(10);
+            }
         }
     }
 

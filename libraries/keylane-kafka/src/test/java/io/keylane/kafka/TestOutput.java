@@ -1,13 +1,36 @@
 package io.keylane.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import java.util.List;
+import java.util.Map;
 
 /** Encodes and publishes records as a task and its publisher do. */
 final class TestOutput {
+    /** Lets a topic be published without transactions. */
+    static final Map<String, String> SEQUENCE_CONFIG = Map.of("message.timestamp.before.max.ms", "300000");
+
     private TestOutput() {}
+
+    static KafkaSink<String> openSink(KafkaCluster cluster, String topic) {
+        KafkaSink<String> sink = KafkaSink.create(cluster, topic, (text, writer) -> writer.writeValue(text));
+        sink.open();
+        return sink;
+    }
+
+    /** Publishes a last value, and checks that exactly {@code expectedValues} are visible before it. */
+    static void assertVisibleOutput(
+            KafkaSink<String> sink, StreamWriter writer, KafkaSource source, String... expectedValues)
+            throws InterruptedException {
+        publishRecords(sink, writer, List.of("last"), 99);
+        try (TestReader reader = new TestReader(source, source.discoverPartitions())) {
+            List<String> values = reader.readThrough("last");
+            assertThat(values.subList(0, values.size() - 1)).containsExactly(expectedValues);
+        }
+    }
 
     static <T> void publishRecords(KafkaSink<T> sink, StreamWriter writer, List<T> records) {
         publishRecords(sink, writer, records, 0);

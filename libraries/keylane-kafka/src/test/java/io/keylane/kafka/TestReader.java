@@ -18,10 +18,12 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     private final SourceReader<ConsumerRecord<byte[], byte[]>> reader;
     final List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
     final List<Integer> partitionCountsAtRecords = new ArrayList<>();
+    private final String identity;
     long nextOffset;
     private int partitionCount;
 
     TestReader(KafkaSource source, List<PartitionOffset> partitions) {
+        identity = partitions.get(0).identity();
         reader = source.openReader(partitions, wakeUps::release);
     }
 
@@ -31,6 +33,15 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
                 wakeUps.acquire();
             }
         }
+    }
+
+    /** Returns what a checkpoint would store for partition 0. */
+    List<PartitionOffset> getCheckpoint() {
+        return List.of(new PartitionOffset(0, identity, nextOffset, reader.getGeneration(0)));
+    }
+
+    long getResponseCount(int partition) {
+        return reader.getResponseCount(partition);
     }
 
     /** Waits without reading a record. */

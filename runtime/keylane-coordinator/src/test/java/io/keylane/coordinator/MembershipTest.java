@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.testing.SimulatedNode;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -209,6 +211,22 @@ final class MembershipTest {
                 .containsExactly(
                         10 * parentEpoch, 10 * parentEpoch + 1, 10 * parentEpoch + 2, 10 * parentEpoch + 3, 0L);
         assertThat(cluster.getJob().attempt().number()).isEqualTo(2);
+    }
+
+    @Test
+    void givesAllWorkersNewSinkPartitionsInOneAttemptAndNeverFewer() {
+        workers.get(0).sinkPartitionCounts = Map.of("output", 3);
+        cluster.getLeader().handleMessage("worker-0", workers.get(0).createRegistration());
+        cluster.runUntilState(JobState.RUNNING, 2);
+        assertThat(workers.get(1).assignment.sinkPartitionCounts()).containsEntry("output", 3);
+        long parentEpoch = workers.get(1).assignment.parent().epoch();
+        assertThat(workers.get(1).assignment.takeover().streams())
+                .extracting(StreamPosition::lastOutputEpoch)
+                .containsExactly(parentEpoch, parentEpoch);
+
+        cluster.startWorker("worker-0");
+        cluster.runUntilState(JobState.RUNNING, 3);
+        assertThat(workers.get(1).assignment.sinkPartitionCounts()).containsEntry("output", 3);
     }
 
     @Test

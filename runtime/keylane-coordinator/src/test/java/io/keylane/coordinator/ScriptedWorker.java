@@ -4,6 +4,7 @@ import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.Assignment;
@@ -23,6 +24,7 @@ import io.keylane.protocol.runtime.MessageHandler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -39,6 +41,8 @@ final class ScriptedWorker implements MessageHandler {
     int taskCount = 2;
     List<StateSchema> schemas = List.of(createSchema("count", "long"));
     List<SourcePosition> startPositions = createPositions(4, "topic-id", 0);
+
+    Map<String, Integer> sinkPartitionCounts = Map.of("output", 2);
 
     boolean isAcknowledging = true;
     boolean isTakeoverComplete = true;
@@ -93,7 +97,8 @@ final class ScriptedWorker implements MessageHandler {
                 graphFingerprint,
                 hasSink,
                 schemas,
-                startPositions);
+                startPositions,
+                sinkPartitionCounts);
     }
 
     @Override
@@ -175,7 +180,10 @@ final class ScriptedWorker implements MessageHandler {
                 publishedEpoch,
                 needsCheckpoint,
                 isAcknowledging ? "" : "storage is slow",
-                failure);
+                failure,
+                publishedEpoch,
+                new StreamPosition(publishedEpoch, acknowledgedEpoch),
+                "");
     }
 
     private EpochAcknowledgment createAcknowledgment(long epoch) {

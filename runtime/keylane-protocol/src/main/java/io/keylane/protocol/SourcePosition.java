@@ -2,10 +2,19 @@ package io.keylane.protocol;
 
 import io.keylane.api.function.Timer;
 
-/** The next offset and the watermark of one source partition. The first watermark is {@link Long#MIN_VALUE}. */
-public record SourcePosition(String source, int partition, String identity, long offset, long watermark) {
+/**
+ * The next offset and the watermark of one source partition. The first watermark is {@link Long#MIN_VALUE}.
+ *
+ * @param generation identifies the records before {@code offset} for the source; 0 if unknown
+ */
+public record SourcePosition(
+        String source, int partition, String identity, long offset, long watermark, int generation) {
+    public SourcePosition(String source, int partition, String identity, long offset, long watermark) {
+        this(source, partition, identity, offset, watermark, 0);
+    }
+
     public SourcePosition withWatermark(long newWatermark) {
-        return new SourcePosition(source, partition, identity, offset, newWatermark);
+        return new SourcePosition(source, partition, identity, offset, newWatermark, generation);
     }
 
     /** Returns whether the partition is bounded and has no record from {@code offset} on. */

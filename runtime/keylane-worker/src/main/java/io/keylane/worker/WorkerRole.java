@@ -2,6 +2,7 @@ package io.keylane.worker;
 
 import io.keylane.api.Job;
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.engine.worker.PreparedJob;
 import io.keylane.engine.worker.Worker;
 import io.keylane.engine.worker.WorkerSettings;
@@ -11,11 +12,21 @@ import io.keylane.node.StartupException;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.config.Setting;
 import io.keylane.protocol.runtime.EventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Worker} with a job from the class path. */
 public final class WorkerRole implements NodeRole {
+    /** Begins the log message of a worker whose connector has been unavailable for longer than a failover takes. */
+    public static final String LONG_WAIT_MESSAGE = "Still waiting for a connector";
+
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerRole.class);
+    private static final Duration RETRY_BACKOFF = Duration.ofMillis(500);
+
     @Override
     public String getName() {
         return "worker";
@@ -44,11 +55,7 @@ public final class WorkerRole implements NodeRole {
     static PreparedJob prepareJob(Configuration configuration) {
         Job job = JobFinder.findJob(configuration.get(WorkerConfiguration.JOB));
         try {
-            return PreparedJob.prepareJob(
-                            job,
-                            configuration.get(WorkerConfiguration.JOB_ARGUMENTS),
-                            configuration.get(WorkerConfiguration.TASKS))
-                    .withName(WorkerConfiguration.getJobName(configuration));
+            return awaitConnectors(job, configuration).withName(WorkerConfiguration.getJobName(configuration));
         } catch (RuntimeException exception) {
             // These two types carry messages for the user. Any other needs its class name.
             boolean hasUserMessage =
@@ -57,6 +64,20 @@ public final class WorkerRole implements NodeRole {
                     "Cannot start job '%s': %s"
                             .formatted(job.getName(), hasUserMessage ? exception.getMessage() : exception),
                     exception);
+        }
+    }
+
+    private static PreparedJob awaitConnectors(Job job, Configuration configuration) {
+        for (String message = "Waiting for a connector"; ; message = LONG_WAIT_MESSAGE) {
+            try {
+                return PreparedJob.prepareJob(
+                        job,
+                        configuration.get(WorkerConfiguration.JOB_ARGUMENTS),
+                        configuration.get(WorkerConfiguration.TASKS));
+            } catch (ConnectorUnavailableException exception) {
+                LOG.warn("{}: {}", message, exception.getMessage());
+                LockSupport.parkNanos(RETRY_BACKOFF.toNanos());
+            }
         }
     }
 

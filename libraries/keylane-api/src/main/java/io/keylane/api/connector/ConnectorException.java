@@ -1,7 +1,7 @@
 package io.keylane.api.connector;
 
 /** A source or destination cannot continue until an operator acts. The job stops and shows the message. */
-public final class ConnectorException extends RuntimeException {
+public sealed class ConnectorException extends RuntimeException permits ConnectorUnavailableException {
     private static final long serialVersionUID = 1;
 
     public ConnectorException(String message) {

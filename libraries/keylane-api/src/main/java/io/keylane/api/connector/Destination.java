@@ -1,5 +1,8 @@
 package io.keylane.api.connector;
 
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A transactional system that receives the output of a job. The output is divided into numbered streams, each with at
  * most one live writer. Instances for the same system are equal. All methods may block.
@@ -12,6 +15,29 @@ public interface Destination {
      * @param jobInstanceId differs between jobs, and between two creations of a job with the same name
      */
     StreamWriter openStream(String jobInstanceId, int streamIndex);
+
+    /** Like {@link #openStream(String, int)}. It may pass {@code onCancellable} an action with which any thread ends the call. */
+    default StreamWriter openStream(String jobInstanceId, int streamIndex, Consumer<Runnable> onCancellable) {
+        return openStream(jobInstanceId, streamIndex);
+    }
+
+    /**
+     * Describes a stream of another job, or returns null if it has no progress here. The default fences that job's writer, so a
+     * destination should override it with one that only reads.
+     */
+    default @Nullable StreamSnapshot inspectStream(String jobInstanceId, int streamIndex) {
+        try (StreamWriter writer = openStream(jobInstanceId, streamIndex)) {
+            byte[] progress = writer.readProgress();
+            return progress == null
+                    ? null
+                    : new StreamSnapshot(progress, writer.defersProgress(), StreamSnapshot.Overlap.SHARED);
+        }
+    }
+
+    /** Like {@link Source#describeOutage}. */
+    default String describeOutage() {
+        return "";
+    }
 
     /**
      * Declares that a restored or imported job continues the output that is already here. Only a destination that would

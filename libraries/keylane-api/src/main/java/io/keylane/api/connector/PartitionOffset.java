@@ -4,5 +4,10 @@ package io.keylane.api.connector;
  * The next offset to read in one partition.
  *
  * @param identity changes if the input is replaced by another with the same name; for Kafka, the topic id
+ * @param generation what {@link SourceReader#getGeneration} returned at {@code offset}; 0 if unknown
  */
-public record PartitionOffset(int partition, String identity, long offset) {}
+public record PartitionOffset(int partition, String identity, long offset, int generation) {
+    public PartitionOffset(int partition, String identity, long offset) {
+        this(partition, identity, offset, 0);
+    }
+}

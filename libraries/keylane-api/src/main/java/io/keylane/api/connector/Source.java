@@ -19,4 +19,18 @@ public interface Source<T> {
      * @param wakeUp to be called, from any thread, when records or an error become available after a poll returned 0
      */
     SourceReader<T> openReader(List<PartitionOffset> partitions, Runnable wakeUp);
+
+    /**
+     * Returns a sentence that names what this process cannot reach, or an empty string. Any thread calls it, several times a
+     * second, so it must not block.
+     */
+    default String describeOutage() {
+        return "";
+    }
+
+    /**
+     * Reports the offsets that a completed checkpoint has for this worker's partitions, for information only. May block. It is
+     * called about once a second, and an exception is only logged.
+     */
+    default void commitOffsets(String jobName, List<PartitionOffset> offsets) {}
 }

@@ -26,6 +26,14 @@ public interface SourceReader<T> extends AutoCloseable {
         return false;
     }
 
+    /**
+     * Returns a number that the checkpoint stores with the partition's next offset, so that a later reader can detect that the
+     * records before that offset were replaced; 0 if unknown.
+     */
+    default int getGeneration(int partition) {
+        return 0;
+    }
+
     @Override
     void close();
 }

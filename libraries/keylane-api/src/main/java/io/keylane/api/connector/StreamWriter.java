@@ -3,18 +3,46 @@ package io.keylane.api.connector;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Publishes one output stream. One thread at a time calls it, and methods may block. After an exception the engine only
- * closes it. A {@link ConnectorException} stops the job; any other exception restarts it.
+ * Publishes one output stream. One thread at a time calls it and methods may block, unless stated. After an exception
+ * the engine only closes it. A {@link ConnectorException} stops the job; any other exception restarts it.
  */
 public interface StreamWriter extends AutoCloseable {
+    /** Ends the message of an error that reports lost or unverifiable output. */
+    String LOST_OUTPUT_REMEDY = "Restore an earlier savepoint with --replace --repeat-output to publish it again, or"
+            + " export and import the state with --replace to continue without it.";
+
     /**
-     * Returns the progress of the stream's last committed transaction, or null if there is none. It may wait until
+     * Returns the stored progress, or null if there is none. The engine publishes all records after it. It may wait until
      * the open transactions of the job's other streams have ended.
      */
     byte @Nullable [] readProgress();
 
-    /** Publishes {@code records} in order and stores {@code progress}, as one atomic transaction. */
+    /** Stores {@code progress} after all records of earlier attempts, and before the first record of this writer's own. */
+    default void startAttempt(byte[] progress) {
+        publishRecords(consumer -> {}, progress);
+    }
+
+    /**
+     * Publishes {@code records} in order, and returns once they are visible. It stores {@code progress} atomically with
+     * them, unless the writer {@linkplain #defersProgress defers} that and there is a record.
+     */
     void publishRecords(EncodedRecords records, byte[] progress);
+
+    /**
+     * Returns whether records after the stored progress may be visible. The stream's next writer is then given those records
+     * again, and must drop them. Does not block.
+     */
+    default boolean defersProgress() {
+        return false;
+    }
+
+    /**
+     * Stores the deferred progress of all calls of {@link #publishRecords} that have returned. A second thread calls it, while
+     * publishing continues.
+     *
+     * @param isFinal whether to end the deferral; a later publication may begin it again, which the writer stores first
+     */
+    default void storeProgress(boolean isFinal) {}
 
     /** Releases resources without waiting. Any thread may call it, also to end a blocked call. */
     @Override

@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
@@ -17,23 +16,30 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the committed batches of some partitions of one topic, with one request in flight per broker. Requests name
  * the topic by its id, so no record of a recreated topic is ever returned.
  *
- * <p>The consumer of partition 0 asks for the topic's partition count after each response with records of that
- * partition. A partition beyond that count was therefore created after those records were written.
+ * <p>Records of partition 0 are held back until the brokers have told the topic's partition count. A partition beyond that
+ * count was therefore created after those records were written.
  *
- * <p>Thread ownership: one thread, which an interrupt stops. Any thread may call {@link #wakeUp}.
+ * <p>An empty response proves nothing, because a former leader sends those too. The leaders of partitions without records are
+ * confirmed periodically.
+ *
+ * <p>Thread ownership: one thread. Any thread may call {@link #wakeUp}.
  */
-public final class BatchConsumer implements AutoCloseable {
+public final class BatchConsumer {
     /** The first version with topic ids, of Kafka 3.1. */
     private static final short MIN_FETCH_VERSION = 13;
 
+    private static final long CONFIRMATION_INTERVAL_MILLIS = 200;
+
     private record Fetch(BrokerCall call, List<FetchPosition> positions) {}
+
+    private record HeldResponse(
+            Node node, FetchPosition position, FetchResponseData.PartitionData data, PartitionCountCheck check) {}
 
     private final BrokerClient client;
     private final ConsumerConfig config;
@@ -41,25 +47,35 @@ public final class BatchConsumer implements AutoCloseable {
     private final Uuid topicId;
     private final Set<FetchPosition> positions = new LinkedHashSet<>();
     private final Map<Integer, Fetch> fetchesByNodeId = new HashMap<>();
-    private int checkedMetadataVersion;
+    private final List<HeldResponse> heldResponses = new ArrayList<>();
+    private @Nullable OffsetQuery confirmation;
+    private List<FetchPosition> unconfirmedPositions = List.of();
+    private long confirmationMillis = BrokerClient.getMonotonicMillis();
     private int partitionCount;
 
-    public BatchConsumer(ConsumerConfig config, String topic, Uuid topicId) {
+    public BatchConsumer(BrokerClient client, ConsumerConfig config, String topic, Uuid topicId) {
+        this.client = client;
         this.config = config;
         this.topic = topic;
         this.topicId = topicId;
-        client = new BrokerClient(config);
-        client.addTopic(topic);
-        checkedMetadataVersion = client.getMetadataVersion();
+        client.watchTopic(topic);
     }
 
-    /** The partition must not have another target. */
-    public void addPartition(int partition, long offset, FetchTarget target) {
-        positions.add(new FetchPosition(client, new TopicPartition(topic, partition), offset, target));
+    /**
+     * The partition must not have another target.
+     *
+     * @param leaderEpoch that of the batch before {@code offset}, or -1 if unknown
+     */
+    public void addPartition(int partition, long offset, int leaderEpoch, FetchTarget target) {
+        positions.add(new FetchPosition(client, new TopicPartition(topic, partition), offset, leaderEpoch, target));
     }
 
     public void removeTarget(FetchTarget target) {
         positions.removeIf(position -> position.getTarget().equals(target));
+    }
+
+    public boolean hasPartitions() {
+        return !positions.isEmpty();
     }
 
     public void wakeUp() {
@@ -68,55 +84,61 @@ public final class BatchConsumer implements AutoCloseable {
 
     /** Waits briefly for responses, and passes their records to the targets. */
     public void pollRecords() {
-        long delayMillis = startFetches();
-        boolean hasResponse = fetchesByNodeId.values().stream().anyMatch(fetch -> fetch.call.isDone());
-        client.pollConnections(hasResponse ? 0 : delayMillis);
+        client.pollConnections(startFetches());
         for (Fetch fetch : List.copyOf(fetchesByNodeId.values())) {
             if (fetch.call.isDone()) {
                 fetchesByNodeId.remove(fetch.call.getNode().id());
                 completeFetch(fetch);
             }
         }
+        heldResponses.removeIf(this::tryReleaseResponse);
+        confirmLeaders();
     }
 
-    /** Returns whether metadata that arrived since the last call lacks the topic, or has another id for it. */
-    public boolean pollTopicMismatch() {
-        boolean isUpdated = checkedMetadataVersion != client.getMetadataVersion();
-        checkedMetadataVersion = client.getMetadataVersion();
-        return isUpdated
-                && !client.getCluster().isBootstrapConfigured()
-                && !topicId.equals(client.getCluster().topicId(topic));
-    }
-
-    @Override
-    public void close() {
-        client.close();
+    /** Returns whether the metadata lacks the topic, or has another id for it. */
+    public boolean hasTopicMismatch() {
+        ClusterView view = client.getView();
+        ClusterView.Topic description = view.topics().get(topic);
+        return description == null
+                ? view.topicErrors().containsKey(topic)
+                : !description.id().equals(topicId);
     }
 
     /** Returns the time until a partition's back-off ends. */
     private long startFetches() {
-        long nowMillis = getMonotonicMillis();
+        ClusterView view = client.getView();
+        ClusterView.Topic description = view.topics().get(topic);
+        partitionCount = Math.max(
+                partitionCount,
+                description == null ? 0 : description.partitions().size());
+        long nowMillis = BrokerClient.getMonotonicMillis();
         long delayMillis = BrokerClient.MAX_POLL_MILLIS;
         Map<Node, List<FetchPosition>> positionsByNode = new HashMap<>();
         for (FetchPosition position : positions) {
+            Node node = position.findNode(view, nowMillis);
             delayMillis = Math.min(delayMillis, position.getBackoffMillis(nowMillis));
-            Node node = position.findNode(nowMillis);
             if (node != null && !fetchesByNodeId.containsKey(node.id())) {
                 positionsByNode
                         .computeIfAbsent(node, unused -> new ArrayList<>())
                         .add(position);
             }
         }
+        // A fetch without the held partition could delay its next records by fetch.max.wait.ms.
+        heldResponses.forEach(held -> positionsByNode.remove(held.node));
         positionsByNode.forEach((node, nodePositions) -> fetchesByNodeId.put(
-                node.id(), new Fetch(client.startCall(node, createRequest(nodePositions)), nodePositions)));
+                node.id(),
+                new Fetch(client.startCall(node, createRequest(view, nodePositions, nowMillis)), nodePositions)));
         return delayMillis;
     }
 
-    private FetchRequest.Builder createRequest(List<FetchPosition> nodePositions) {
+    private FetchRequest.Builder createRequest(ClusterView view, List<FetchPosition> nodePositions, long nowMillis) {
         Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
         int maxPartitionBytes = config.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG);
-        nodePositions.forEach(
-                position -> partitions.put(position.getPartition(), position.beginFetch(topicId, maxPartitionBytes)));
+        boolean acceptsReferral = true;
+        for (FetchPosition position : nodePositions) {
+            partitions.put(position.getPartition(), position.beginFetch(view, topicId, maxPartitionBytes));
+            acceptsReferral &= position.acceptsReferral(nowMillis);
+        }
         return new FetchRequest.Builder(
                         MIN_FETCH_VERSION,
                         ApiKeys.FETCH.latestVersion(),
@@ -127,7 +149,7 @@ public final class BatchConsumer implements AutoCloseable {
                         partitions)
                 .isolationLevel(IsolationLevel.READ_COMMITTED)
                 .setMaxBytes(config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG))
-                .rackId(config.getString(ConsumerConfig.CLIENT_RACK_CONFIG));
+                .rackId(acceptsReferral ? config.getString(ConsumerConfig.CLIENT_RACK_CONFIG) : "");
     }
 
     private void completeFetch(Fetch fetch) {
@@ -138,52 +160,83 @@ public final class BatchConsumer implements AutoCloseable {
                 topicResponse.partitions().forEach(data -> dataByPartition.put(data.partitionIndex(), data));
             }
         }
-        FetchResponseData.PartitionData firstPartition = dataByPartition.get(0);
-        if (firstPartition != null
-                && FetchResponse.recordsSize(firstPartition) > 0
-                && !updatePartitionCount(fetch.call.getNode())) {
-            dataByPartition.remove(0);
-        }
         for (FetchPosition position : fetch.positions) {
-            if (positions.contains(position)) {
-                deliverRecords(
-                        position, dataByPartition.get(position.getPartition().partition()));
+            FetchResponseData.PartitionData data =
+                    dataByPartition.get(position.getPartition().partition());
+            if (data != null && data.partitionIndex() == 0 && FetchResponse.recordsSize(data) > 0) {
+                heldResponses.add(
+                        new HeldResponse(fetch.call.getNode(), position, data, new PartitionCountCheck(client, topic)));
+            } else {
+                deliverRecords(position, data);
             }
         }
         fetch.positions.forEach(position -> position.getTarget().flushRecords());
     }
 
+    private boolean tryReleaseResponse(HeldResponse held) {
+        if (!held.check.pollCompletion(BrokerClient.getMonotonicMillis())) {
+            return false;
+        }
+        partitionCount = Math.max(partitionCount, held.check.getPartitionCount());
+        deliverRecords(held.position, held.check.getPartitionCount() > 0 ? held.data : null);
+        held.position.getTarget().flushRecords();
+        return true;
+    }
+
     private void deliverRecords(FetchPosition position, FetchResponseData.@Nullable PartitionData data) {
-        try {
-            FetchedRecords records = position.endFetch(data, getMonotonicMillis());
+        updatePosition(position, () -> {
+            FetchedRecords records = position.endFetch(data, BrokerClient.getMonotonicMillis());
             if (records != null) {
                 position.getTarget().addRecords(records, partitionCount);
                 // The broker fills a response in request order, so partitions that got nothing come first next time.
                 positions.remove(position);
                 positions.add(position);
             }
+        });
+    }
+
+    private void confirmLeaders() {
+        long nowMillis = BrokerClient.getMonotonicMillis();
+        OffsetQuery query = confirmation;
+        if (query != null && query.pollCompletion()) {
+            confirmation = null;
+            Map<TopicPartition, Long> highWatermarks = query.getOffsets();
+            for (FetchPosition position : unconfirmedPositions) {
+                Long highWatermark = highWatermarks.get(position.getPartition());
+                if (highWatermark != null && !position.hasRecordsSince(confirmationMillis)) {
+                    updatePosition(
+                            position,
+                            () -> position.confirmLeader(
+                                    query.getLeaderEpoch(position.getPartition()), highWatermark, nowMillis));
+                }
+            }
+        } else if (query == null && nowMillis - confirmationMillis >= CONFIRMATION_INTERVAL_MILLIS) {
+            unconfirmedPositions = positions.stream()
+                    .filter(position -> !position.hasRecordsSince(confirmationMillis))
+                    .toList();
+            confirmationMillis = nowMillis;
+            List<TopicPartition> partitions = unconfirmedPositions.stream()
+                    .map(FetchPosition::getPartition)
+                    .toList();
+            confirmation = new OffsetQuery(
+                            client,
+                            client.getView(),
+                            partitions,
+                            OffsetQuery.Target.HIGH_WATERMARK,
+                            BrokerClient::toSecondConnection)
+                    .requireConfirmation(name -> 1);
+        }
+    }
+
+    /** Runs {@code update} unless the position was removed. Its failure ends only the position's target. */
+    private void updatePosition(FetchPosition position, Runnable update) {
+        try {
+            if (positions.contains(position)) {
+                update.run();
+            }
         } catch (RuntimeException exception) {
             removeTarget(position.getTarget());
             position.getTarget().reportFailure(exception);
         }
-    }
-
-    /** Returns false if {@code node} did not answer. */
-    private boolean updatePartitionCount(Node node) {
-        BrokerCall call = client.startCall(node, client.createMetadataRequest());
-        while (!call.isDone()) {
-            client.pollConnections(BrokerClient.MAX_POLL_MILLIS);
-        }
-        MetadataResponse response = call.getResponse(MetadataResponse.class);
-        var description = response == null ? null : response.data().topics().find(topic);
-        if (description == null || !topicId.equals(description.topicId())) {
-            return false;
-        }
-        partitionCount = Math.max(partitionCount, description.partitions().size());
-        return true;
-    }
-
-    private static long getMonotonicMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 }

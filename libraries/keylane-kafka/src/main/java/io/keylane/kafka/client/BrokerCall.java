@@ -7,7 +7,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.jspecify.annotations.Nullable;
 
 /** One request to one broker. It ends with a response, or without one after a disconnect or {@code request.timeout.ms}. */
-final class BrokerCall {
+public final class BrokerCall {
     private final Node node;
     private final AbstractRequest.Builder<?> request;
     private @Nullable ClientResponse response;
@@ -18,7 +18,7 @@ final class BrokerCall {
         this.request = request;
     }
 
-    Node getNode() {
+    public Node getNode() {
         return node;
     }
 
@@ -40,7 +40,7 @@ final class BrokerCall {
     }
 
     /** Returns null if the call ended without a response; the broker may have executed it nevertheless. */
-    <T extends AbstractResponse> @Nullable T getResponse(Class<T> type) {
+    public <T extends AbstractResponse> @Nullable T getResponse(Class<T> type) {
         if (response != null && response.versionMismatch() != null) {
             throw response.versionMismatch();
         }

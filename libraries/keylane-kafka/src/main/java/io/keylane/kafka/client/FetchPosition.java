@@ -1,20 +1,27 @@
 package io.keylane.kafka.client;
 
 import io.keylane.api.connector.ConnectorException;
-import java.util.Optional;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.RequestUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Where and when one partition is fetched next. It is in at most one request at a time. */
 final class FetchPosition {
     private static final long PROBE_INTERVAL_MILLIS = 1000;
+    private static final long REFERRAL_TIMEOUT_MILLIS = 60_000;
+
+    /** A follower that stops replicating reports no error. It is avoided for this time once it is found behind. */
+    private static final long FOLLOWER_BACKOFF_MILLIS = 30_000;
+
+    private static final int NO_EPOCH = RecordBatch.NO_PARTITION_LEADER_EPOCH;
 
     private final BrokerClient client;
     private final TopicPartition partition;
@@ -22,13 +29,21 @@ final class FetchPosition {
     private long offset;
 
     /** With it, the broker reports a log that was truncated below {@code offset}, even if it has grown again. */
-    private Optional<Integer> lastFetchedEpoch = Optional.empty();
+    private int lastFetchedEpoch;
+
+    private int requestLeaderEpoch = NO_EPOCH;
+
+    /** The epoch of the leader that has reported {@code offset} as missing. It is believed once it is confirmed. */
+    private int missingOffsetEpoch = NO_EPOCH;
+
+    private long confirmedEndOffset;
+    private long lastRecordsMillis = Long.MIN_VALUE;
 
     /** The replica to which the leader has referred a client with a {@code client.rack}. */
     private @Nullable Node follower;
 
-    /** A follower that stops replicating reports no error, so a referral expires after {@code metadata.max.age.ms}. */
     private long referralMillis;
+    private long nextReferralMillis = Long.MIN_VALUE;
 
     /** A probe only learns the end offset while the target is full. It fetches one batch, which is discarded. */
     private boolean isProbe;
@@ -38,11 +53,13 @@ final class FetchPosition {
     private int failureCount;
     private long retryMillis = Long.MIN_VALUE;
 
-    FetchPosition(BrokerClient client, TopicPartition partition, long offset, FetchTarget target) {
+    FetchPosition(
+            BrokerClient client, TopicPartition partition, long offset, int lastFetchedEpoch, FetchTarget target) {
         this.target = target;
         this.client = client;
         this.partition = partition;
         this.offset = offset;
+        this.lastFetchedEpoch = lastFetchedEpoch;
     }
 
     TopicPartition getPartition() {
@@ -58,33 +75,42 @@ final class FetchPosition {
         return retryMillis > nowMillis ? retryMillis - nowMillis : Long.MAX_VALUE;
     }
 
+    boolean hasRecordsSince(long millis) {
+        return lastRecordsMillis >= millis;
+    }
+
+    boolean acceptsReferral(long nowMillis) {
+        return nowMillis >= nextReferralMillis;
+    }
+
     /** Returns the broker to fetch from, or null if the partition cannot be fetched now. */
     @Nullable
-    Node findNode(long nowMillis) {
+    Node findNode(ClusterView view, long nowMillis) {
         if (isInFlight || retryMillis > nowMillis || (nextProbeMillis > nowMillis && target.isFull())) {
             return null;
         }
-        if (nowMillis - referralMillis >= client.getMetadataMaxAgeMillis()) {
+        if (nowMillis - referralMillis >= REFERRAL_TIMEOUT_MILLIS || !acceptsReferral(nowMillis)) {
             follower = null;
         }
-        Node node =
-                follower != null ? follower : client.getLeader(partition).leader.orElse(null);
+        Node node = follower != null ? follower : view.findLeader(partition);
         if (node == null) {
-            client.requestMetadata();
+            scheduleRetry(nowMillis);
         }
         return node;
     }
 
-    FetchRequest.PartitionData beginFetch(Uuid topicId, int maxBytes) {
+    FetchRequest.PartitionData beginFetch(ClusterView view, Uuid topicId, int maxBytes) {
         isInFlight = true;
         isProbe = target.isFull();
+        ClusterView.Partition replicas = view.findPartition(partition);
+        requestLeaderEpoch = replicas == null ? NO_EPOCH : replicas.leaderEpoch();
         return new FetchRequest.PartitionData(
                 topicId,
                 offset,
                 FetchRequest.INVALID_LOG_START_OFFSET,
                 isProbe ? 1 : maxBytes,
-                client.getLeader(partition).epoch,
-                lastFetchedEpoch);
+                RequestUtils.getLeaderEpoch(requestLeaderEpoch),
+                RequestUtils.getLeaderEpoch(lastFetchedEpoch));
     }
 
     /** Returns the new records, or null if the position has not moved. {@code data} is null without a response. */
@@ -93,16 +119,13 @@ final class FetchPosition {
         isInFlight = false;
         nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
         if (data == null || !checkResponse(data)) {
-            follower = null;
-            retryMillis = nowMillis + client.computeBackoffMillis(++failureCount);
-            client.requestMetadata();
+            scheduleRetry(nowMillis);
             return null;
         }
         failureCount = 0;
+        missingOffsetEpoch = NO_EPOCH;
         if (FetchResponse.isPreferredReplica(data)) {
-            follower = client.getCluster()
-                    .nodeIfOnline(partition, data.preferredReadReplica())
-                    .orElse(null);
+            follower = client.getView().brokers().get(data.preferredReadReplica());
             if (follower == null) {
                 return endFetch(null, nowMillis);
             }
@@ -119,8 +142,30 @@ final class FetchPosition {
             return null;
         }
         offset = records.getNextOffset();
-        lastFetchedEpoch = Optional.of(records.getLastLeaderEpoch()).filter(epoch -> epoch >= 0);
+        lastFetchedEpoch = records.getLastLeaderEpoch();
+        lastRecordsMillis = nowMillis;
         return records;
+    }
+
+    /** Handles the high watermark of a leader whose followers have confirmed {@code leaderEpoch}. */
+    void confirmLeader(int leaderEpoch, long highWatermark, long nowMillis) {
+        if (leaderEpoch == missingOffsetEpoch) {
+            throw new ConnectorException(
+                    "Kafka no longer has the next offsets {%s=%d}: retention or truncation removed input"
+                            .formatted(partition, offset));
+        }
+        if (highWatermark == offset) {
+            target.confirmCaughtUp(partition.partition());
+        } else if (follower != null && offset < confirmedEndOffset && !target.isFull()) {
+            nextReferralMillis = nowMillis + FOLLOWER_BACKOFF_MILLIS;
+        }
+        confirmedEndOffset = highWatermark;
+    }
+
+    private void scheduleRetry(long nowMillis) {
+        follower = null;
+        retryMillis = nowMillis + client.computeBackoffMillis(++failureCount);
+        client.requestMetadata();
     }
 
     /** Returns false if the fetch must be repeated. Only the leader can tell that an offset is lost. */
@@ -128,9 +173,7 @@ final class FetchPosition {
         Errors error = Errors.forCode(data.errorCode());
         if (error == Errors.OFFSET_OUT_OF_RANGE || FetchResponse.isDivergingEpoch(data)) {
             if (follower == null) {
-                throw new ConnectorException(
-                        "Kafka no longer has the next offsets {%s=%d}: retention or truncation removed input"
-                                .formatted(partition, offset));
+                missingOffsetEpoch = requestLeaderEpoch;
             }
             return false;
         }

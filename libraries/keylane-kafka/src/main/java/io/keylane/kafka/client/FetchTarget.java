@@ -11,6 +11,9 @@ public interface FetchTarget {
     /** Reports the last stable offset, also while the target is full. */
     void setEndOffset(int partition, long endOffset);
 
+    /** The current leader has no record, committed or not, beyond those that the target has received. */
+    void confirmCaughtUp(int partition);
+
     /** Follows the records of a response, once per partition of its request. */
     void flushRecords();
 

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -16,7 +15,6 @@ import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 
@@ -46,7 +44,7 @@ public final class FetchedRecords {
                 abortedProducerIds.add(aborts.remove().producerId());
             }
             if (batch.isControlBatch()) {
-                if (isAbortMarker(batch)) {
+                if (LogScanner.isMarker(batch, ControlRecordType.ABORT)) {
                     abortedProducerIds.remove(batch.producerId());
                 }
             } else if (!batch.isTransactional() || !abortedProducerIds.contains(batch.producerId())) {
@@ -79,14 +77,8 @@ public final class FetchedRecords {
         return batches;
     }
 
-    int getLastLeaderEpoch() {
+    public int getLastLeaderEpoch() {
         return lastLeaderEpoch;
-    }
-
-    /** Compaction may have emptied a control batch. */
-    private static boolean isAbortMarker(RecordBatch batch) {
-        Iterator<Record> records = batch.iterator();
-        return records.hasNext() && ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT;
     }
 
     /** Converts a batch that was written before Kafka 0.11. */

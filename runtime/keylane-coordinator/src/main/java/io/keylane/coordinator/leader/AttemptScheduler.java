@@ -116,7 +116,8 @@ final class AttemptScheduler {
         List<CheckpointSummary> declined = failure == null || phase == Lifecycle.Phase.LOG_LOST
                 ? List.of()
                 : tracker.declineAll(job, "The attempt failed: " + StatusReporter.getFirstLine(failure.maskMessage()));
-        return new HaltJob(new Lifecycle(phase, failure, failureCount, knownIncarnations), declined);
+        return new HaltJob(
+                new Lifecycle(phase, failure, failureCount, knownIncarnations), declined, tracker.getStreamPositions());
     }
 
     /** Returns the start of the next attempt, a halt if its input was replaced, or null if none is due. */

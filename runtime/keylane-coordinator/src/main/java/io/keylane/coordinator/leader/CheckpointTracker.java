@@ -9,6 +9,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.runtime.EventLoop;
@@ -20,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -187,7 +189,8 @@ final class CheckpointTracker {
                 trigger.epochMillis(),
                 context.environment.getEpochMillis(),
                 getAgeMillis(trigger),
-                EpochSummary.combineSummaries(summaries));
+                EpochSummary.combineSummaries(summaries),
+                getStreamPositions());
     }
 
     /** Returns the outcomes of the checkpoints that have timed out. */
@@ -234,10 +237,25 @@ final class CheckpointTracker {
         return failure;
     }
 
-    /** Returns the epoch through which all output is visible. It advances even if no further checkpoint completes. */
+    /** Returns the epoch through which no outbox is needed. It advances even if no further checkpoint completes. */
+    long getPublishedEpoch(JobRecord job) {
+        return findLowestEpoch(job, worker -> worker.publishedEpoch);
+    }
+
+    /** Returns the epoch through which all output is visible, which is at least the published one. */
     long getVisibleEpoch(JobRecord job) {
+        return findLowestEpoch(job, worker -> worker.visibleEpoch);
+    }
+
+    List<StreamPosition> getStreamPositions() {
+        return workers.stream().map(worker -> worker.stream).toList();
+    }
+
+    private long findLowestEpoch(JobRecord job, ToLongFunction<WorkerProgress> getEpoch) {
         boolean isTakeoverComplete = workers.stream().allMatch(worker -> worker.isTakeoverComplete);
-        return Math.max(job.recoveryPoint().publishedEpoch(), isTakeoverComplete ? getPublishedEpoch() : 0);
+        return Math.max(
+                job.recoveryPoint().publishedEpoch(),
+                isTakeoverComplete ? workers.stream().mapToLong(getEpoch).min().orElse(0) : 0);
     }
 
     private long getPublishedEpoch() {

@@ -170,7 +170,7 @@ final class EditScheduler {
         EditRequest request = current.request;
         if (!isHoldingAttempt(job)) {
             boolean canStart = request.attempt() == 0
-                    && tracker.getVisibleEpoch(job) >= job.getCompleted().epoch()
+                    && tracker.getPublishedEpoch(job) >= job.getCompleted().epoch()
                     && storage.hasQuorumReported(job.placement());
             return canStart
                     ? new StartEdit(

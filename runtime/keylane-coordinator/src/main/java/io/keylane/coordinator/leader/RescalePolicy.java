@@ -1,6 +1,7 @@
 package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.WorkerPhase;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,13 @@ final class RescalePolicy {
                 .anyMatch(session -> session.registration != null
                         && session.registration.startPositions().size() > partitionCount)) {
             return "the input has new partitions";
+        }
+        if (selectWorkers(job).stream()
+                .anyMatch(session -> session.registration != null
+                        && ControlMessage.WorkerRegistration.hasNewPartitions(
+                                session.registration.sinkPartitionCounts(),
+                                job.attempt().sinkPartitionCounts()))) {
+            return "the output has new partitions";
         }
         List<WorkerSession> changing = workers.getAdmitted().stream()
                 .filter(session -> session.isMemberOf(job) == session.isLeaving()

@@ -94,7 +94,7 @@ final class StatusReporter {
                 leader,
                 context.term,
                 context.state.getHistory(job.name()).findLastCompleted(),
-                controller.getTracker(job).getVisibleEpoch(job),
+                controller.getTracker(job).getPublishedEpoch(job),
                 job.placement().getShardCount(),
                 job.placement().version(),
                 shards.underReplicatedCount(),

@@ -2,6 +2,7 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
@@ -17,6 +18,8 @@ final class WorkerProgress {
     boolean isTakeoverComplete;
     long acknowledgedEpoch;
     long publishedEpoch;
+    long visibleEpoch;
+    StreamPosition stream = StreamPosition.NONE;
     /** The triggered epoch at which the worker last asked for a checkpoint, or -1. */
     long checkpointRequestEpoch = -1;
 
@@ -42,6 +45,8 @@ final class WorkerProgress {
         hasReported = true;
         isTakeoverComplete |= report.isTakeoverComplete();
         publishedEpoch = Math.max(publishedEpoch, report.publishedEpoch());
+        visibleEpoch = Math.max(visibleEpoch, report.visibleEpoch());
+        stream = stream.mergePosition(report.stream());
         checkpointRequestEpoch = report.needsCheckpoint() ? report.triggeredEpoch() : -1;
         waitReason = report.waitReason();
         if (report.failure() != null && (failure == null || report.failure().isFatal())) {

@@ -62,7 +62,8 @@ public final class AttemptPlanner {
                 assignedWorkers,
                 layout.keyGroupOwners(),
                 layout.assignPartitions(positions),
-                Math.max(job.attempt().streamCount(), workers.size()));
+                Math.max(job.attempt().streamCount(), workers.size()),
+                mergeSinkPartitionCounts(job, workers));
     }
 
     /** Returns a private copy of the running attempt in which {@code worker} has all key groups and its share of the input. */
@@ -80,7 +81,8 @@ public final class AttemptPlanner {
                 alone.workers(),
                 alone.keyGroupOwners(),
                 share,
-                1);
+                1,
+                alone.sinkPartitionCounts());
     }
 
     /**
@@ -105,6 +107,16 @@ public final class AttemptPlanner {
             positions.addAll(partitions.values());
         });
         return positions;
+    }
+
+    /** A registration may be older than the previous attempt, so a count never falls. */
+    private static Map<String, Integer> mergeSinkPartitionCounts(JobRecord job, List<WorkerRegistration> workers) {
+        Map<String, Integer> counts = new TreeMap<>();
+        workers.forEach(worker ->
+                worker.sinkPartitionCounts().forEach((target, count) -> counts.merge(target, count, Math::max)));
+        counts.replaceAll((target, count) ->
+                Math.max(count, job.attempt().sinkPartitionCounts().getOrDefault(target, 0)));
+        return counts;
     }
 
     /** Groups by source, in order of appearance, and by partition, keeping the lowest offset. */

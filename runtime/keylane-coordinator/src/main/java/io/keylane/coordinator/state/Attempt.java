@@ -4,12 +4,14 @@ import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One assignment of key groups and source partitions to tasks.
  *
  * @param partitions the partitions at the attempt's parent checkpoint
  * @param streamCount the highest worker count of this or any earlier attempt
+ * @param sinkPartitionCounts the highest partition count that any worker has found for each target of the sinks
  */
 public record Attempt(
         int number,
@@ -18,13 +20,14 @@ public record Attempt(
         List<AssignedWorker> workers,
         int[] keyGroupOwners,
         List<AssignedPartition> partitions,
-        int streamCount) {
+        int streamCount,
+        Map<String, Integer> sinkPartitionCounts) {
     /** Precedes the first attempt. */
-    static final Attempt NONE = new Attempt(0, "", false, List.of(), new int[0], List.of(), 0);
+    static final Attempt NONE = new Attempt(0, "", false, List.of(), new int[0], List.of(), 0, Map.of());
 
     /** Returns an attempt without workers: that of an editor, or what precedes the first one of a job. */
     Attempt withoutWorkers(int newNumber) {
-        return new Attempt(newNumber, "", false, List.of(), new int[0], List.of(), streamCount);
+        return new Attempt(newNumber, "", false, List.of(), new int[0], List.of(), streamCount, sinkPartitionCounts);
     }
 
     public int getTaskCount() {

@@ -8,6 +8,7 @@ import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StreamPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,8 @@ public sealed interface Change {
             long triggerEpochMillis,
             long completionEpochMillis,
             long durationMillis,
-            @Nullable EpochSummary summary)
+            @Nullable EpochSummary summary,
+            List<StreamPosition> streams)
             implements Change {}
 
     /** Records checkpoints that have timed out. None of them completes afterwards, except as an ancestor. */
@@ -50,7 +52,8 @@ public sealed interface Change {
     record ChangePlacement(Placement placement) implements Change {}
 
     /** Ends the checkpoints of the current attempt. */
-    record HaltJob(Lifecycle lifecycle, List<CheckpointSummary> declined) implements Change {}
+    record HaltJob(Lifecycle lifecycle, List<CheckpointSummary> declined, List<StreamPosition> streams)
+            implements Change {}
 
     /** Pins the last completed checkpoint. A checkpoint has one pin per client. */
     record AddPin() implements Change {}

@@ -92,14 +92,18 @@ public record JobRecord(
     public Assignment toAssignment() {
         return createAssignment(
                 attempt,
-                new Takeover(attempt.streamCount(), recoveryPoint.outboxShards(), recoveryPoint.publishedEpoch()));
+                new Takeover(
+                        attempt.streamCount(),
+                        recoveryPoint.outboxShards(),
+                        recoveryPoint.publishedEpoch(),
+                        recoveryPoint.streams()));
     }
 
     /** Returns an assignment that continues from the last completed checkpoint, and takes over no output. */
     public Assignment toWarmUpAssignment(Attempt warmUp) {
         return createAssignment(
                 warmUp,
-                new Takeover(warmUp.streamCount(), List.of(), getCompleted().epoch()));
+                new Takeover(warmUp.streamCount(), List.of(), getCompleted().epoch(), List.of()));
     }
 
     private Assignment createAssignment(Attempt assigned, Takeover takeover) {
@@ -115,7 +119,8 @@ public record JobRecord(
                 catalog,
                 placement,
                 takeover,
-                recoveryPoint.getEventTime());
+                recoveryPoint.getEventTime(),
+                assigned.sinkPartitionCounts());
     }
 
     /** Returns whether {@code change} keeps attempts, checkpoints and placements moving forward. */
@@ -188,7 +193,7 @@ public record JobRecord(
             newLifecycle = halt.lifecycle();
             newDecidedEpoch += halt.declined().size();
             if (newLifecycle.phase() == Lifecycle.Phase.STOPPED) {
-                newRecoveryPoint = recoveryPoint.withAllOutputPublished();
+                newRecoveryPoint = recoveryPoint.withAllOutputPublished(halt.streams());
             }
         } else if (change instanceof ReleasePin release) {
             newPins.remove(release.checkpoint());
@@ -197,7 +202,7 @@ public record JobRecord(
         } else if (change instanceof Change.StartEdit) {
             newCatalog = storedCatalog;
             newAttempt = attempt.withoutWorkers(attempt.number() + 1);
-            newRecoveryPoint = recoveryPoint.withAllOutputPublished();
+            newRecoveryPoint = recoveryPoint.withAllOutputPublished(recoveryPoint.streams());
             newDecidedEpoch = getCompleted().epoch();
         } else if (change instanceof Change.CommitEdit commit) {
             newEditProgress = commit.progress();

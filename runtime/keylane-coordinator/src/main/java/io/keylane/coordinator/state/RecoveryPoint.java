@@ -7,6 +7,7 @@ import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.RecordCount;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StreamPosition;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param eventTime null if the first release wrote the checkpoint; see {@link #getEventTime}
  * @param earlierRecordCounts those of the attempts before the checkpoint's
  * @param attemptRecordCounts those of the checkpoint's attempt
+ * @param streams the output stream of each worker of the checkpoint's attempt; empty if unknown
  */
 public record RecoveryPoint(
         CheckpointId checkpoint,
@@ -35,7 +37,8 @@ public record RecoveryPoint(
         long finalEpoch,
         @Nullable EventTimeState eventTime,
         List<RecordCount> earlierRecordCounts,
-        List<RecordCount> attemptRecordCounts) {
+        List<RecordCount> attemptRecordCounts,
+        List<StreamPosition> streams) {
 
     private record PartitionKey(String source, int partition) {}
 
@@ -49,6 +52,7 @@ public record RecoveryPoint(
                 0,
                 0,
                 EventTimeState.INITIAL,
+                List.of(),
                 List.of(),
                 List.of());
     }
@@ -85,7 +89,8 @@ public record RecoveryPoint(
                 findFinalEpoch(completion),
                 summary == null ? null : getEventTime().advanceTo(summary, attempt.keyGroupOwners(), watermarks),
                 checkpoint.attempt() == attempt.number() ? earlierRecordCounts : getRecordCounts(),
-                summary == null ? List.of() : summary.recordCounts());
+                summary == null ? List.of() : summary.recordCounts(),
+                completion.streams());
     }
 
     /** Returns the recovery point at an editor's commit. */
@@ -100,7 +105,8 @@ public record RecoveryPoint(
                 finalEpoch,
                 eventTime,
                 earlierRecordCounts,
-                attemptRecordCounts);
+                attemptRecordCounts,
+                List.of());
         return commit.maxWatermark() == null ? committed : committed.withLoweredWatermarks(commit.maxWatermark());
     }
 
@@ -114,6 +120,7 @@ public record RecoveryPoint(
                 checkpoint.epoch(),
                 0,
                 finish.eventTime(),
+                List.of(),
                 List.of(),
                 List.of());
     }
@@ -129,10 +136,11 @@ public record RecoveryPoint(
                 newPositions.stream().allMatch(SourcePosition::hasEnded) ? finalEpoch : 0,
                 eventTime,
                 earlierRecordCounts,
-                attemptRecordCounts);
+                attemptRecordCounts,
+                streams);
     }
 
-    RecoveryPoint withAllOutputPublished() {
+    RecoveryPoint withAllOutputPublished(List<StreamPosition> finalStreams) {
         return new RecoveryPoint(
                 checkpoint,
                 positions,
@@ -143,7 +151,8 @@ public record RecoveryPoint(
                 finalEpoch,
                 eventTime,
                 earlierRecordCounts,
-                attemptRecordCounts);
+                attemptRecordCounts,
+                finalStreams);
     }
 
     /** Returns this point with the lowest watermark for all operators except {@code keptOperators}. */
@@ -179,7 +188,8 @@ public record RecoveryPoint(
                 finalEpoch,
                 newEventTime,
                 earlierRecordCounts,
-                attemptRecordCounts);
+                attemptRecordCounts,
+                streams);
     }
 
     private static long[] createLowestWatermarks(int keyGroupCount) {

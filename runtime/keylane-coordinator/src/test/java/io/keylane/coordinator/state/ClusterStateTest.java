@@ -15,6 +15,7 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -100,7 +101,14 @@ final class ClusterStateTest {
 
     private static StartAttempt createStart(int number) {
         Attempt attempt = new Attempt(
-                number, "graph", true, List.of(new AssignedWorker(NODE, 1, new int[1])), new int[2], List.of(), 1);
+                number,
+                "graph",
+                true,
+                List.of(new AssignedWorker(NODE, 1, new int[1])),
+                new int[2],
+                List.of(),
+                1,
+                Map.of());
         return new StartAttempt(attempt, new StateCatalog(List.of()), List.of(), List.of());
     }
 
@@ -115,6 +123,7 @@ final class ClusterStateTest {
                 0,
                 0,
                 0,
-                EpochSummary.EMPTY);
+                EpochSummary.EMPTY,
+                List.of());
     }
 }

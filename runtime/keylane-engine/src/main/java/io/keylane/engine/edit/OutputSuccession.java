@@ -1,11 +1,16 @@
 package io.keylane.engine.edit;
 
 import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.engine.output.StreamProgress;
 import io.keylane.protocol.CheckpointId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +25,8 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
     private static final int RETIRED_ATTEMPT = Integer.MAX_VALUE;
 
     /**
-     * Fences the predecessor's writers, and returns why the restored job would repeat output, or null.
+     * Returns why the restored job would repeat output, or null. It only reads the streams of a predecessor that it
+     * does not retire: one with a conflict, or one that writes other output.
      *
      * @param retiresPredecessor whether to mark the streams then, so that neither the predecessor nor another restore
      *     continues them
@@ -30,40 +36,63 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
                 RETIRED_ATTEMPT,
                 savepoint.epoch() + 1,
                 UUID.fromString(successorId).getLeastSignificantBits());
+        Map<Integer, StreamSnapshot> streams = inspectStreams();
+        if (streams.values().stream().allMatch(stream -> stream.overlap() == StreamSnapshot.Overlap.NONE)) {
+            return null;
+        }
+        String conflict = streams.values().stream()
+                .map(stream -> findConflict(stream.progress(), stream.isDeferred(), marker))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        boolean sharesOutput =
+                streams.values().stream().anyMatch(stream -> stream.overlap() == StreamSnapshot.Overlap.SHARED);
+        return conflict == null && sharesOutput && retiresPredecessor
+                ? retireStreams(streams.keySet(), marker)
+                : conflict;
+    }
+
+    /** Returns the streams that have progress, by index. */
+    private Map<Integer, StreamSnapshot> inspectStreams() {
+        Map<Integer, StreamSnapshot> streams = new TreeMap<>();
+        for (int index = 0; index <= streamCount || streams.containsKey(index - 1); index++) {
+            StreamSnapshot stream = destination.inspectStream(predecessorId, index);
+            if (stream != null) {
+                streams.put(index, stream);
+            }
+        }
+        return streams;
+    }
+
+    /** The predecessor can publish until it is fenced, so the streams are checked once more after that. */
+    private @Nullable String retireStreams(Set<Integer> streamIndexes, StreamProgress marker) {
         List<StreamWriter> writers = new ArrayList<>();
         try {
-            // Reading one stream may wait for the open transactions of the others.
-            while (writers.size() <= streamCount) {
-                writers.add(destination.openStream(predecessorId, writers.size()));
-            }
-            List<StreamWriter> usedWriters = new ArrayList<>();
-            for (int streamIndex = 0; streamIndex < writers.size(); streamIndex++) {
-                byte[] progress = writers.get(streamIndex).readProgress();
-                if (progress != null) {
-                    String conflict = findConflict(StreamProgress.decodeProgress(progress), marker);
-                    if (conflict != null) {
-                        return conflict;
-                    }
-                    usedWriters.add(writers.get(streamIndex));
-                    if (streamIndex == writers.size() - 1) {
-                        writers.add(destination.openStream(predecessorId, writers.size()));
-                    }
+            streamIndexes.forEach(index -> writers.add(destination.openStream(predecessorId, index)));
+            for (StreamWriter writer : writers) {
+                byte[] progress = writer.readProgress();
+                String conflict = progress == null ? null : findConflict(progress, writer.defersProgress(), marker);
+                if (conflict != null) {
+                    return conflict;
                 }
             }
-            if (retiresPredecessor) {
-                usedWriters.forEach(writer -> writer.publishRecords(consumer -> {}, marker.encodeProgress()));
-            }
+            writers.forEach(writer -> writer.publishRecords(consumer -> {}, marker.encodeProgress()));
             return null;
         } finally {
             writers.forEach(StreamWriter::close);
         }
     }
 
-    private @Nullable String findConflict(StreamProgress progress, StreamProgress marker) {
+    private @Nullable String findConflict(byte[] storedProgress, boolean isDeferred, StreamProgress marker) {
+        StreamProgress progress = StreamProgress.decodeProgress(storedProgress);
         if (progress.attempt() == RETIRED_ATTEMPT) {
             return progress.equals(marker) ? null : "Another restore has already continued the job's output";
         }
         long lastEpoch = progress.recordIndex() > 0 ? progress.epoch() : progress.epoch() - 1;
+        if (isDeferred && lastEpoch <= savepoint.epoch()) {
+            return "The job was not stopped, and may have published output after the savepoint's checkpoint "
+                    + savepoint;
+        }
         return lastEpoch <= savepoint.epoch()
                 ? null
                 : "The job has published output up to epoch=%d, after the savepoint's checkpoint %s"

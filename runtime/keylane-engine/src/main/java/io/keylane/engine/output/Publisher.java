@@ -3,8 +3,10 @@ package io.keylane.engine.output;
 import io.keylane.api.connector.Destination;
 import io.keylane.engine.client.PageReader;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.runtime.Environment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Finish each of these streams for the parent attempt.
  *   <li>Commit a start marker to its own stream. A replaced worker that opens the stream later finds the marker and
  *       publishes nothing. The takeover is now complete.
- *   <li>Publish completed epochs from memory, one transaction at a time.
+ *   <li>Publish completed epochs from memory, one publication at a time.
  * </ol>
  *
  * <p>Any error ends the publisher. A stream is never reopened within an attempt, because that could fence a successor.
@@ -44,6 +46,7 @@ public final class Publisher {
     private final Listener listener;
     private final StreamProgress startMarker;
     private final OutputQueue queue;
+    private final DeferredProgress progress;
 
     /** The streams of this worker's share; the first is its own. Empty for a job without sinks. */
     private final List<StreamHandle> streams = new ArrayList<>();
@@ -51,11 +54,16 @@ public final class Publisher {
     private int unopenedStreamCount;
     private int unfinishedStreamCount;
     private boolean isTakeoverComplete;
-    private boolean isPublishing;
+
     private boolean isClosed;
     private long completedEpoch;
-    private long publishedEpoch;
+
     private long unpublishedBytes;
+
+    /** The epochs with records after the published epoch. */
+    private final ArrayDeque<Long> outputEpochs = new ArrayDeque<>();
+
+    private long publishedOutputEpoch;
 
     /** {@code destination} is null for a job without sinks. The publisher closes {@code pageReader}. */
     public Publisher(
@@ -74,7 +82,11 @@ public final class Publisher {
         this.settings = settings;
         this.listener = listener;
         completedEpoch = assignment.parent().epoch();
-        publishedEpoch = completedEpoch;
+        progress = new DeferredProgress(
+                environment.getMainLoop(),
+                completedEpoch,
+                (isFinal, onStored) -> streams.get(0).storeProgress(isFinal, onStored),
+                listener::handlePublisherProgress);
         startMarker = new StreamProgress(assignment.attempt(), completedEpoch + 1, 0);
         queue = new OutputQueue(startMarker, settings.maxTransactionBytes());
     }
@@ -100,7 +112,11 @@ public final class Publisher {
     /** Adds the outboxes of the next epoch in task order, before the worker acknowledges that epoch. */
     public void addEpoch(long epoch, List<byte[]> outboxes) {
         queue.addEpoch(epoch, outboxes);
-        unpublishedBytes += outboxes.stream().mapToLong(outbox -> outbox.length).sum();
+        long byteCount = outboxes.stream().mapToLong(outbox -> outbox.length).sum();
+        unpublishedBytes += byteCount;
+        if (byteCount > 0) {
+            outputEpochs.addLast(epoch);
+        }
     }
 
     public void completeCheckpoint(long epoch) {
@@ -113,8 +129,26 @@ public final class Publisher {
     }
 
     /** Returns the epoch through which this attempt's output is visible; initially the parent's epoch. */
+    public long getVisibleEpoch() {
+        return progress.getVisibleEpoch();
+    }
+
+    /** Returns the epoch through which the output is visible and its progress is stored, so that no takeover needs its outboxes. */
     public long getPublishedEpoch() {
-        return publishedEpoch;
+        return progress.getStoredEpoch();
+    }
+
+    public StreamPosition getStreamPosition() {
+        while (!outputEpochs.isEmpty() && outputEpochs.getFirst() <= getPublishedEpoch()) {
+            publishedOutputEpoch = outputEpochs.removeFirst();
+        }
+        return new StreamPosition(
+                publishedOutputEpoch, outputEpochs.isEmpty() ? publishedOutputEpoch : outputEpochs.getLast());
+    }
+
+    /** Must precede the completion of a stop's last checkpoint. */
+    public void setStopping(boolean isStopping) {
+        progress.setStopping(isStopping);
     }
 
     public long getUnpublishedBytes() {
@@ -156,18 +190,24 @@ public final class Publisher {
                     stream.getStreamIndex(),
                     pageReader,
                     settings,
-                    stream::publishTransaction,
+                    (transaction, onVisible) -> stream.publishTransaction(transaction, unused -> onVisible.run()),
                     () -> handleParentOutputPublished(stream));
-            stream.readProgress(progress -> takeover.resumeFromProgress(progress, this::reportConflict));
+            stream.readProgress(stored -> takeover.resumeFromProgress(stored, this::reportConflict));
         }
     }
 
     private void handleParentOutputPublished(StreamHandle stream) {
         if (stream.getStreamIndex() == workerIndex) {
-            stream.publishTransaction(new Transaction(List.of(), startMarker), this::handleStreamFinished);
+            stream.startAttempt(startMarker, defersProgress -> {
+                progress.beginPublication();
+                progress.endPublication(defersProgress);
+                handleStreamFinished();
+            });
         } else {
-            stream.close();
-            handleStreamFinished();
+            stream.finishStream(() -> {
+                stream.close();
+                handleStreamFinished();
+            });
         }
     }
 
@@ -179,19 +219,20 @@ public final class Publisher {
     }
 
     private void publishCompletedEpochs() {
-        if (!isTakeoverComplete || isPublishing || isClosed) {
+        if (!isTakeoverComplete || progress.isPublishing() || isClosed) {
             return;
         }
-        publishedEpoch = Math.min(completedEpoch, queue.getFirstEpoch() - 1);
+        long visibleEpoch = Math.min(completedEpoch, queue.getFirstEpoch() - 1);
         Transaction transaction = queue.removeTransaction(completedEpoch);
         if (transaction != null) {
-            isPublishing = true;
-            streams.get(0).publishTransaction(transaction, () -> {
-                isPublishing = false;
+            progress.beginPublication();
+            streams.get(0).publishTransaction(transaction, defersProgress -> {
+                progress.endPublication(defersProgress);
                 unpublishedBytes -= transaction.getByteCount();
                 publishCompletedEpochs();
             });
         }
+        progress.setVisibleEpoch(visibleEpoch);
         listener.handlePublisherProgress();
     }
 

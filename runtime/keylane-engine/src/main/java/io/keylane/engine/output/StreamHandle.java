@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the blocking calls of one {@link StreamWriter} on a loop of its own. Methods are called and callbacks run on the
- * main loop, one call at a time. After a failure or {@link #close}, no callback runs.
+ * main loop. After a failure or {@link #close}, no callback runs.
  */
 final class StreamHandle {
     private static final Logger LOG = LoggerFactory.getLogger(StreamHandle.class);
@@ -27,6 +27,11 @@ final class StreamHandle {
     private final EventLoop mainLoop;
     private final EventLoop blockingLoop;
     private final Consumer<Failure> onFailure;
+
+    /** Stores deferred progress while {@code blockingLoop} publishes. */
+    private @Nullable EventLoop progressLoop;
+
+    private volatile Runnable cancelOpening = () -> {};
 
     /** Whichever thread removes the writer closes it. */
     private final AtomicReference<@Nullable StreamWriter> writer = new AtomicReference<>();
@@ -47,9 +52,11 @@ final class StreamHandle {
 
     void openStream(Destination destination, String jobInstanceId, Runnable onOpened) {
         runAction(
+                blockingLoop,
                 "open",
                 () -> {
-                    writer.set(destination.openStream(jobInstanceId, streamIndex));
+                    writer.set(destination.openStream(jobInstanceId, streamIndex, this::setCancellation));
+                    cancelOpening = () -> {};
                     if (isClosed) {
                         closeWriter();
                     }
@@ -59,28 +66,74 @@ final class StreamHandle {
 
     void readProgress(Consumer<Optional<StreamProgress>> onRead) {
         runCall(
+                blockingLoop,
                 "read the progress of",
                 () -> Optional.ofNullable(getWriter().readProgress()).map(StreamProgress::decodeProgress),
                 onRead);
     }
 
-    void publishTransaction(Transaction transaction, Runnable onCommitted) {
-        runAction(
-                "publish to",
-                () -> getWriter()
-                        .publishRecords(transaction, transaction.progress().encodeProgress()),
-                onCommitted);
+    /** {@code onStarted} receives {@link StreamWriter#defersProgress}. */
+    void startAttempt(StreamProgress marker, Consumer<Boolean> onStarted) {
+        runWrite(open -> open.startAttempt(marker.encodeProgress()), onStarted);
+    }
+
+    /** {@code onVisible} receives {@link StreamWriter#defersProgress}. */
+    void publishTransaction(Transaction transaction, Consumer<Boolean> onVisible) {
+        runWrite(open -> open.publishRecords(transaction, transaction.progress().encodeProgress()), onVisible);
+    }
+
+    /** Unlike the other calls, it may overlap with a publication. */
+    void storeProgress(boolean isFinal, Runnable onStored) {
+        if (!isClosed) {
+            progressLoop =
+                    progressLoop == null ? environment.createLoop("output-" + streamIndex + "-progress") : progressLoop;
+            runAction(progressLoop, "store the progress of", () -> getWriter().storeProgress(isFinal), onStored);
+        }
+    }
+
+    /** Ends any deferral of progress. */
+    void finishStream(Runnable onFinished) {
+        runWrite(
+                open -> {
+                    if (open.defersProgress()) {
+                        open.storeProgress(true);
+                    }
+                },
+                unused -> onFinished.run());
     }
 
     void close() {
         if (!isClosed) {
             isClosed = true;
             blockingLoop.shutDown();
+            if (progressLoop != null) {
+                progressLoop.shutDown();
+            }
             // The blocking loop may be inside a call, and closing a client may join its I/O thread.
             EventLoop closingLoop = environment.createLoop("output-" + streamIndex + "-close");
+            closingLoop.execute(cancelOpening);
             closingLoop.execute(this::closeWriter);
             closingLoop.shutDown();
         }
+    }
+
+    private void setCancellation(Runnable cancellation) {
+        cancelOpening = cancellation;
+        if (isClosed) {
+            cancellation.run();
+        }
+    }
+
+    private void runWrite(Consumer<StreamWriter> write, Consumer<Boolean> onWritten) {
+        runCall(
+                blockingLoop,
+                "publish to",
+                () -> {
+                    StreamWriter openWriter = getWriter();
+                    write.accept(openWriter);
+                    return openWriter.defersProgress();
+                },
+                onWritten);
     }
 
     private StreamWriter getWriter() {
@@ -98,8 +151,9 @@ final class StreamHandle {
         }
     }
 
-    private void runAction(String verb, Runnable action, Runnable onSuccess) {
+    private void runAction(EventLoop loop, String verb, Runnable action, Runnable onSuccess) {
         runCall(
+                loop,
                 verb,
                 () -> {
                     action.run();
@@ -108,8 +162,8 @@ final class StreamHandle {
                 unused -> onSuccess.run());
     }
 
-    private <T> void runCall(String verb, Supplier<T> call, Consumer<T> onSuccess) {
-        blockingLoop.execute(() -> {
+    private <T> void runCall(EventLoop loop, String verb, Supplier<T> call, Consumer<T> onSuccess) {
+        loop.execute(() -> {
             // Opening the stream of an ended attempt would fence its successor.
             if (isClosed) {
                 return;

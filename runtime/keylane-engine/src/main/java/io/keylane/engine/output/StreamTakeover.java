@@ -1,8 +1,10 @@
 package io.keylane.engine.output;
 
+import io.keylane.api.connector.StreamWriter;
 import io.keylane.engine.client.PageReader;
 import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
 import java.util.ArrayList;
@@ -82,7 +84,22 @@ final class StreamTakeover {
                             + " was deleted or the job has another destination, so output could be lost or repeated.")
                     .formatted(streamIndex, parent.attempt(), parent);
         }
+        if (progress != null && isBehindDeletedOutput(progress)) {
+            return ("Output stream %d is at epoch=%d, but its later output was published and is no longer stored. The"
+                            + " destination has lost acknowledged writes. %s")
+                    .formatted(streamIndex, progress.epoch(), StreamWriter.LOST_OUTPUT_REMEDY);
+        }
         return null;
+    }
+
+    /** An epoch without records leaves no progress, so progress below the published epoch proves no loss by itself. */
+    private boolean isBehindDeletedOutput(StreamProgress progress) {
+        List<StreamPosition> streams = assignment.takeover().streams();
+        long publishedEpoch = assignment.takeover().publishedEpoch();
+        return progress.attempt() == parent.attempt()
+                && streamIndex < streams.size()
+                && progress.epoch()
+                        <= Math.min(publishedEpoch, streams.get(streamIndex).getRequiredEpoch(publishedEpoch));
     }
 
     private boolean isBeyondParent(StreamProgress progress) {

@@ -189,9 +189,13 @@ public final class SourceDriver {
         for (Input input : inputs) {
             List<PartitionOffset> offsets = input.partitions.values().stream()
                     .filter(state -> !state.start.hasEnded())
-                    .map(state -> new PartitionOffset(state.start.partition(), state.start.identity(), state.offset))
+                    .map(state -> new PartitionOffset(
+                            state.start.partition(), state.start.identity(), state.offset, state.start.generation()))
                     .toList();
-            input.reader = input.operation.source().openReader(offsets, wakeUp);
+            SourceReader<Object> reader = input.operation.source().openReader(offsets, wakeUp);
+            input.reader = reader;
+            offsets.forEach(start -> Objects.requireNonNull(input.partitions.get(start.partition())).generation =
+                    () -> reader.getGeneration(start.partition()));
         }
     }
 
@@ -253,7 +257,8 @@ public final class SourceDriver {
                         state.start.partition(),
                         state.start.identity(),
                         state.offset,
-                        state.getStoredWatermark()))
+                        state.getStoredWatermark(),
+                        state.generation.getAsInt()))
                 .toList();
         epoch.setPositions(
                 positions,

@@ -2,12 +2,14 @@ package io.keylane.engine.source;
 
 import io.keylane.api.function.Timer;
 import io.keylane.protocol.SourcePosition;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The offset and the watermark of one partition that a task reads. Thread ownership: the task's loop. */
 final class SourcePartition {
     final SourcePosition start;
     long offset;
+    IntSupplier generation;
     boolean hasEnded;
 
     /** The end of the partition does not change it. */
@@ -22,6 +24,7 @@ final class SourcePartition {
     SourcePartition(SourcePosition start) {
         this.start = start;
         offset = start.offset();
+        generation = start::generation;
         hasEnded = start.hasEnded();
         raiseWatermark(start.watermark());
     }

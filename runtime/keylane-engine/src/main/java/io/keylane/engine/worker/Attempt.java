@@ -10,6 +10,7 @@ import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.StorageMessage;
@@ -36,6 +37,7 @@ final class Attempt {
     private static final int PUBLISHER_CLIENT_INDEX = -1;
 
     private final Environment environment;
+    private final PreparedJob job;
     private final ControlMessage.Assignment assignment;
     private final Runnable onReportChanged;
     private final List<TaskHandle> tasks = new ArrayList<>();
@@ -62,6 +64,7 @@ final class Attempt {
 
     Attempt(WorkerContext context, ControlMessage.Assignment assignment, int workerIndex, Runnable onReportChanged) {
         this.environment = context.environment();
+        this.job = context.job();
         this.assignment = assignment;
         this.onReportChanged = onReportChanged;
         phases = new PhaseRecorder(environment.getMainLoop()::getNanos);
@@ -118,6 +121,7 @@ final class Attempt {
     }
 
     void startTasks() {
+        job.setSinkPartitionCounts(assignment.sinkPartitionCounts());
         tasks.forEach(TaskHandle::start);
     }
 
@@ -125,6 +129,7 @@ final class Attempt {
     void applyDirective(ControlMessage.WorkerDirective directive, boolean isNowStopping) {
         // Sources pause before the trigger, so that the last checkpoint covers all that they have read.
         isStopping = isNowStopping;
+        publisher.setStopping(isStopping);
         updatePause();
         if (directive.completed().attempt() == assignment.attempt()
                 && directive.completed().epoch() > completedEpoch) {
@@ -192,7 +197,10 @@ final class Attempt {
                 publisher.getPublishedEpoch(),
                 requestedEpoch > triggeredEpoch,
                 describeWait(),
-                failure);
+                failure,
+                publisher.getVisibleEpoch(),
+                publisher.getStreamPosition(),
+                job.describeOutage());
     }
 
     /** Returns the keyed records of each of the worker's key groups, in key group order. */
@@ -203,6 +211,10 @@ final class Attempt {
                 .mapToLong(keyGroup -> Objects.requireNonNull(tasksByIndex.get(owners[keyGroup]))
                         .getRecordCount(keyGroup))
                 .toArray();
+    }
+
+    List<SourcePosition> takeCompletedPositions() {
+        return collector.takeCompletedPositions();
     }
 
     int getNumber() {
@@ -274,7 +286,7 @@ final class Attempt {
     }
 
     private void recordVisibleEpoch() {
-        phases.recordStepThrough(PhaseRecorder.Step.VISIBLE, publisher.getPublishedEpoch());
+        phases.recordStepThrough(PhaseRecorder.Step.VISIBLE, publisher.getVisibleEpoch());
     }
 
     private void updatePause() {

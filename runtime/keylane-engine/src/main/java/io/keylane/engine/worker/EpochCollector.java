@@ -1,6 +1,7 @@
 package io.keylane.engine.worker;
 
 import io.keylane.engine.task.TaskCheckpoint;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ final class EpochCollector {
     private final List<ArrayDeque<TaskCheckpoint>> checkpointsByTask = new ArrayList<>();
     private final ArrayDeque<EpochAcknowledgment> acknowledgments = new ArrayDeque<>();
     private long nextEpoch;
+    private List<SourcePosition> completedPositions = List.of();
 
     EpochCollector(int taskCount, long firstEpoch) {
         nextEpoch = firstEpoch;
@@ -45,7 +47,16 @@ final class EpochCollector {
     }
 
     void completeCheckpoint(long epoch) {
-        acknowledgments.removeIf(acknowledgment -> acknowledgment.epoch() <= epoch);
+        while (!acknowledgments.isEmpty() && acknowledgments.getFirst().epoch() <= epoch) {
+            completedPositions = acknowledgments.removeFirst().positions();
+        }
+    }
+
+    /** Returns the positions of the last checkpoint that has completed since the previous call, or none. */
+    List<SourcePosition> takeCompletedPositions() {
+        List<SourcePosition> positions = completedPositions;
+        completedPositions = List.of();
+        return positions;
     }
 
     /** Returns the acknowledgments after the last completed checkpoint. */

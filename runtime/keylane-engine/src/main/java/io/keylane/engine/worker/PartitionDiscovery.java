@@ -4,11 +4,15 @@ import io.keylane.api.JobGraph;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.graph.Operation;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Periodically looks for source partitions that one attempt does not read. A failed lookup is repeated after the same
- * interval. Thread ownership: the main loop; the blocking lookups run on a loop of their own.
+ * Periodically looks for source and sink partitions that one attempt does not use. A failed lookup is repeated after
+ * the same interval. Thread ownership: the main loop; the blocking lookups run on a loop of their own.
  */
 public final class PartitionDiscovery {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionDiscovery.class);
@@ -32,13 +36,23 @@ public final class PartitionDiscovery {
     private final List<SourcePosition> assignedPositions;
     private final EventLoop mainLoop;
     private final EventLoop blockingLoop;
+    private final Map<String, Integer> assignedCounts;
+    private final boolean includesSources;
     private @Nullable List<SourcePosition> extendedPositions;
+    private @Nullable Map<String, Integer> extendedCounts;
     private boolean isClosed;
 
-    PartitionDiscovery(WorkerContext context, EventLoop blockingLoop, List<AssignedPartition> partitions) {
+    PartitionDiscovery(
+            WorkerContext context,
+            EventLoop blockingLoop,
+            ControlMessage.Assignment assignment,
+            boolean includesSources) {
+        this.includesSources = includesSources;
+        this.assignedCounts = assignment.sinkPartitionCounts();
         this.context = context;
-        this.assignedPositions =
-                partitions.stream().map(AssignedPartition::position).toList();
+        this.assignedPositions = assignment.partitions().stream()
+                .map(AssignedPartition::position)
+                .toList();
         this.mainLoop = context.environment().getMainLoop();
         this.blockingLoop = blockingLoop;
     }
@@ -55,6 +69,15 @@ public final class PartitionDiscovery {
         return List.copyOf(positions);
     }
 
+    /** Returns the partition counts of the open sinks of {@code graph}, which also read their limits again. It blocks. */
+    static Map<String, Integer> discoverSinkPartitions(JobGraph graph) {
+        Map<String, Integer> counts = new TreeMap<>();
+        for (Operation.Write<?> write : graph.getOperations(Operation.Write.class)) {
+            counts.putAll(write.sink().discoverPartitionCounts());
+        }
+        return counts;
+    }
+
     void scheduleLookup() {
         mainLoop.schedule(context.settings().discoveryIntervalNanos(), () -> {
             if (!isClosed) {
@@ -63,10 +86,13 @@ public final class PartitionDiscovery {
         });
     }
 
-    /** Returns the attempt's partitions followed by the new ones, or null if none is new. */
-    @Nullable
-    List<SourcePosition> getExtendedPositions() {
-        return extendedPositions;
+    /** Returns {@code registration} with the new partitions, or null if none is new. */
+    ControlMessage.@Nullable WorkerRegistration extendRegistration(ControlMessage.WorkerRegistration registration) {
+        return extendedPositions == null && extendedCounts == null
+                ? null
+                : registration.withPartitions(
+                        Objects.requireNonNullElse(extendedPositions, registration.startPositions()),
+                        Objects.requireNonNullElse(extendedCounts, registration.sinkPartitionCounts()));
     }
 
     void close() {
@@ -76,7 +102,12 @@ public final class PartitionDiscovery {
     /** Runs on the blocking loop. */
     private void lookUpPartitions() {
         try {
-            List<SourcePosition> positions = discoverPartitions(context.job().discoveryGraph());
+            Map<String, Integer> counts = discoverSinkPartitions(context.job().discoveryGraph());
+            if (ControlMessage.WorkerRegistration.hasNewPartitions(counts, assignedCounts)) {
+                mainLoop.execute(() -> extendedCounts = counts);
+            }
+            List<SourcePosition> positions =
+                    includesSources ? discoverPartitions(context.job().discoveryGraph()) : List.of();
             mainLoop.execute(() -> handlePositions(positions));
         } catch (RuntimeException exception) {
             LOG.warn("Cannot look for new source partitions: {}", exception.toString());

@@ -2,6 +2,7 @@ package io.keylane.engine.worker;
 
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
+import io.keylane.api.connector.Destination;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.protocol.SourcePosition;
@@ -9,13 +10,14 @@ import io.keylane.protocol.StateSchema;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /**
  * A job that is ready to run on one worker.
  *
  * @param graphs one per task slot, with open sinks; a slot's loop uses its graph in all attempts
- * @param discoveryGraph a graph that no task uses, whose sources discover partitions
+ * @param discoveryGraph a graph that no task uses, whose sources and sinks discover partitions
  * @param startPositions each source partition, at the offset where a new job starts
  */
 public record PreparedJob(
@@ -23,7 +25,8 @@ public record PreparedJob(
         List<String> sharedArguments,
         List<JobGraph> graphs,
         JobGraph discoveryGraph,
-        List<SourcePosition> startPositions) {
+        List<SourcePosition> startPositions,
+        Map<String, Integer> sinkPartitionCounts) {
     /** Builds the graphs, discovers the partitions and opens the sinks. It blocks, so no event loop may call it. */
     public static PreparedJob prepareJob(Job job, List<String> arguments, int taskCount) {
         if (taskCount < 1) {
@@ -35,25 +38,42 @@ public record PreparedJob(
         }
         JobGraph discoveryGraph = JobGraph.buildGraph(job, arguments);
         List<SourcePosition> startPositions = PartitionDiscovery.discoverPartitions(discoveryGraph);
-        for (JobGraph graph : graphs) {
-            for (Operation.Write<?> write : graph.getOperations(Operation.Write.class)) {
-                write.sink().open();
-            }
-        }
+        graphs.forEach(PreparedJob::openSinks);
+        openSinks(discoveryGraph);
         return new PreparedJob(
                 job.getName(),
                 List.copyOf(job.selectSharedArguments(arguments)),
                 List.copyOf(graphs),
                 discoveryGraph,
-                startPositions);
+                startPositions,
+                PartitionDiscovery.discoverSinkPartitions(discoveryGraph));
     }
 
     public PreparedJob withName(String newName) {
-        return new PreparedJob(newName, sharedArguments, graphs, discoveryGraph, startPositions);
+        return new PreparedJob(newName, sharedArguments, graphs, discoveryGraph, startPositions, sinkPartitionCounts);
     }
 
     List<StateSchema> describeSchemas() {
         return StateSchema.describeGraph(graphs.get(0));
+    }
+
+    /** Returns what the job's connectors cannot reach, or an empty string. It does not block. */
+    String describeOutage() {
+        Destination destination = discoveryGraph.getDestination();
+        String outage = destination == null ? "" : destination.describeOutage();
+        for (Operation.Read<?> read : discoveryGraph.getOperations(Operation.Read.class)) {
+            outage = outage.isEmpty() ? read.source().describeOutage() : outage;
+        }
+        return outage;
+    }
+
+    /** No task may be running. */
+    void setSinkPartitionCounts(Map<String, Integer> counts) {
+        for (JobGraph graph : graphs) {
+            for (Operation.Write<?> write : graph.getOperations(Operation.Write.class)) {
+                write.sink().setPartitionCounts(counts);
+            }
+        }
     }
 
     boolean hasSink() {
@@ -89,6 +109,12 @@ public record PreparedJob(
         }
         return UUID.nameUUIDFromBytes(description.toString().getBytes(StandardCharsets.UTF_8))
                 .toString();
+    }
+
+    private static void openSinks(JobGraph graph) {
+        for (Operation.Write<?> write : graph.getOperations(Operation.Write.class)) {
+            write.sink().open();
+        }
     }
 
     private static String describeOperation(Operation operation) {

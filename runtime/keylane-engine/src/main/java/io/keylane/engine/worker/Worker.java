@@ -1,7 +1,7 @@
 package io.keylane.engine.worker;
 
 import io.keylane.protocol.NodeEndpoint;
-import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.HealthMessage;
@@ -45,16 +45,18 @@ public final class Worker implements MessageHandler {
 
     private final WorkerTelemetry telemetry;
     private final HealthProbe health;
+    private final OffsetReporter offsetReporter;
     private ControlMessage.WorkerRegistration registration;
     private @Nullable Attempt attempt;
     private @Nullable WarmUp warmUp;
-    /** Only the first worker of an attempt looks for new partitions. */
+
     private @Nullable PartitionDiscovery discovery;
 
     private @Nullable EventLoop discoveryLoop;
     private int lastAssignedAttempt;
     private int highestKnownAttempt;
     private int closingTaskCount;
+    private String loggedOutage = "";
     private boolean isClosed;
 
     /** {@code onRefusal} receives the reason if the coordinators refuse the worker, which has then closed itself. */
@@ -82,7 +84,9 @@ public final class Worker implements MessageHandler {
                 job.computeFingerprint(),
                 job.hasSink(),
                 job.describeSchemas(),
-                job.startPositions());
+                job.startPositions(),
+                job.sinkPartitionCounts());
+        offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);
         health = new HealthProbe(environment, coordinators, job.name(), registration.incarnation());
     }
@@ -124,6 +128,7 @@ public final class Worker implements MessageHandler {
             isClosed = true;
             link.close();
             health.close();
+            offsetReporter.close();
             endAttempt();
             context.taskLoops().forEach(EventLoop::shutDown);
             if (discoveryLoop != null) {
@@ -200,6 +205,7 @@ public final class Worker implements MessageHandler {
             link.scheduleReport();
         } else if (attempt != null && directive.attempt() == lastAssignedAttempt) {
             attempt.applyDirective(directive, newest.isStopping());
+            offsetReporter.reportPositions(attempt.takeCompletedPositions(), newest.isStopping());
         }
     }
 
@@ -251,11 +257,9 @@ public final class Worker implements MessageHandler {
         if (closingTaskCount == 0) {
             newAttempt.startTasks();
         }
-        if (workerIndex == 0) {
-            discoveryLoop = discoveryLoop == null ? context.environment().createLoop("discovery") : discoveryLoop;
-            discovery = new PartitionDiscovery(context, discoveryLoop, assignment.partitions());
-            discovery.scheduleLookup();
-        }
+        discoveryLoop = discoveryLoop == null ? context.environment().createLoop("discovery") : discoveryLoop;
+        discovery = new PartitionDiscovery(context, discoveryLoop, assignment, workerIndex == 0);
+        discovery.scheduleLookup();
     }
 
     private void startWarmUp(ControlMessage.Assignment assignment) {
@@ -295,15 +299,23 @@ public final class Worker implements MessageHandler {
     }
 
     private void sendHeartbeat() {
-        List<SourcePosition> extendedPositions = discovery == null ? null : discovery.getExtendedPositions();
-        if (extendedPositions != null) {
-            registration = registration.withStartPositions(extendedPositions);
+        var extended = discovery == null ? null : discovery.extendRegistration(registration);
+        if (extended != null) {
+            registration = extended;
         }
-        if (link.findNewestDirective() == null || extendedPositions != null) {
+        if (link.findNewestDirective() == null || extended != null) {
             link.sendToAll(registration);
         }
         link.sendToAll(createReport());
         telemetry.updateGauges();
+        logOutage(context.job().describeOutage());
+    }
+
+    private void logOutage(String outage) {
+        if (!outage.equals(loggedOutage)) {
+            LOG.warn("{}", outage.isEmpty() ? "The connectors are reachable again" : outage);
+            loggedOutage = outage;
+        }
     }
 
     private ControlMessage.WorkerReport createReport() {
@@ -322,6 +334,9 @@ public final class Worker implements MessageHandler {
                         0,
                         false,
                         "",
-                        null);
+                        null,
+                        0,
+                        StreamPosition.NONE,
+                        context.job().describeOutage());
     }
 }

@@ -2,6 +2,8 @@ package io.keylane.engine.edit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.api.connector.StreamSnapshot;
+import io.keylane.api.connector.StreamWriter;
 import io.keylane.engine.output.FakeDestination;
 import io.keylane.engine.output.StreamProgress;
 import io.keylane.protocol.CheckpointId;
@@ -9,6 +11,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OutputSuccessionTest {
@@ -50,5 +53,24 @@ class OutputSuccessionTest {
 
         assertThat(succession.findRepeatedOutput(SUCCESSOR_ID, true)).contains("epoch=41", "3-40");
         assertThat(readProgress(0)).isEqualTo(new StreamProgress(3, 41, 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NONE, 41, false", "NONE, 50, false", "UNKNOWN, 41, false", "UNKNOWN, 50, true", "SHARED, 50, true"})
+    void leavesOriginalUntouchedByShadowOrRefusedRestore(
+            StreamSnapshot.Overlap overlap, long epoch, boolean isRefused) {
+        StreamWriter original = destination.openStream("original", 0);
+        original.startAttempt(new StreamProgress(3, epoch, 0).encodeProgress());
+        destination.overlap = overlap;
+        assertThat(succession.findRepeatedOutput(SUCCESSOR_ID, true) != null).isEqualTo(isRefused);
+        original.startAttempt(original.readProgress());
+        assertThat(readProgress(0)).isEqualTo(new StreamProgress(3, epoch, 0));
+    }
+
+    @Test
+    void refusesOriginalWhoseOutputMayBeAheadOfItsProgress() {
+        publishProgress(0, new StreamProgress(3, 41, 0));
+        destination.deferredStreams.add(0);
+        assertThat(succession.findRepeatedOutput(SUCCESSOR_ID, true)).contains("was not stopped");
     }
 }

@@ -205,7 +205,11 @@ class ExchangeTest {
         var settings = new ExchangeSettings(
                 budgetBytes, maxFrameBytes, defaults.flushDelayNanos(), defaults.watermarkIntervalNanos());
         ControlMessage.Assignment assignment = TestAssignments.createAssignment(
-                1, CheckpointId.INITIAL, workerCount, tasksPerWorker, new ControlMessage.Takeover(0, List.of(), 0));
+                1,
+                CheckpointId.INITIAL,
+                workerCount,
+                tasksPerWorker,
+                new ControlMessage.Takeover(0, List.of(), 0, List.of()));
         for (int workerIndex = 0; workerIndex < workerCount; workerIndex++) {
             List<FakeTask> localTasks = new ArrayList<>();
             for (int taskIndex : assignment.workers().get(workerIndex).tasks()) {

@@ -2,17 +2,23 @@ package io.keylane.engine.output;
 
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.EncodedRecords;
+import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A destination of UTF-8 records, in which opening a stream fences its earlier writers. */
 public final class FakeDestination implements Destination {
     final Map<Integer, byte[]> progressByStream = new HashMap<>();
     final List<String> calls = new ArrayList<>();
+    public final Set<Integer> deferredStreams = new HashSet<>();
+    public StreamSnapshot.Overlap overlap = StreamSnapshot.Overlap.SHARED;
+    boolean defersProgress;
     int transactionCount;
     int openWriterCount;
 
@@ -35,8 +41,15 @@ public final class FakeDestination implements Destination {
         return writer;
     }
 
+    @Override
+    public @Nullable StreamSnapshot inspectStream(String jobInstanceId, int streamIndex) {
+        byte[] progress = progressByStream.get(streamIndex);
+        return progress == null ? null : new StreamSnapshot(progress, deferredStreams.contains(streamIndex), overlap);
+    }
+
     private final class FakeWriter implements StreamWriter {
         private final int streamIndex;
+        private byte[] lastProgress = {};
 
         FakeWriter(int streamIndex) {
             this.streamIndex = streamIndex;
@@ -54,9 +67,27 @@ public final class FakeDestination implements Destination {
                 throw new IllegalStateException("The writer is fenced");
             }
             records.forEachRecord(reader -> getRecords(streamIndex).add(reader.readUtf8(reader.getRemainingBytes())));
-            progressByStream.put(streamIndex, progress);
+            lastProgress = progress;
+            if (defersProgress && !getRecords(streamIndex).isEmpty()) {
+                deferredStreams.add(streamIndex);
+            } else {
+                progressByStream.put(streamIndex, progress);
+            }
             if (++transactionCount == unansweredTransactionNumber) {
                 throw new IllegalStateException("The commit timed out");
+            }
+        }
+
+        @Override
+        public boolean defersProgress() {
+            return deferredStreams.contains(streamIndex);
+        }
+
+        @Override
+        public void storeProgress(boolean isFinal) {
+            progressByStream.put(streamIndex, lastProgress);
+            if (isFinal) {
+                deferredStreams.remove(streamIndex);
             }
         }
 

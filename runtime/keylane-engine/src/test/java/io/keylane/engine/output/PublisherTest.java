@@ -12,6 +12,7 @@ import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.engine.worker.TestAssignments;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.NetworkConditions;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Attempt 1 has three workers with two tasks each. Its stream s has its outboxes in the shards 2s and 2s + 1. */
@@ -40,6 +42,7 @@ class PublisherTest {
     private SimulatedCluster cluster = new SimulatedCluster(1);
     private List<FakeStorageNode> storageNodes = FakeStorageNode.startNodes(cluster, 3);
     private int processCount;
+    private List<StreamPosition> streamPositions = List.of();
 
     static IntStream generateSeeds() {
         return IntStream.range(0, 200);
@@ -175,6 +178,64 @@ class PublisherTest {
         assertSingleFailure(true, "stream 1 has no progress record");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, false"})
+    void failsFatallyOnlyIfProgressOfDeletedOutputIsLost(boolean isLost, boolean isPositionCurrent) {
+        Publisher publisher = startFirstAttempt().get(0);
+        byte[] startMarker = destination.progressByStream.get(0);
+        addEpoch(publisher, 0, 1, 1, 0);
+        addEpoch(publisher, 0, 2, 0, 0);
+        StreamPosition earlierPosition = publisher.getStreamPosition();
+        publisher.completeCheckpoint(2);
+        cluster.runFor(SETTLE_TIME);
+        addEpoch(publisher, 0, 3, 1, 0);
+        streamPositions = List.of(isPositionCurrent ? publisher.getStreamPosition() : earlierPosition);
+        if (isLost) {
+            destination.progressByStream.put(0, startMarker);
+        }
+
+        Publisher successor = createPublishers(2, new CheckpointId(1, 2), 1, 2).get(0);
+        successor.start();
+        cluster.runFor(SETTLE_TIME);
+        assertThat(successor.isTakeoverComplete()).isEqualTo(!isLost);
+        if (isLost) {
+            assertSingleFailure(true, "lost acknowledged writes");
+        }
+    }
+
+    @Test
+    void keepsOutboxesUntilDeferredProgressIsStoredAndEndsDeferralAtStop() {
+        destination.defersProgress = true;
+        Publisher publisher = startFirstAttempt().get(0);
+        addEpoch(publisher, 0, 1, 1, 0);
+        publisher.completeCheckpoint(1);
+        cluster.runUntil(() -> publisher.getVisibleEpoch() == 1, SETTLE_TIME);
+        assertThat(publisher.getPublishedEpoch()).isZero();
+        cluster.runUntil(() -> publisher.getPublishedEpoch() == 1, SETTLE_TIME);
+        assertThat(StreamProgress.decodeProgress(destination.progressByStream.get(0))
+                        .epoch())
+                .isEqualTo(2);
+        assertThat(destination.deferredStreams).contains(0);
+
+        publisher.setStopping(true);
+        addEpoch(publisher, 0, 2, 0, 0);
+        publisher.completeCheckpoint(2);
+        assertThat(publisher.getPublishedEpoch()).isEqualTo(1);
+        cluster.runUntil(() -> publisher.getPublishedEpoch() == 2, Duration.ofMillis(100));
+        assertThat(destination.deferredStreams).doesNotContain(0);
+    }
+
+    @Test
+    void endsDeferralWhenOutputPauses() {
+        destination.defersProgress = true;
+        Publisher publisher = startFirstAttempt().get(0);
+        addEpoch(publisher, 0, 1, 1, 0);
+        publisher.completeCheckpoint(1);
+        cluster.runUntil(() -> destination.deferredStreams.contains(0), SETTLE_TIME);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(destination.deferredStreams).isEmpty();
+    }
+
     @Test
     void failsFatallyIfProgressIsCorrupt() {
         startFirstAttempt();
@@ -253,10 +314,10 @@ class PublisherTest {
                 .toList();
     }
 
-    private static ControlMessage.Assignment createAssignment(
+    private ControlMessage.Assignment createAssignment(
             int attempt, CheckpointId parent, int workerCount, long publishedEpoch) {
-        var takeover =
-                new ControlMessage.Takeover(STREAM_COUNT, attempt == 1 ? List.of() : OUTBOX_SHARDS, publishedEpoch);
+        var takeover = new ControlMessage.Takeover(
+                STREAM_COUNT, attempt == 1 ? List.of() : OUTBOX_SHARDS, publishedEpoch, streamPositions);
         return TestAssignments.createAssignment(attempt, parent, workerCount, 2, takeover);
     }
 

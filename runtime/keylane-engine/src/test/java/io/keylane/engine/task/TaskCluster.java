@@ -22,6 +22,7 @@ import io.keylane.protocol.testing.SimulatedNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -215,7 +216,8 @@ final class TaskCluster {
                         .toList(),
                 catalog,
                 new Placement(1, List.of(), new int[keyGroupCount * Placement.REPLICA_COUNT], List.of()),
-                new Takeover(taskCount, List.of(), completed.epoch()),
-                eventTime);
+                new Takeover(taskCount, List.of(), completed.epoch(), List.of()),
+                eventTime,
+                Map.of());
     }
 }

@@ -38,7 +38,7 @@ final class ScriptedCoordinator implements MessageHandler {
                         .toList();
         int attempt = assignment == null ? 1 : assignment.attempt() + 1;
         ControlMessage.Assignment template = TestAssignments.createAssignment(
-                attempt, completed, workerCount, 2, new ControlMessage.Takeover(2, outboxShards, 0));
+                attempt, completed, workerCount, 2, new ControlMessage.Takeover(2, outboxShards, 0, List.of()));
         List<ControlMessage.AssignedWorker> workers = template.workers().stream()
                 .map(worker -> new ControlMessage.AssignedWorker(
                         worker.endpoint(),
@@ -57,7 +57,8 @@ final class ScriptedCoordinator implements MessageHandler {
                 new StateCatalog(registrations.get("worker-0").schemas()),
                 template.placement(),
                 template.takeover(),
-                template.eventTime());
+                template.eventTime(),
+                Map.of());
         triggeredEpoch = completed.epoch();
     }
 

@@ -7,6 +7,7 @@ import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.testing.SimulatedNode;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Creates assignments without sources or state, in which task t owns shard t. */
@@ -36,6 +37,7 @@ public final class TestAssignments {
                 new StateCatalog(List.of()),
                 FakeStorageNode.createPlacement(1, Math.max(taskCount, 8)),
                 takeover,
-                EventTimeState.INITIAL);
+                EventTimeState.INITIAL,
+                Map.of());
     }
 }

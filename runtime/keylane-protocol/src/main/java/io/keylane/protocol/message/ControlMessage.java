@@ -13,7 +13,9 @@ import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.StreamPosition;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ public sealed interface ControlMessage extends Message {
      * @param graphFingerprint equal on workers that have the same graph and shared arguments
      * @param startPositions each partition of each source, at the offset where a new job starts; a worker registers
      *     again while its attempt lacks one of them
+     * @param sinkPartitionCounts by target, such as a topic; likewise
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -45,11 +48,18 @@ public sealed interface ControlMessage extends Message {
             String graphFingerprint,
             boolean hasSink,
             List<StateSchema> schemas,
-            List<SourcePosition> startPositions)
+            List<SourcePosition> startPositions,
+            Map<String, Integer> sinkPartitionCounts)
             implements ControlMessage {
-        public WorkerRegistration withStartPositions(List<SourcePosition> positions) {
+        /** Returns whether {@code foundCounts} has a sink partition that {@code usedCounts} lacks. */
+        public static boolean hasNewPartitions(Map<String, Integer> foundCounts, Map<String, Integer> usedCounts) {
+            return foundCounts.entrySet().stream()
+                    .anyMatch(found -> found.getValue() > usedCounts.getOrDefault(found.getKey(), 0));
+        }
+
+        public WorkerRegistration withPartitions(List<SourcePosition> positions, Map<String, Integer> counts) {
             return new WorkerRegistration(
-                    endpoint, incarnation, taskCount, jobName, graphFingerprint, hasSink, schemas, positions);
+                    endpoint, incarnation, taskCount, jobName, graphFingerprint, hasSink, schemas, positions, counts);
         }
     }
 
@@ -109,9 +119,12 @@ public sealed interface ControlMessage extends Message {
      * @param triggeredEpoch the highest epoch that its sources were told to close
      * @param acknowledgments all after the last completed checkpoint that it knows, in order
      * @param isTakeoverComplete whether it has fenced and finished its share of the earlier output streams
-     * @param publishedEpoch the epoch through which its output is visible; initially the parent's epoch
+     * @param publishedEpoch the epoch through which its output is visible and its progress is stored; initially the
+     *     parent's epoch
      * @param needsCheckpoint whether memory pressure has paused it until a checkpoint completes
      * @param waitReason what the oldest unacknowledged epoch waits for, for display
+     * @param visibleEpoch the epoch through which its output is visible
+     * @param connectorOutage what its sources or its destination cannot reach, also without an attempt; otherwise empty
      */
     record WorkerReport(
             String jobName,
@@ -125,7 +138,10 @@ public sealed interface ControlMessage extends Message {
             long publishedEpoch,
             boolean needsCheckpoint,
             String waitReason,
-            @Nullable Failure failure)
+            @Nullable Failure failure,
+            long visibleEpoch,
+            StreamPosition stream,
+            String connectorOutage)
             implements ControlMessage {}
 
     /** Sent to the leader each second, for display only. */
@@ -173,14 +189,16 @@ public sealed interface ControlMessage extends Message {
      * @param outboxShards for each stream of the parent's attempt, the lowest shard of each of its tasks, in task order;
      *     empty if that attempt had no sink
      * @param publishedEpoch the epoch through which all output is known to be visible
+     * @param streams for each stream of the parent's attempt; empty if unknown
      */
-    record Takeover(int streamCount, List<int[]> outboxShards, long publishedEpoch) {}
+    record Takeover(int streamCount, List<int[]> outboxShards, long publishedEpoch, List<StreamPosition> streams) {}
 
     /**
      * Starts an attempt. A worker that is not listed with its incarnation ends its tasks and stands by.
      *
      * @param keyGroupOwners the task of each key group; tasks are numbered from 0 and each owns at least one
      * @param keyGroupWatermarks the effective watermark of each key group at {@code parent}
+     * @param sinkPartitionCounts by target; all tasks use the same, so a key changes its partition only between attempts
      */
     record Assignment(
             int jobId,
@@ -194,7 +212,8 @@ public sealed interface ControlMessage extends Message {
             StateCatalog catalog,
             Placement placement,
             Takeover takeover,
-            EventTimeState eventTime)
+            EventTimeState eventTime,
+            Map<String, Integer> sinkPartitionCounts)
             implements ControlMessage {}
 
     /** Sent to a worker or storage node whose report has an older placement version. */

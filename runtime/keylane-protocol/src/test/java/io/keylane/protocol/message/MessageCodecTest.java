@@ -93,6 +93,10 @@ class MessageCodecTest {
     }
 
     private static Object createValue(Type type, Random random) throws ReflectiveOperationException {
+        if (type instanceof ParameterizedType mapType && mapType.getRawType().equals(Map.class)) {
+            Type[] types = mapType.getActualTypeArguments();
+            return Map.of(createValue(types[0], random), createValue(types[1], random));
+        }
         if (type instanceof ParameterizedType listType) {
             List<Object> elements = new ArrayList<>();
             for (int count = random.nextInt(4); count > 0; count--) {

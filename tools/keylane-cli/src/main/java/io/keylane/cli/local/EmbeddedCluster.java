@@ -6,6 +6,7 @@ import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.process.ExitAction;
 import io.keylane.cli.process.Installation;
 import io.keylane.cli.process.Jobs;
+import io.keylane.cli.process.Polling;
 import io.keylane.cli.process.ProcessIdentity;
 import io.keylane.node.NodeProcess;
 import io.keylane.node.PrivateFiles;
@@ -107,6 +108,10 @@ public final class EmbeddedCluster {
                                 node.role().createNodeRole(), cluster.loadConfiguration(node), this::recordFailure),
                         NEW_THREAD))
                 .toList();
+        Polling.waitUntil(Duration.ofDays(1), () -> {
+            manifest.nodes().forEach(StartupMonitor::requireConnectors);
+            return starts.stream().allMatch(CompletableFuture::isDone);
+        });
         try {
             starts.forEach(CompletableFuture::join);
         } catch (CompletionException exception) {

@@ -96,7 +96,7 @@ public final class LocalCluster {
         Jobs.buildGraph(spec.jobName(), spec.jobArguments(), spec.jobClassPath());
         launcher.launchNodes(
                 () -> prepareCluster(spec).nodes(),
-                nodes -> new StartupMonitor(createClient(getJobName(findWorker(null))), nodes).waitForJob());
+                nodes -> new StartupMonitor(createClient(getJobName(findWorker(null))), nodes).waitForNewJob());
     }
 
     /** Starts a dead node on whatever its data directory holds, and returns when it answers admin requests. */

@@ -8,6 +8,7 @@ import io.keylane.cli.process.Role;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.node.StartupException;
+import io.keylane.worker.WorkerRole;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +38,26 @@ final class StartupMonitor {
     /** Returns when the job has completed a checkpoint with the new workers. */
     void waitForJob() {
         waitUntil(() -> isJobRunning() && areNodesHealthy());
+    }
+
+    /** Like {@link #waitForJob}, but does not wait for a connector: its address may be misspelled. */
+    void waitForNewJob() {
+        waitUntil(() -> {
+            nodes.forEach(StartupMonitor::requireConnectors);
+            return isJobRunning() && areNodesHealthy();
+        });
+    }
+
+    static void requireConnectors(LocalNode node) {
+        String line = node.role() == Role.WORKER ? DetachedProcess.readLastLine(Path.of(node.logFile())) : "";
+        if (line.contains(WorkerRole.LONG_WAIT_MESSAGE)) {
+            throw new StartupException("%s cannot start%s (log: %s)"
+                    .formatted(
+                            node.name(),
+                            line.substring(
+                                    line.indexOf(WorkerRole.LONG_WAIT_MESSAGE) + WorkerRole.LONG_WAIT_MESSAGE.length()),
+                            node.logFile()));
+        }
     }
 
     private void waitUntil(BooleanSupplier condition) {

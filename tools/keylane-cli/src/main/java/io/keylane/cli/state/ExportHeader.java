@@ -47,7 +47,8 @@ public record ExportHeader(
             @Nullable Integer partition,
             @Nullable String identity,
             @Nullable Long offset,
-            @Nullable Long watermark) {}
+            @Nullable Long watermark,
+            @Nullable Integer generation) {}
 
     /**
      * The watermarks of one operator that differ from those of the key groups. Each list has one number for all key groups,
@@ -72,7 +73,8 @@ public record ExportHeader(
                                 position.partition(),
                                 position.identity(),
                                 position.offset(),
-                                position.watermark()))
+                                position.watermark(),
+                                position.generation() == 0 ? null : position.generation()))
                         .toList(),
                 watermarks.length,
                 minimum,
@@ -147,7 +149,8 @@ public record ExportHeader(
                     element.partition,
                     Objects.requireNonNullElse(element.identity, ""),
                     element.offset,
-                    Objects.requireNonNullElse(element.watermark, getMinWatermark())));
+                    Objects.requireNonNullElse(element.watermark, getMinWatermark()),
+                    Objects.requireNonNullElse(element.generation, 0)));
         }
         return positions;
     }

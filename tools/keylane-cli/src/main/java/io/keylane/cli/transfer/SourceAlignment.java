@@ -51,7 +51,12 @@ final class SourceAlignment {
                                 .formatted(name, position.identity(), identity));
             }
             var resolved = new SourcePosition(
-                    position.source(), position.partition(), identity, position.offset(), position.watermark());
+                    position.source(),
+                    position.partition(),
+                    identity,
+                    position.offset(),
+                    position.watermark(),
+                    position.generation());
             if (aligned.put(name, resolved) != null) {
                 throw new StartupException("The state has two offsets for " + name);
             }

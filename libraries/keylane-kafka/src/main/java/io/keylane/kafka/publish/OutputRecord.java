@@ -1,4 +1,4 @@
-package io.keylane.kafka.client;
+package io.keylane.kafka.publish;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,11 +39,15 @@ public final class OutputRecord {
         headers.add(header);
     }
 
-    byte @Nullable [] copyKey() {
+    public int getValueLength() {
+        return valueLength;
+    }
+
+    public byte @Nullable [] copyKey() {
         return copyRange(keyOffset, keyLength);
     }
 
-    byte @Nullable [] copyValue() {
+    public byte @Nullable [] copyValue() {
         return copyRange(valueOffset, valueLength);
     }
 

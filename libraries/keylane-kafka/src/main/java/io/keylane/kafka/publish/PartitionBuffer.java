@@ -1,4 +1,4 @@
-package io.keylane.kafka.client;
+package io.keylane.kafka.publish;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
@@ -7,7 +7,6 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.TimestampType;
@@ -18,19 +17,8 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The records of the open transaction for one partition, from which it cuts batches in Kafka's format version 2.
- *
- * <p>Invariants:
- *
- * <ul>
- *   <li>At most one batch is unacknowledged, so batches cannot overtake each other.
- *   <li>That batch is repeated unchanged, so the broker recognizes a duplicate by its sequence numbers.
- *   <li>Sequence numbers start at 0 in each transaction, as each has a new producer epoch.
- * </ul>
- */
+/** The unconfirmed records of one partition, from which it cuts batches in Kafka's format version 2. */
 final class PartitionBuffer {
     private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     private static final byte[] EMPTY_HEADER = new byte[HEADER_BYTES];
@@ -38,10 +26,9 @@ final class PartitionBuffer {
     /** A record's length, attributes, timestamp delta and offset delta. */
     private static final int MAX_RECORD_PREFIX_BYTES = 12;
 
-    /** A buffer is released if it is larger than this multiple of the transaction's bytes. */
+    /** A buffer is released if it is larger than this multiple of a publication's bytes. */
     private static final int MAX_CAPACITY_FACTOR = 8;
 
-    private final TopicPartition partition;
     private final Compression compression;
     private int maxBatchBytes;
 
@@ -49,20 +36,14 @@ final class PartitionBuffer {
     private ByteWriter records = new ByteWriter();
 
     private ByteWriter batchBytes = new ByteWriter();
-    private int acknowledgedBytes;
-    private int nextSequence;
-    private @Nullable MemoryRecords batch;
-    private int batchRecordCount;
+    private int removedBytes;
+    private int batchStart;
     private int batchEnd;
+    private int batchRecordCount;
 
-    PartitionBuffer(TopicPartition partition, Compression compression, int maxBatchBytes) {
-        this.partition = partition;
-        this.compression = compression;
-        this.maxBatchBytes = maxBatchBytes;
-    }
-
-    TopicPartition getPartition() {
-        return partition;
+    PartitionBuffer(ProducerSettings settings) {
+        compression = settings.compression();
+        maxBatchBytes = settings.maxBatchBytes();
     }
 
     void appendRecord(OutputRecord record) {
@@ -75,59 +56,21 @@ final class PartitionBuffer {
             Header header = record.headers.get(index);
             byte[] name = header.key().getBytes(StandardCharsets.UTF_8);
             writeField(name, 0, name.length);
-            writeField(header.value(), 0, header.value().length);
+            if (header.value() == null) {
+                records.writeSignedVarLong(OutputRecord.NULL_LENGTH);
+            } else {
+                writeField(header.value(), 0, header.value().length);
+            }
         }
         ByteBuffer.wrap(records.getArray()).putInt(start, records.getSize() - start - Integer.BYTES);
     }
 
-    boolean hasUnacknowledgedRecords() {
-        return acknowledgedBytes < records.getSize();
-    }
-
-    /** Returns the first unacknowledged batch. */
-    MemoryRecords getBatch(ProducerIdAndEpoch producer) {
-        if (batch == null) {
-            batch = buildBatch(producer);
-        }
-        return batch;
-    }
-
-    void acknowledgeBatch() {
-        acknowledgedBytes = batchEnd;
-        nextSequence += batchRecordCount;
-        batch = null;
-    }
-
-    /** Halves the size limit after the broker has refused the batch. Returns false if it has only one record. */
-    boolean splitBatch() {
-        maxBatchBytes = batchBytes.getSize() / 2;
-        batch = null;
-        return batchRecordCount > 1;
-    }
-
-    void endTransaction() {
-        if (records.getArray().length / MAX_CAPACITY_FACTOR > Math.max(records.getSize(), HEADER_BYTES)) {
-            records = new ByteWriter();
-            batchBytes = new ByteWriter();
-        }
-        records.truncate(0);
-        acknowledgedBytes = 0;
-        nextSequence = 0;
-    }
-
-    private void writeField(byte[] array, int offset, int length) {
-        records.writeSignedVarLong(length);
-        if (length > 0) {
-            records.writeBytes(array, offset, length);
-        }
-    }
-
-    private MemoryRecords buildBatch(ProducerIdAndEpoch producer) {
+    /** Returns the next batch, which is valid until the next call. */
+    MemoryRecords buildBatch(ProducerIdAndEpoch producer, boolean isTransactional, int sequence, long timestamp) {
         frameRecords();
         ByteBuffer buffer = compression.type() == CompressionType.NONE
                 ? ByteBuffer.wrap(batchBytes.getArray(), 0, batchBytes.getSize())
                 : compressRecords();
-        long timestamp = System.currentTimeMillis();
         DefaultRecordBatch.writeHeader(
                 buffer,
                 /* baseOffset= */ 0,
@@ -140,8 +83,8 @@ final class PartitionBuffer {
                 timestamp,
                 producer.producerId,
                 producer.epoch,
-                nextSequence,
-                /* isTransactional= */ true,
+                sequence,
+                isTransactional,
                 /* isControlBatch= */ false,
                 /* isDeleteHorizonSet= */ false,
                 RecordBatch.NO_PARTITION_LEADER_EPOCH,
@@ -149,13 +92,52 @@ final class PartitionBuffer {
         return MemoryRecords.readableRecords(buffer.position(0));
     }
 
+    boolean isLastBatch() {
+        return batchEnd == records.getSize();
+    }
+
+    /** Lets the next batch follow the last one, and returns the record count of the last one. */
+    int advanceBatch() {
+        batchStart = batchEnd;
+        return batchRecordCount;
+    }
+
+    /** Halves the size limit after the broker has refused the batch. Returns false if it has only one record. */
+    boolean splitBatch() {
+        maxBatchBytes = batchBytes.getSize() / 2;
+        return batchRecordCount > 1;
+    }
+
+    /** Removes up to {@code recordCount} records. The next batch starts with the first remaining record. */
+    void removeRecords(long recordCount) {
+        ByteBuffer lengths = ByteBuffer.wrap(records.getArray());
+        for (long count = 0; count < recordCount && removedBytes < records.getSize(); count++) {
+            removedBytes += Integer.BYTES + lengths.getInt(removedBytes);
+        }
+        if (removedBytes > 0 && removedBytes == records.getSize()) {
+            if (records.getArray().length / MAX_CAPACITY_FACTOR > Math.max(removedBytes, HEADER_BYTES)) {
+                records = new ByteWriter();
+                batchBytes = new ByteWriter();
+            }
+            records.truncate(0);
+            removedBytes = 0;
+        }
+        batchStart = removedBytes;
+    }
+
+    private void writeField(byte[] array, int offset, int length) {
+        records.writeSignedVarLong(length);
+        if (length > 0) {
+            records.writeBytes(array, offset, length);
+        }
+    }
+
     /** Writes at least one record behind an empty batch header. */
     private void frameRecords() {
         batchBytes.truncate(0);
         batchBytes.writeBytes(EMPTY_HEADER);
         batchRecordCount = 0;
-        ByteReader reader =
-                new ByteReader(records.getArray(), acknowledgedBytes, records.getSize() - acknowledgedBytes);
+        ByteReader reader = new ByteReader(records.getArray(), batchStart, records.getSize() - batchStart);
         while (reader.getRemainingBytes() > 0) {
             int length = reader.readInt();
             if (batchRecordCount > 0 && length > maxBatchBytes - batchBytes.getSize() - MAX_RECORD_PREFIX_BYTES) {

@@ -32,20 +32,6 @@ final class AdminSession implements AutoCloseable {
         this.admin = Admin.create(properties.createAdminConfig());
     }
 
-    /** Runs {@code check} at worker start, where each Kafka failure is a {@link ConnectorException}. */
-    static <T> T runStartupCheck(ClientProperties properties, String purpose, Function<AdminSession, T> check) {
-        try (AdminSession session = new AdminSession(properties)) {
-            return check.apply(session);
-        } catch (KafkaException exception) {
-            Throwable cause = exception;
-            while (cause.getCause() != null && cause.getCause().getMessage() != null) {
-                cause = cause.getCause();
-            }
-            throw new ConnectorException(
-                    "Cannot %s on Kafka at %s: %s".formatted(purpose, properties, cause.getMessage()), exception);
-        }
-    }
-
     <T> T sendRequest(Function<Admin, KafkaFuture<T>> request) {
         try {
             return request.apply(admin).get(REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS);

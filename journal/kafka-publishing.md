@@ -1,0 +1,55 @@
+# Stale brokers, omitted markers and publishing without transactions
+
+## Problem
+
+With three brokers, of which one loses only its controller or is paused, release 0.1.0 gave:
+
+| Scenario, fraud job at 2,000 events/s | 0.1.0 |
+|---|---|
+| The progress topic's leader is deposed; 21 takeovers | 107,591 duplicates, no error |
+| A leader of input and output is deposed for 60 s | Gap of 52.5 s |
+| A broker is paused for 60 s | Gap of 60.3 s |
+
+Each takeover created four clients, and each believed whichever broker it had picked. With one partition per task, transactions
+also could not keep up with the checkpoints.
+
+## Decisions
+
+**One metadata thread instead of Kafka's `Metadata`.** Kafka's clients ask one broker and keep asking it while it answers. Shorter
+timeouts help against a paused broker, but not against a deposed one, which answers at once. The monitor asks all brokers, so
+the admin client and the consumer are gone from the connector. Only one broker per round describes the topics: at 50 workers and
+2,000 partitions, all of them would answer 100 large requests a second.
+
+**Positions are in the progress topic, not in the checkpoint.** The modelled protocol stores the producer id, counts and offsets with each
+checkpoint. That would add streams x partitions numbers to every Raft entry. A transactional progress record twice a second holds
+the same facts, keeps the engine unaware of sequences, and restores fencing within half a second. The price is that outboxes are
+kept half a second longer and read again at a takeover, and that losing the progress topic's tail stops the job.
+
+**Omitted markers are repaired only by aborting.** The first plan was an empty transaction with the same outcome as the original. If that
+repair is itself fenced or times out, it aborts committed records. Aborting and publishing the partition's part again is
+idempotent, and reuses the counts that sequences need anyway. Only streams of 0.1.0, whose outbox may be gone, are committed.
+
+**Rounds instead of five requests in flight.** A publication usually has one batch per partition. On a backlog, `acks=1` removes the wait
+for replication, which was the larger part.
+
+**Unclean election on input topics is not refused.** The checkpointed leader epoch finds each truncation that affects the job, and
+a refusal would need the permission to read the topic's configuration.
+
+**A cluster with one registered broker is still accepted.** Fenced brokers now count, and lost writes stop the job.
+
+## Wrong guesses
+
+- A writer that had seen no error kept its position across a leader change, and so missed an unclean election. A changed leader
+  epoch now forces a lookup.
+
+## Open risks
+
+- A loss is missed if it removes all of a producer's records in a partition, and other producers refill the log before the lookup.
+- A marker that is omitted exactly when the transactional id changes its producer id, or that 0.1.0 left missing in the progress topic,
+  stops the job and needs an operator.
+- If a takeover crashes between its abort and its next progress record, and compaction then removes the aborted record, the next
+  takeover can repeat a part of one transaction.
+- A running writer takes a stable offset for a commit marker. KAFKA-21349 can put an abort marker there.
+- Progress records of 0.1.0 name no topics. A restore retires such a job only while a topic has its producer state.
+- Kafka defines no order between a key's records in its old and its new input partition, and producers switch at different times.
+  No consumer can restore it.

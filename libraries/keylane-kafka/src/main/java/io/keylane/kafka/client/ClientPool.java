@@ -1,0 +1,34 @@
+package io.keylane.kafka.client;
+
+import java.util.ArrayDeque;
+import org.apache.kafka.common.config.AbstractConfig;
+
+/** Keeps the connections of closed clients for later ones, such as those of the next attempt. Thread-safe. */
+public final class ClientPool {
+    private static final int MAX_IDLE_CLIENT_COUNT = 6;
+
+    private final AbstractConfig config;
+    private final ClusterMonitor monitor;
+    private final ArrayDeque<BrokerConnections> idleConnections = new ArrayDeque<>();
+
+    public ClientPool(AbstractConfig config, ClusterMonitor monitor) {
+        this.config = config;
+        this.monitor = monitor;
+    }
+
+    /** Performs no network I/O. */
+    public synchronized BrokerClient openClient() {
+        BrokerConnections connections =
+                idleConnections.isEmpty() ? new BrokerConnections(config) : idleConnections.pop();
+        return new BrokerClient(config, monitor, connections, () -> releaseConnections(connections));
+    }
+
+    private synchronized void releaseConnections(BrokerConnections connections) {
+        if (idleConnections.size() < MAX_IDLE_CLIENT_COUNT) {
+            connections.abandonCalls(node -> true);
+            idleConnections.push(connections);
+        } else {
+            connections.close();
+        }
+    }
+}

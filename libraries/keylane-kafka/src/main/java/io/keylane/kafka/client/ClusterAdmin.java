@@ -1,0 +1,177 @@
+package io.keylane.kafka.client;
+
+import io.keylane.api.connector.ConnectorException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
+import org.apache.kafka.common.requests.CreateTopicsResponse;
+import org.apache.kafka.common.requests.DescribeClusterRequest;
+import org.apache.kafka.common.requests.DescribeClusterResponse;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking administrative requests under one deadline. Unlike Kafka's admin client, it never selects a broker that hangs or
+ * that the controller has fenced.
+ */
+public final class ClusterAdmin {
+    /** Brokers learn of a new topic at different times. */
+    private static final long PROPAGATION_TIMEOUT_MILLIS = 2000;
+
+    private static final int CREATION_TIMEOUT_MILLIS = 5000;
+
+    private final RetryLoop retries;
+    private final BrokerClient client;
+
+    public ClusterAdmin(RetryLoop retries) {
+        this.retries = retries;
+        this.client = retries.getClient();
+    }
+
+    /** @throws ConnectorException if the topic does not exist */
+    public ClusterView.Topic describeTopic(String name) {
+        return describeTopic(name, any -> true);
+    }
+
+    /** Like {@link #findTopic}, but throws a {@link ConnectorException} if the topic does not exist. */
+    public ClusterView.Topic describeTopic(String name, Predicate<ClusterView.Topic> isExpected) {
+        ClusterView.Topic topic = findTopic(name, isExpected);
+        if (topic == null) {
+            throw new ConnectorException("Kafka topic '%s' does not exist".formatted(name));
+        }
+        return topic;
+    }
+
+    /** Returns the topic once it matches {@code isExpected}, or as it is after the brokers have had time to agree; null if it is missing. */
+    public ClusterView.@Nullable Topic findTopic(String name, Predicate<ClusterView.Topic> isExpected) {
+        client.watchTopic(name);
+        for (long startMillis = retries.getElapsedMillis(); ; retries.waitBeforeRetry()) {
+            ClusterView view = client.getView();
+            ClusterView.Topic topic = view.topics().get(name);
+            Errors error = view.topicErrors().get(name);
+            if (view.responsiveBrokers().isEmpty() || (topic == null && error == null)) {
+                startMillis = retries.getElapsedMillis();
+            } else if ((topic != null && isExpected.test(topic))
+                    || retries.getElapsedMillis() - startMillis > PROPAGATION_TIMEOUT_MILLIS) {
+                return topic;
+            } else if (error != null) {
+                retries.recordError(error, "topic '%s': %s".formatted(name, error.message()));
+            }
+            client.requestMetadata();
+        }
+    }
+
+    /** Returns the number of registered brokers, including those that are down. */
+    public int countBrokers() {
+        var request =
+                new DescribeClusterRequest.Builder(new DescribeClusterRequestData().setIncludeFencedBrokers(true));
+        var response =
+                retries.callAnyBroker(request, DescribeClusterResponse.class).data();
+        Errors.forCode(response.errorCode()).maybeThrow();
+        return response.brokers().size();
+    }
+
+    public int getFeatureLevel(String feature) {
+        var level = retries.callAnyBroker(new ApiVersionsRequest.Builder(), ApiVersionsResponse.class)
+                .data()
+                .finalizedFeatures()
+                .find(feature);
+        return level == null ? 0 : level.maxVersionLevel();
+    }
+
+    public Map<String, String> describeTopicConfig(String topic) {
+        for (; ; retries.waitBeforeRetry()) {
+            describeTopic(topic);
+            var result = retries.callAnyBroker(
+                            createConfigRequest(ConfigResource.Type.TOPIC, topic, null), DescribeConfigsResponse.class)
+                    .data()
+                    .results()
+                    .get(0);
+            Errors error = Errors.forCode(result.errorCode());
+            if (error == Errors.NONE) {
+                Map<String, String> config = new HashMap<>();
+                result.configs().forEach(entry -> config.put(entry.name(), entry.value()));
+                return config;
+            }
+            retries.recordError(error, "topic '%s': %s".formatted(topic, error.message()));
+        }
+    }
+
+    /** Returns the lowest value of a numeric setting on the responsive brokers, or -1 if one of them refuses to tell it. */
+    public long findLowestBrokerSetting(String name) {
+        for (; ; retries.waitBeforeRetry()) {
+            List<BrokerCall> calls = client.getView().responsiveBrokers().stream()
+                    .map(node -> client.startCall(
+                            node, createConfigRequest(ConfigResource.Type.BROKER, node.idString(), List.of(name))))
+                    .toList();
+            List<Long> values = new ArrayList<>();
+            for (BrokerCall call : calls) {
+                var response =
+                        retries.awaitResponse(call, DescribeConfigsResponse.class, view -> !view.responsiveBrokers()
+                                .contains(call.getNode()));
+                if (response != null) {
+                    var entries = response.data().results().get(0).configs();
+                    values.add(
+                            entries.isEmpty() || entries.get(0).value() == null
+                                    ? -1
+                                    : Long.parseLong(entries.get(0).value()));
+                }
+            }
+            if (!values.isEmpty()) {
+                return Collections.min(values);
+            }
+        }
+    }
+
+    /** Creates a topic with one partition, unless it exists. */
+    public void createTopic(String name, int replicaCount, Map<String, String> config) {
+        var metadata = retries.callAnyBroker(new MetadataRequest.Builder(List.of(name), false), MetadataResponse.class);
+        if (metadata.errors().get(name) != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+            return;
+        }
+        var topic = new CreateTopicsRequestData.CreatableTopic()
+                .setName(name)
+                .setNumPartitions(1)
+                .setReplicationFactor((short) replicaCount);
+        config.forEach((key, value) -> topic.configs()
+                .add(new CreateTopicsRequestData.CreatableTopicConfig()
+                        .setName(key)
+                        .setValue(value)));
+        var request = new CreateTopicsRequestData().setTimeoutMs(CREATION_TIMEOUT_MILLIS);
+        request.topics().add(topic);
+        for (; ; retries.waitBeforeRetry()) {
+            var result = retries.callAnyBroker(new CreateTopicsRequest.Builder(request), CreateTopicsResponse.class)
+                    .data()
+                    .topics()
+                    .find(name);
+            Errors error = Errors.forCode(result.errorCode());
+            if (error == Errors.NONE || error == Errors.TOPIC_ALREADY_EXISTS) {
+                return;
+            }
+            retries.recordError(error, "the creation of topic '%s' failed: %s".formatted(name, result.errorMessage()));
+        }
+    }
+
+    private static DescribeConfigsRequest.Builder createConfigRequest(
+            ConfigResource.Type type, String name, @Nullable List<String> keys) {
+        var resource = new DescribeConfigsRequestData.DescribeConfigsResource()
+                .setResourceType(type.id())
+                .setResourceName(name)
+                .setConfigurationKeys(keys);
+        return new DescribeConfigsRequest.Builder(new DescribeConfigsRequestData().setResources(List.of(resource)));
+    }
+}

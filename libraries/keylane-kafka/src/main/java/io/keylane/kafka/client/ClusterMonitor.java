@@ -1,0 +1,129 @@
+package io.keylane.kafka.client;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread that keeps the metadata and the reachability of one cluster current for all clients of this process. It starts
+ * on demand and ends when it is no longer used. Any thread may call this class, and no method blocks.
+ */
+public final class ClusterMonitor {
+    private static final long ROUND_INTERVAL_MILLIS = 500;
+    private static final long URGENT_ROUND_INTERVAL_MILLIS = 50;
+    private static final int MAX_UNUSED_ROUND_COUNT = 40;
+
+    private final AbstractConfig config;
+    private final Set<String> topics = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean isRunning = new AtomicBoolean();
+    private final AtomicInteger unusedRoundCount = new AtomicInteger();
+    private volatile ClusterView view = ClusterView.EMPTY;
+    private volatile String outage = "";
+    private volatile @Nullable RuntimeException failure;
+    private volatile boolean isUpdateRequested;
+    private volatile Runnable wakeThread = () -> {};
+
+    public ClusterMonitor(AbstractConfig config) {
+        this.config = config;
+    }
+
+    /** Adds {@code topic} to later views. */
+    public void watchTopic(String topic) {
+        if (topics.add(topic)) {
+            requestUpdate();
+        }
+    }
+
+    /** @throws KafkaException while the client's security settings are invalid or refused */
+    public ClusterView getView() {
+        startThread();
+        RuntimeException cause = failure;
+        if (cause != null) {
+            throw new KafkaException(cause.getMessage(), cause);
+        }
+        return view;
+    }
+
+    /** Returns which part of the cluster this process cannot reach, or an empty string. */
+    public String describeOutage() {
+        startThread();
+        return outage;
+    }
+
+    void requestUpdate() {
+        if (!isUpdateRequested) {
+            isUpdateRequested = true;
+            wakeThread.run();
+        }
+    }
+
+    private void startThread() {
+        unusedRoundCount.set(0);
+        if (!isRunning.getAndSet(true)) {
+            Thread thread = new Thread(this::runMonitor, "kafka-metadata");
+            thread.setDaemon(true);
+            thread.start();
+        }
+    }
+
+    private void runMonitor() {
+        try {
+            while (unusedRoundCount.incrementAndGet() < MAX_UNUSED_ROUND_COUNT) {
+                try (var connections = new BrokerConnections(config)) {
+                    wakeThread = connections::wakeUp;
+                    runRounds(connections);
+                } catch (RuntimeException exception) {
+                    failure = exception;
+                    outage = MetadataPoller.describeOutage(String.join(",", getBootstrapServers())) + ": "
+                            + exception.getMessage();
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(ROUND_INTERVAL_MILLIS));
+                }
+            }
+        } finally {
+            view = ClusterView.EMPTY;
+            failure = null;
+            outage = "";
+            isRunning.set(false);
+        }
+    }
+
+    private void runRounds(BrokerConnections connections) {
+        var poller = new MetadataPoller(connections, getBootstrapServers());
+        long roundMillis = BrokerClient.getMonotonicMillis() - ROUND_INTERVAL_MILLIS;
+        while (unusedRoundCount.get() < MAX_UNUSED_ROUND_COUNT) {
+            long nowMillis = BrokerClient.getMonotonicMillis();
+            long delayMillis = roundMillis
+                    - nowMillis
+                    + (isUpdateRequested ? URGENT_ROUND_INTERVAL_MILLIS : ROUND_INTERVAL_MILLIS);
+            if (delayMillis <= 0) {
+                isUpdateRequested = false;
+                roundMillis = nowMillis;
+                unusedRoundCount.incrementAndGet();
+                poller.startRound(List.copyOf(topics));
+            }
+            connections.pollConnections(Math.max(0, delayMillis));
+            // A pause of this process is not an outage of the brokers.
+            poller.advanceClock(Math.min(BrokerClient.getMonotonicMillis() - nowMillis, ROUND_INTERVAL_MILLIS));
+            boolean hasResponse = poller.collectResponses();
+            if (hasResponse) {
+                failure = null;
+            }
+            if (hasResponse || delayMillis <= 0) {
+                view = poller.createView();
+                outage = poller.findOutage(view);
+            }
+        }
+    }
+
+    private List<String> getBootstrapServers() {
+        return config.getList(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG);
+    }
+}

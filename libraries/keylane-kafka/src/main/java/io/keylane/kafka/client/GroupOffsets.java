@@ -1,0 +1,35 @@
+package io.keylane.kafka.client;
+
+import io.keylane.api.connector.PartitionOffset;
+import java.util.List;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.OffsetCommitResponse;
+
+/** Stores offsets in a consumer group that has no members, where Kafka's lag tools find them. Not thread-safe. */
+public final class GroupOffsets {
+    private final String groupId;
+    private final CoordinatorClient coordinator;
+
+    public GroupOffsets(String groupId) {
+        this.groupId = groupId;
+        coordinator = new CoordinatorClient(FindCoordinatorRequest.CoordinatorType.GROUP, groupId);
+    }
+
+    public void commitOffsets(RetryLoop retries, String topic, List<PartitionOffset> offsets) {
+        var partitions = offsets.stream()
+                .map(offset -> new OffsetCommitRequestData.OffsetCommitRequestPartition()
+                        .setPartitionIndex(offset.partition())
+                        .setCommittedOffset(offset.offset())
+                        .setCommittedLeaderEpoch(offset.generation() - 1))
+                .toList();
+        var request = new OffsetCommitRequestData()
+                .setGroupId(groupId)
+                .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                        .setName(topic)
+                        .setPartitions(partitions)));
+        coordinator.callCoordinator(
+                retries, OffsetCommitRequest.Builder.forTopicNames(request), OffsetCommitResponse.class);
+    }
+}

@@ -1,0 +1,289 @@
+package io.keylane.kafka.publish;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.StreamWriter;
+import io.keylane.kafka.client.ClusterView;
+import io.keylane.kafka.client.LogScanner;
+import io.keylane.kafka.client.ProducerStates;
+import io.keylane.kafka.client.RetryLoop;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
+
+/**
+ * One stream's position in one partition. Records are numbered from 0, and a record's sequence follows from its number, so
+ * that all writers of a producer id give it the same one.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>Only an {@code acks=all} response or a lookup raises {@code confirmedCount}.
+ *   <li>A batch is built only under a valid position: one from a recent lookup, with no error since. A broker without state for
+ *       the producer would append any sequence.
+ *   <li>The first batch under each position has {@code acks=all}, so any later leader has state and refuses a gap.
+ * </ul>
+ */
+final class PartitionOutput {
+    private static final long POSITION_VALIDITY_MILLIS = 60_000;
+
+    /** Fewer than 2^31 sequences may pass while the broker can still accept a delayed batch, which is six such intervals. */
+    private static final long MAX_RECORDS_PER_INTERVAL = 1L << 28;
+
+    private static final long INVALID_POSITION = 0;
+
+    private final TopicPartition partition;
+    private final Uuid topicId;
+    private final boolean usesSequences;
+    private final PartitionBuffer buffer;
+    private ProducerIdAndEpoch producer;
+    private long recordCount;
+    private long previousCount;
+
+    /** Exceeds {@code recordCount} while a takeover is given records that a former writer has published. */
+    private long confirmedCount;
+
+    /** The records that at least the leader has acknowledged. */
+    private long sentCount;
+
+    /** The number of the record with sequence 0. */
+    private long sequenceBase;
+
+    private long searchOffset;
+    private int transactionEpoch;
+    private long lookupEpochMillis = INVALID_POSITION;
+    private boolean hasReplicatedBatch;
+    private int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+    private long intervalEpochMillis;
+    private long intervalRecordCount;
+
+    /** {@code producerId} is -1 for a partition that transactions write. */
+    PartitionOutput(
+            String topic, Uuid topicId, long producerId, ProgressRecord.Position position, ProducerSettings settings) {
+        this.topicId = topicId;
+        partition = new TopicPartition(topic, position.partition());
+        usesSequences = producerId != RecordBatch.NO_PRODUCER_ID;
+        buffer = new PartitionBuffer(settings);
+        // A higher epoch would start at sequence 0 again, and so would not refuse what a former writer adds meanwhile.
+        producer = new ProducerIdAndEpoch(producerId, (short) 0);
+        recordCount = position.recordCount();
+        previousCount = position.previousCount();
+        confirmedCount = position.confirmedCount();
+        sentCount = confirmedCount;
+        searchOffset = position.searchOffset();
+        transactionEpoch = position.transactionEpoch();
+    }
+
+    static ConnectorException createLossException(TopicPartition partition) {
+        return new ConnectorException(
+                ("Kafka has lost output that it had acknowledged in partition %s, as after a power loss"
+                                + " of an unreplicated broker or an unclean election. %s")
+                        .formatted(partition, StreamWriter.LOST_OUTPUT_REMEDY));
+    }
+
+    TopicPartition getPartition() {
+        return partition;
+    }
+
+    Uuid getTopicId() {
+        return topicId;
+    }
+
+    boolean usesSequences() {
+        return usesSequences;
+    }
+
+    /** {@code highWatermark} must have been read before any unconfirmed record was sent. */
+    ProgressRecord.Position getPosition(boolean includesPublication, long highWatermark) {
+        return new ProgressRecord.Position(
+                partition.partition(),
+                includesPublication ? recordCount : previousCount,
+                previousCount,
+                confirmedCount,
+                Math.max(searchOffset, highWatermark),
+                transactionEpoch);
+    }
+
+    void advanceSearchOffset(long highWatermark) {
+        searchOffset = Math.max(searchOffset, highWatermark);
+    }
+
+    /** Drops a record that is already confirmed. */
+    void appendRecord(OutputRecord record) {
+        if (recordCount++ >= confirmedCount) {
+            buffer.appendRecord(record);
+        }
+    }
+
+    boolean hasUnconfirmedRecords() {
+        return confirmedCount < recordCount;
+    }
+
+    boolean isAheadOfRecords() {
+        return confirmedCount > recordCount;
+    }
+
+    void beginTransaction(ProducerIdAndEpoch transactionProducer) {
+        producer = transactionProducer;
+        sequenceBase = confirmedCount;
+    }
+
+    /** The epochs of a transactional id start again when it gets another producer id. */
+    void forgetTransactionEpoch() {
+        transactionEpoch = -1;
+        hasReplicatedBatch = false;
+    }
+
+    void endTransaction() {
+        transactionEpoch = producer.epoch;
+    }
+
+    void endPublication() {
+        previousCount = recordCount;
+    }
+
+    boolean hasValidPosition(long epochMillis) {
+        return epochMillis >= lookupEpochMillis && epochMillis - lookupEpochMillis <= POSITION_VALIDITY_MILLIS;
+    }
+
+    /** Saves the lookup of a partition to which no writer had sent a record at {@code epochMillis}. */
+    void assumeInitialPosition(long epochMillis) {
+        if (confirmedCount == 0) {
+            lookupEpochMillis = epochMillis;
+        }
+    }
+
+    /** A new leader may lack confirmed records, which only a lookup shows. */
+    void observeLeader(ClusterView view) {
+        ClusterView.Partition replicas = view.findPartition(partition);
+        if (replicas != null && replicas.leaderEpoch() != leaderEpoch) {
+            if (leaderEpoch != RecordBatch.NO_PARTITION_LEADER_EPOCH) {
+                invalidatePosition();
+            }
+            leaderEpoch = replicas.leaderEpoch();
+        }
+    }
+
+    void invalidatePosition() {
+        lookupEpochMillis = INVALID_POSITION;
+    }
+
+    /** Continues after the records that a lookup has found, which began at {@code epochMillis}. */
+    void applyLookup(RetryLoop retries, ProducerStates states, long epochMillis) {
+        checkConfirmedRecords(states);
+        var state = states.findState(producer.producerId);
+        int lastSequence = state != null && state.producerEpoch() == producer.epoch
+                ? state.lastSequence()
+                : RecordBatch.NO_SEQUENCE;
+        if (lastSequence == RecordBatch.NO_SEQUENCE && usesSequences) {
+            lastSequence = scanLastSequence(retries, states.endOffset());
+        }
+        long foundCount = lastSequence == RecordBatch.NO_SEQUENCE
+                ? confirmedCount
+                : Math.max(confirmedCount, toRecordCount(lastSequence));
+        // With sequences, another writer may have appended between the state and endOffset.
+        if (!usesSequences) {
+            searchOffset = states.endOffset();
+        }
+        confirmRecords(foundCount);
+        lookupEpochMillis = epochMillis;
+        hasReplicatedBatch = false;
+    }
+
+    /** @throws ConnectorException if the partition lacks records that were confirmed */
+    void checkConfirmedRecords(ProducerStates states) {
+        var state = states.findState(producer.producerId);
+        boolean isLost;
+        if (state == null) {
+            isLost = confirmedCount > 0 && states.endOffset() < searchOffset;
+        } else if (state.producerEpoch() == producer.epoch && state.lastSequence() != RecordBatch.NO_SEQUENCE) {
+            isLost = toRecordCount(state.lastSequence()) < confirmedCount;
+        } else {
+            // A transaction's marker has the epoch after that of its records.
+            isLost = !usesSequences
+                    && (state.producerEpoch() <= transactionEpoch
+                            || (state.producerEpoch() <= producer.epoch && confirmedCount > sequenceBase));
+        }
+        if (isLost) {
+            throw createLossException(partition);
+        }
+        searchOffset = Math.min(searchOffset, states.endOffset());
+    }
+
+    /** Returns the offset after the last confirmed record, or a later one. */
+    long getSearchOffset() {
+        return searchOffset;
+    }
+
+    boolean isRateLimited(long epochMillis) {
+        if (Math.abs(epochMillis - intervalEpochMillis) > POSITION_VALIDITY_MILLIS) {
+            intervalEpochMillis = epochMillis;
+            intervalRecordCount = 0;
+        }
+        return intervalRecordCount >= MAX_RECORDS_PER_INTERVAL;
+    }
+
+    /** {@code epochMillis} must be the clock reading with which {@link #hasValidPosition} held. */
+    MemoryRecords buildBatch(long epochMillis) {
+        return buffer.buildBatch(
+                producer, !usesSequences, (int) ((sentCount - sequenceBase) & Integer.MAX_VALUE), epochMillis);
+    }
+
+    /** Returns whether the last built batch needs {@code acks=all}. */
+    boolean needsAllReplicas() {
+        return !hasReplicatedBatch || buffer.isLastBatch();
+    }
+
+    boolean splitBatch() {
+        return buffer.splitBatch();
+    }
+
+    void acknowledgeBatch(long baseOffset, boolean isReplicated) {
+        int batchRecordCount = buffer.advanceBatch();
+        sentCount += batchRecordCount;
+        intervalRecordCount += batchRecordCount;
+        if (isReplicated) {
+            hasReplicatedBatch = true;
+            searchOffset = baseOffset + batchRecordCount;
+            confirmRecords(sentCount);
+        }
+    }
+
+    private void confirmRecords(long count) {
+        buffer.removeRecords(count - confirmedCount);
+        confirmedCount = count;
+        sentCount = count;
+    }
+
+    /** Returns the count nearest to {@code confirmedCount} whose last record has {@code lastSequence}. Sequences have 31 bits. */
+    private long toRecordCount(int lastSequence) {
+        int distance = (int) (lastSequence + 1L - (confirmedCount - sequenceBase));
+        return confirmedCount + ((distance << 1) >> 1);
+    }
+
+    /** Missing producer state may have expired, so only the log shows whether unconfirmed records were published. */
+    private int scanLastSequence(RetryLoop retries, long endOffset) {
+        var scan = new Object() {
+            long nextOffset = searchOffset;
+            int lastSequence = RecordBatch.NO_SEQUENCE;
+            boolean hasGap;
+        };
+        LogScanner.scanBatches(retries, partition, searchOffset, endOffset, batch -> {
+            scan.hasGap |= batch.baseOffset() > scan.nextOffset;
+            scan.nextOffset = batch.nextOffset();
+            if (batch.producerId() == producer.producerId) {
+                scan.lastSequence = batch.lastSequence();
+                scan.hasGap = false;
+            }
+            return true;
+        });
+        if (scan.hasGap || scan.nextOffset < endOffset) {
+            throw new ConnectorException(
+                    ("Cannot tell which output partition %s has received: retention or compaction has removed"
+                                    + " records after offset=%d. %s")
+                            .formatted(partition, searchOffset, StreamWriter.LOST_OUTPUT_REMEDY));
+        }
+        return scan.lastSequence;
+    }
+}

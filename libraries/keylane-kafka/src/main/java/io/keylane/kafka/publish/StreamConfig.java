@@ -1,0 +1,68 @@
+package io.keylane.kafka.publish;
+
+import io.keylane.api.connector.StreamSnapshot;
+import io.keylane.kafka.client.BrokerClient;
+import io.keylane.kafka.client.ClientPool;
+import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.kafka.client.ClusterView;
+import io.keylane.kafka.client.ProducerStates;
+import io.keylane.kafka.client.RetryLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One output stream, and what its writer shares with the rest of the process.
+ *
+ * @param topics those of the job's sinks
+ */
+public record StreamConfig(
+        String transactionalId,
+        String progressTopic,
+        List<String> topics,
+        boolean allowsUnsafeTopics,
+        ClientPool clients,
+        TopicCatalog catalog,
+        ProducerSettings settings) {
+    /** Reads the stream's last progress record without fencing its writer. Returns null if there is none. */
+    public @Nullable StreamSnapshot inspectStream() {
+        try (BrokerClient client = clients.openClient()) {
+            client.watchTopic(progressTopic);
+            var retries = new RetryLoop(client, "read the progress of an output stream", settings.maxBlockMillis());
+            var log = new ProgressLog(progressTopic, transactionalId);
+            var states =
+                    ProducerStates.lookUpStates(retries, List.of(log.getPartition()), catalog::getMinInSyncReplicas);
+            ProgressLog.Entry entry = log.findLastEntry(
+                    retries,
+                    Objects.requireNonNull(states.get(log.getPartition())).endOffset());
+            if (entry == null || entry.value().length == 0) {
+                return null;
+            }
+            ProgressRecord record = ProgressRecord.decodeRecord(entry.value());
+            return new StreamSnapshot(record.progress(), !record.isSealed(), findOverlap(retries, entry, record));
+        }
+    }
+
+    /** Version 1 does not name its topics, so only producer state that has not yet expired shows them. */
+    private StreamSnapshot.Overlap findOverlap(RetryLoop retries, ProgressLog.Entry entry, ProgressRecord record) {
+        List<TopicPartition> partitions = new ArrayList<>();
+        for (String name : topics) {
+            ClusterView.Topic topic = new ClusterAdmin(retries).describeTopic(name);
+            if (record.topics().stream().anyMatch(written -> written.id().equals(topic.id()))) {
+                return StreamSnapshot.Overlap.SHARED;
+            }
+            IntStream.range(0, topic.partitions().size())
+                    .forEach(index -> partitions.add(new TopicPartition(name, index)));
+        }
+        if (!ProgressRecord.isVersion1(entry.value())) {
+            return StreamSnapshot.Overlap.NONE;
+        }
+        boolean hasState =
+                ProducerStates.lookUpStates(retries, partitions, catalog::getMinInSyncReplicas).values().stream()
+                        .anyMatch(states -> states.findState(entry.producerId()) != null);
+        return hasState ? StreamSnapshot.Overlap.SHARED : StreamSnapshot.Overlap.UNKNOWN;
+    }
+}

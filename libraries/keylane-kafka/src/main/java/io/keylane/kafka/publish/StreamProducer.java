@@ -1,0 +1,323 @@
+package io.keylane.kafka.publish;
+
+import io.keylane.kafka.client.BrokerClient;
+import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.kafka.client.ClusterView;
+import io.keylane.kafka.client.OffsetQuery;
+import io.keylane.kafka.client.RetryLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes one output stream. Topics whose settings permit it are written without a transaction, and a progress record
+ * follows later: the next writer is given the same records again, numbers them alike, and drops those that a partition has. Other topics are written
+ * in one transaction with their progress record.
+ *
+ * <p>After any exception it must be closed. The next writer's {@link StreamRecovery} decides what was left open.
+ *
+ * <p>Thread ownership: {@link #storeProgress} may run beside another method, and any thread may call {@link #cancelCalls}.
+ * {@code stateLock} is acquired before {@code sessionLock}. Methods block.
+ */
+public final class StreamProducer implements AutoCloseable {
+    /** Receives the records of a publication in order. */
+    public interface RecordTarget {
+        void appendRecord(String topic, int partition, OutputRecord record);
+
+        int getPartitionCount(String topic);
+    }
+
+    private final StreamConfig config;
+    private final ProgressLog log;
+
+    /** Guards {@code state}, {@code isOwner} and {@code dataClient}. */
+    private final ReentrantLock stateLock = new ReentrantLock(true);
+
+    private final BrokerClient dataClient;
+    private final BatchSender sequenceSender;
+    private @Nullable StreamState state;
+
+    /** Whether this writer has allocated the state's producer id, so that no former writer can still use it. */
+    private boolean isOwner;
+
+    /** The transactional producer id to which the epochs in {@code state} belong. */
+    private long stateProducerId;
+
+    /** Guards {@code session} and {@code transactionClient}. */
+    private final ReentrantLock sessionLock = new ReentrantLock(true);
+
+    private final BrokerClient transactionClient;
+    private final BatchSender transactionSender;
+    private final TransactionSession session;
+
+    private volatile boolean defersProgress;
+
+    public StreamProducer(StreamConfig config) {
+        this.config = config;
+        log = new ProgressLog(config.progressTopic(), config.transactionalId());
+        dataClient = config.clients().openClient();
+        sequenceSender = new BatchSender(dataClient, config.settings(), config.catalog(), null);
+        transactionClient = config.clients().openClient();
+        transactionSender =
+                new BatchSender(transactionClient, config.settings(), config.catalog(), config.transactionalId());
+        session = new TransactionSession(transactionClient, config.transactionalId(), config.settings());
+        dataClient.watchTopic(config.progressTopic());
+    }
+
+    /** Returns once no earlier writer can commit a progress record. */
+    public void fenceProducers() {
+        runLocked(sessionLock, session::fenceProducers);
+    }
+
+    /** Returns the progress from which the stream must be given its records, or an empty array. */
+    public byte[] readProgress() {
+        runLocked(stateLock, this::recoverState);
+        return getState().getProgress();
+    }
+
+    public boolean defersProgress() {
+        return defersProgress;
+    }
+
+    /** Stores {@code progress}, and publishes later records under a new producer id. */
+    public void startAttempt(byte[] progress) {
+        runLocked(stateLock, () -> {
+            recoverState();
+            replaceProducer(progress, readTopicSettings());
+        });
+    }
+
+    /** Returns once the records that {@code records} appends are visible. */
+    public void publishRecords(Consumer<RecordTarget> records, byte[] progress) {
+        runLocked(stateLock, () -> {
+            recoverState();
+            List<TopicSettings> topics = readTopicSettings();
+            if (isOwner
+                    && topics.stream()
+                            .anyMatch(topic -> topic.sequenceProblem().isEmpty()
+                                    != getState().usesSequences(topic.name()))) {
+                replaceProducer(getState().getProgress(), topics);
+            }
+            StreamState current = getState();
+
+            records.accept(new StateTarget());
+            List<PartitionOutput> sequenced =
+                    current.selectOutputs(output -> output.usesSequences() && output.hasUnconfirmedRecords());
+            if (!sequenced.isEmpty() && current.isSealed()) {
+                unsealStream();
+            }
+            sequenceSender.sendRecords(sequenced);
+            List<PartitionOutput> transactional = current.selectOutputs(PartitionOutput::hasUnconfirmedRecords);
+            if (sequenced.isEmpty() || !transactional.isEmpty()) {
+                runLocked(sessionLock, () -> {
+                    transactional.forEach(output -> output.beginTransaction(session.getProducer()));
+                    // The progress record needs the offsets from which a takeover searches for these records.
+                    transactionSender.validatePositions(
+                            transactional,
+                            System.currentTimeMillis(),
+                            session.beginOperation("look up output positions"));
+                    commitTransaction(createRecord(progress, Map.of()), transactional);
+                });
+            }
+            current.endPublication(progress);
+        });
+    }
+
+    /** Stores the progress of the last publication. If {@code sealsStream}, the next publication first stores another record. */
+    public void storeProgress(boolean sealsStream) {
+        List<PartitionOutput> outputs = new ArrayList<>();
+        runLocked(
+                stateLock, () -> outputs.addAll(getState().selectOutputs(output -> isOwner && output.usesSequences())));
+        Map<TopicPartition, Long> highWatermarks = new HashMap<>();
+        runLocked(
+                sessionLock,
+                () -> highWatermarks.putAll(OffsetQuery.sampleOffsets(
+                        session.beginOperation("read end offsets"),
+                        transactionClient.getView(),
+                        listPartitions(outputs),
+                        OffsetQuery.Target.HIGH_WATERMARK)));
+
+        // Records are stored in the order of their creation, but publications continue during the transaction.
+        stateLock.lock();
+        sessionLock.lock();
+        try {
+            ProgressRecord record;
+            try {
+                getState().setSealed(sealsStream || getState().isSealed());
+                record = createRecord(null, highWatermarks);
+            } finally {
+                stateLock.unlock();
+            }
+            commitTransaction(record, List.of());
+        } finally {
+            sessionLock.unlock();
+        }
+        // The commit proves that no successor had written before the high watermarks were read.
+        runLocked(
+                stateLock,
+                () -> outputs.forEach(
+                        output -> output.advanceSearchOffset(highWatermarks.getOrDefault(output.getPartition(), 0L))));
+    }
+
+    /** Makes the current and each later blocking call fail. */
+    public void cancelCalls() {
+        dataClient.cancelCalls();
+        transactionClient.cancelCalls();
+    }
+
+    @Override
+    public void close() {
+        runLocked(sessionLock, transactionClient::close);
+        runLocked(stateLock, dataClient::close);
+    }
+
+    private StreamState getState() {
+        return Objects.requireNonNull(state, "The progress of the stream was not read");
+    }
+
+    private void recoverState() {
+        if (state == null) {
+            runLocked(sessionLock, () -> {
+                stateProducerId = session.getProducer().producerId;
+                state = new StreamRecovery(session, log, config.catalog())
+                        .recoverStream(config.topics(), config.settings());
+            });
+            defersProgress = !getState().isSealed();
+            config.topics().forEach(this::registerTopic);
+        }
+    }
+
+    /** Returns the settings of the output topics, after it has checked them and the progress topic. */
+    private List<TopicSettings> readTopicSettings() {
+        var retries = new RetryLoop(
+                dataClient,
+                "read the settings of the output topics",
+                config.settings().maxBlockMillis());
+        config.catalog()
+                .getRecentSettings(retries, config.progressTopic())
+                .checkDurability(config.allowsUnsafeTopics());
+        return config.topics().stream()
+                .map(topic ->
+                        config.catalog().getRecentSettings(retries, topic).checkDurability(config.allowsUnsafeTopics()))
+                .toList();
+    }
+
+    private void replaceProducer(byte[] progress, List<TopicSettings> topics) {
+        boolean usesSequences =
+                topics.stream().anyMatch(topic -> topic.sequenceProblem().isEmpty());
+        runLocked(sessionLock, () -> {
+            state = getState()
+                    .createSuccessor(usesSequences ? session.allocateProducerId() : RecordBatch.NO_PRODUCER_ID, topics);
+            isOwner = true;
+            getState().endPublication(progress);
+            if (usesSequences) {
+                unsealStream();
+            } else {
+                commitTransaction(createRecord(null, Map.of()), List.of());
+            }
+        });
+    }
+
+    /** No writer sends to a sealed stream, so the current high watermarks precede all unconfirmed records. */
+    private void unsealStream() {
+        runLocked(sessionLock, () -> {
+            long epochMillis = System.currentTimeMillis();
+            List<PartitionOutput> outputs = getState().selectOutputs(PartitionOutput::usesSequences);
+            var highWatermarks = OffsetQuery.listLowerBounds(
+                    session.beginOperation("read end offsets"),
+                    listPartitions(outputs),
+                    OffsetQuery.Target.HIGH_WATERMARK);
+            getState().setSealed(false);
+            commitTransaction(createRecord(null, highWatermarks), List.of());
+            for (PartitionOutput output : outputs) {
+                output.advanceSearchOffset(highWatermarks.getOrDefault(output.getPartition(), 0L));
+                output.assumeInitialPosition(epochMillis);
+            }
+        });
+    }
+
+    /** Needs both locks. With a null {@code progress}, the record ends at the last completed publication. */
+    private ProgressRecord createRecord(byte @Nullable [] progress, Map<TopicPartition, Long> highWatermarks) {
+        if (stateProducerId != session.getProducer().producerId) {
+            stateProducerId = session.getProducer().producerId;
+            getState()
+                    .selectOutputs(output -> !output.usesSequences())
+                    .forEach(PartitionOutput::forgetTransactionEpoch);
+        }
+        defersProgress = !getState().isSealed();
+        return getState().createRecord(progress, highWatermarks);
+    }
+
+    private void commitTransaction(ProgressRecord record, List<PartitionOutput> outputs) {
+        Uuid topicId = new ClusterAdmin(session.beginOperation("find the progress topic"))
+                .describeTopic(config.progressTopic())
+                .id();
+        var progressOutput = new PartitionOutput(
+                config.progressTopic(),
+                topicId,
+                RecordBatch.NO_PRODUCER_ID,
+                ProgressRecord.Position.createInitial(0),
+                config.settings());
+        progressOutput.appendRecord(log.createRecord(record.encodeRecord()));
+        progressOutput.assumeInitialPosition(System.currentTimeMillis());
+        List<PartitionOutput> allOutputs =
+                Stream.concat(Stream.of(progressOutput), outputs.stream()).toList();
+        ProducerIdAndEpoch producer = session.getProducer();
+        progressOutput.beginTransaction(producer);
+        transactionSender.sendRecords(allOutputs);
+        session.endTransaction(true);
+        session.awaitMarkers(outputs, producer.producerId, config.catalog());
+        outputs.forEach(PartitionOutput::endTransaction);
+    }
+
+    private static List<TopicPartition> listPartitions(List<PartitionOutput> outputs) {
+        return outputs.stream().map(PartitionOutput::getPartition).toList();
+    }
+
+    private static void runLocked(ReentrantLock lock, Runnable action) {
+        lock.lock();
+        try {
+            action.run();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private final class StateTarget implements RecordTarget {
+
+        @Override
+        public void appendRecord(String topic, int partition, OutputRecord record) {
+            registerTopic(topic);
+            getState().getOutput(topic, partition).appendRecord(record);
+        }
+
+        @Override
+        public int getPartitionCount(String topic) {
+            return describeTopic(topic).partitions().size();
+        }
+    }
+
+    private void registerTopic(String name) {
+        if (!getState().hasTopic(name)) {
+            getState().addTopic(name, describeTopic(name).id(), false);
+        }
+    }
+
+    private ClusterView.Topic describeTopic(String name) {
+        return new ClusterAdmin(new RetryLoop(
+                        dataClient,
+                        "find topic '%s'".formatted(name),
+                        config.settings().maxBlockMillis()))
+                .describeTopic(name);
+    }
+}

@@ -1,0 +1,144 @@
+package io.keylane.kafka.publish;
+
+import io.keylane.api.connector.ConnectorException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/** A stream's progress and its position in each partition: what a {@link ProgressRecord} stores. Not thread-safe. */
+final class StreamState {
+    /** {@code outputs} is indexed by partition, and null where the stream has no position. */
+    private record TopicOutput(String name, Uuid id, boolean usesSequences, List<@Nullable PartitionOutput> outputs) {}
+
+    private final ProducerSettings settings;
+    private final long producerId;
+    private final Map<String, TopicOutput> topics = new LinkedHashMap<>();
+    private final List<PartitionOutput> outputs = new ArrayList<>();
+    private byte[] progress;
+    private boolean isSealed;
+
+    StreamState(ProgressRecord record, ProducerSettings settings) {
+        this.settings = settings;
+        producerId = record.producerId();
+        progress = record.progress();
+        isSealed = record.isSealed();
+        for (ProgressRecord.Topic topic : record.topics()) {
+            addTopic(topic.name(), topic.id(), topic.usesSequences());
+            topic.positions()
+                    .forEach(position -> addOutput(Objects.requireNonNull(topics.get(topic.name())), position));
+        }
+    }
+
+    /** Returns the state in which the stream continues under {@code newProducerId}, with counts from 0. It remembers all topics. */
+    StreamState createSuccessor(long newProducerId, List<TopicSettings> currentTopics) {
+        requireNoLaterOutput();
+        var successor =
+                new StreamState(new ProgressRecord(progress, progress, newProducerId, true, List.of()), settings);
+        topics.values().forEach(topic -> successor.addTopic(topic.name, topic.id, false));
+        for (TopicSettings topic : currentTopics) {
+            boolean usesSequences = topic.sequenceProblem().isEmpty();
+            successor.addTopic(topic.name(), topic.id(), usesSequences);
+            for (int index = 0; usesSequences && index < topic.partitionCount(); index++) {
+                successor.getOutput(topic.name(), index);
+            }
+        }
+        return successor;
+    }
+
+    /** Returns an empty array if the stream has no progress. */
+    byte[] getProgress() {
+        return progress;
+    }
+
+    boolean isSealed() {
+        return isSealed;
+    }
+
+    void setSealed(boolean isNowSealed) {
+        if (isNowSealed) {
+            requireNoLaterOutput();
+        }
+        isSealed = isNowSealed;
+    }
+
+    boolean hasTopic(String name) {
+        return topics.containsKey(name);
+    }
+
+    boolean usesSequences(String name) {
+        TopicOutput topic = topics.get(name);
+        return topic != null && topic.usesSequences;
+    }
+
+    void addTopic(String name, Uuid id, boolean usesSequences) {
+        topics.put(name, new TopicOutput(name, id, usesSequences, new ArrayList<>()));
+    }
+
+    PartitionOutput getOutput(String name, int partition) {
+        TopicOutput topic = Objects.requireNonNull(topics.get(name));
+        PartitionOutput output = partition < topic.outputs.size() ? topic.outputs.get(partition) : null;
+        return output != null ? output : addOutput(topic, ProgressRecord.Position.createInitial(partition));
+    }
+
+    List<PartitionOutput> selectOutputs(Predicate<PartitionOutput> filter) {
+        return outputs.stream().filter(filter).toList();
+    }
+
+    /**
+     * See {@link PartitionOutput#getPosition} for {@code highWatermarks}.
+     *
+     * @param newProgress follows all appended records; null for a record that ends at the last completed publication
+     */
+    ProgressRecord createRecord(byte @Nullable [] newProgress, Map<TopicPartition, Long> highWatermarks) {
+        List<ProgressRecord.Topic> storedTopics = new ArrayList<>();
+        for (TopicOutput topic : topics.values()) {
+            List<ProgressRecord.Position> positions = new ArrayList<>();
+            for (PartitionOutput output : topic.outputs) {
+                if (output != null) {
+                    positions.add(output.getPosition(
+                            newProgress != null, highWatermarks.getOrDefault(output.getPartition(), 0L)));
+                }
+            }
+            storedTopics.add(new ProgressRecord.Topic(topic.name, topic.id, topic.usesSequences, positions));
+        }
+        return new ProgressRecord(
+                newProgress == null ? progress : newProgress, progress, producerId, isSealed, storedTopics);
+    }
+
+    void endPublication(byte[] newProgress) {
+        progress = newProgress;
+        outputs.forEach(PartitionOutput::endPublication);
+    }
+
+    private PartitionOutput addOutput(TopicOutput topic, ProgressRecord.Position position) {
+        var output = new PartitionOutput(
+                topic.name,
+                topic.id,
+                topic.usesSequences ? producerId : RecordBatch.NO_PRODUCER_ID,
+                position,
+                settings);
+        while (topic.outputs.size() <= position.partition()) {
+            topic.outputs.add(null);
+        }
+        topic.outputs.set(position.partition(), output);
+        outputs.add(output);
+        return output;
+    }
+
+    private void requireNoLaterOutput() {
+        for (PartitionOutput output : outputs) {
+            if (output.isAheadOfRecords()) {
+                throw new ConnectorException(
+                        "Partition %s has output beyond the last checkpoint: the coordinators have lost part of their log"
+                                .formatted(output.getPartition()));
+            }
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.keylane.kafka.publish;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.kafka.client.BrokerClient;
+import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.kafka.client.ClusterView;
+import io.keylane.kafka.client.RetryLoop;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.config.TopicConfig;
+
+/** The most recently read settings of the topics that this process writes in one cluster. Thread-safe. */
+public final class TopicCatalog {
+    private static final int MAX_PROGRESS_REPLICA_COUNT = 3;
+
+    /** The active segment is never compacted, and a new stream reads the whole topic. */
+    private static final int PROGRESS_SEGMENT_BYTES = 4 << 20;
+
+    /** A writer does not rely on older settings. A running worker reads them more often. */
+    private static final long MAX_AGE_MILLIS = 60_000;
+
+    private record Entry(TopicSettings settings, long readMillis) {}
+
+    private final Map<String, Entry> entriesByTopic = new ConcurrentHashMap<>();
+
+    public TopicSettings readSettings(ClusterAdmin admin, String topic) {
+        long readMillis = BrokerClient.getMonotonicMillis();
+        TopicSettings settings = TopicSettings.parseConfig(
+                topic,
+                admin.describeTopic(topic),
+                admin.describeTopicConfig(topic),
+                admin.countBrokers(),
+                admin.findLowestBrokerSetting(TopicSettings.EXPIRATION_CONFIG));
+        entriesByTopic.put(topic, new Entry(settings, readMillis));
+        return settings;
+    }
+
+    /** Creates the progress topic if it is missing, and reads its settings. */
+    public TopicSettings prepareProgressTopic(ClusterAdmin admin, String topic) {
+        int replicaCount = Math.min(admin.countBrokers(), MAX_PROGRESS_REPLICA_COUNT);
+        admin.createTopic(
+                topic,
+                replicaCount,
+                Map.of(
+                        TopicConfig.CLEANUP_POLICY_CONFIG,
+                        TopicConfig.CLEANUP_POLICY_COMPACT,
+                        TopicConfig.SEGMENT_BYTES_CONFIG,
+                        Integer.toString(PROGRESS_SEGMENT_BYTES),
+                        TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
+                        Integer.toString(Math.min(replicaCount, TopicSettings.SAFE_REPLICA_COUNT)),
+                        TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
+                        "false"));
+        String policy = admin.describeTopicConfig(topic).get(TopicConfig.CLEANUP_POLICY_CONFIG);
+        if (!TopicConfig.CLEANUP_POLICY_COMPACT.equals(policy)) {
+            throw new ConnectorException(
+                    "Progress topic '%s' has cleanup.policy=%s, expected compact".formatted(topic, policy));
+        }
+        return readSettings(admin, topic);
+    }
+
+    /** Returns the settings of a topic that was read before, without I/O. */
+    public TopicSettings getSettings(String topic) {
+        return Objects.requireNonNull(entriesByTopic.get(topic), topic).settings;
+    }
+
+    /** Reads the settings only if they are missing, old or those of a deleted topic. */
+    TopicSettings getRecentSettings(RetryLoop retries, String topic) {
+        Entry entry = entriesByTopic.get(topic);
+        ClusterView.Topic current = retries.getClient().getView().topics().get(topic);
+        return entry != null
+                        && (current == null || current.id().equals(entry.settings.id()))
+                        && BrokerClient.getMonotonicMillis() - entry.readMillis < MAX_AGE_MILLIS
+                ? entry.settings
+                : readSettings(new ClusterAdmin(retries), topic);
+    }
+
+    /** Returns 1 for an unknown topic. */
+    int getMinInSyncReplicas(String topic) {
+        Entry entry = entriesByTopic.get(topic);
+        return entry == null ? 1 : entry.settings.minInSyncReplicas();
+    }
+}

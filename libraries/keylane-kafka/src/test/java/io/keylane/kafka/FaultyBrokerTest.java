@@ -1,0 +1,133 @@
+package io.keylane.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fraudchecker.broker.ReplicatedKafka;
+import io.keylane.api.connector.StreamWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Broker 3 leads the input, output and progress topics when it hangs or loses only its controller. */
+class FaultyBrokerTest {
+    private static final int FAULTY_BROKER_ID = 3;
+    private static final Map<String, String> SHORT_TIMEOUTS = Map.of(
+            "broker.session.timeout.ms", "3000", "broker.heartbeat.interval.ms", "300", "request.timeout.ms", "2000");
+
+    private static ReplicatedKafka kafka;
+
+    @BeforeAll
+    static void startKafka(@TempDir Path directory) throws Exception {
+        List<Integer> ports = List.of(
+                TestBroker.PORTS.takePort(),
+                TestBroker.PORTS.takePort(),
+                TestBroker.PORTS.takePort(),
+                TestBroker.PORTS.takePort());
+        kafka = new ReplicatedKafka(directory, System.getProperty("java.class.path"), ports, SHORT_TIMEOUTS);
+        kafka.startNodes();
+    }
+
+    @AfterAll
+    static void stopKafka() throws IOException {
+        kafka.close();
+    }
+
+    @ParameterizedTest(name = "isPaused={0}")
+    @ValueSource(booleans = {false, true})
+    @Timeout(120)
+    void readsAndPublishesExactlyOnceWhileFaultLasts(boolean isPaused) throws Exception {
+        String servers = isPaused ? kafka.getBootstrapServers() : kafka.getAddress(FAULTY_BROKER_ID);
+        try (var transactional = new OpenTopic(servers, "transactional-" + isPaused, Map.of());
+                var sequenced = new OpenTopic(servers, "sequenced-" + isPaused, TestOutput.SEQUENCE_CONFIG)) {
+            kafka.setControllerReachable(FAULTY_BROKER_ID, isPaused);
+            kafka.setPaused(FAULTY_BROKER_ID, isPaused);
+            var publication = CompletableFuture.runAsync(() -> transactional.publishValue(2, "b"));
+            sequenced.publishValue(2, "b");
+            publication.get();
+            kafka.awaitActiveBrokers(List.of(1, 2));
+            transactional.assertTakeoversContinue();
+            sequenced.assertTakeoversContinue();
+        } finally {
+            kafka.setPaused(FAULTY_BROKER_ID, false);
+            kafka.setControllerReachable(FAULTY_BROKER_ID, true);
+            kafka.awaitActiveBrokers(ReplicatedKafka.BROKER_IDS);
+        }
+    }
+
+    private static final class OpenTopic implements AutoCloseable {
+        final String servers;
+        final String name;
+        final List<String> expectedValues = new ArrayList<>();
+        final TestReader reader;
+        KafkaSink<String> sink;
+        StreamWriter writer;
+
+        OpenTopic(String servers, String name, Map<String, String> config) throws InterruptedException {
+            this.servers = servers;
+            this.name = name;
+            var replicas = Map.of(0, List.of(FAULTY_BROKER_ID, 1, 2));
+            try (var session = new AdminSession(new ClientProperties(kafka.getAddress(1), Map.of()))) {
+                session.sendRequest(admin -> admin.createTopics(List.of(
+                                new NewTopic(name, replicas).configs(config),
+                                new NewTopic(name + "-progress", replicas)
+                                        .configs(Map.of("cleanup.policy", "compact"))))
+                        .all());
+            }
+            KafkaSource source = takeOverStream(0);
+            writer.startAttempt(new byte[1]);
+            reader = new TestReader(source, source.discoverPartitions());
+            publishValue(1, "a");
+            reader.readThrough("a");
+        }
+
+        /** Acts as a new process, which has no metadata. */
+        KafkaSource takeOverStream(int processIndex) {
+            KafkaCluster cluster = KafkaCluster.builder(servers)
+                    .setProgressTopic(name + "-progress")
+                    .setProperty("client.id", name + processIndex)
+                    .build();
+            sink = TestOutput.openSink(cluster, name);
+            writer = sink.getDestination().openStream(name, 0);
+            return KafkaSource.builder(cluster, name).build();
+        }
+
+        void publishValue(int progress, String value) {
+            TestOutput.publishRecords(sink, writer, List.of(value), progress);
+            expectedValues.add(value);
+            if (writer.defersProgress()) {
+                writer.storeProgress(false);
+            }
+        }
+
+        void assertTakeoversContinue() throws InterruptedException {
+            for (int progress = 3; progress < 6; progress++) {
+                publishValue(progress, "before-" + progress);
+                assertThat(reader.readThrough("before-" + progress)).isEqualTo(expectedValues);
+                writer.close();
+                KafkaSource source = takeOverStream(progress);
+                assertThat(writer.readProgress()).containsExactly(progress);
+                writer.startAttempt(new byte[1]);
+                try (var restored = new TestReader(source, reader.getCheckpoint())) {
+                    publishValue(0, "after-" + progress);
+                    assertThat(restored.readThrough("after-" + progress)).hasSize(1);
+                }
+            }
+        }
+
+        @Override
+        public void close() {
+            reader.close();
+            writer.close();
+        }
+    }
+}

@@ -1,0 +1,193 @@
+package io.keylane.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.StreamWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Publishing without transactions. */
+class SequenceSinkTest extends BrokerFixture {
+    private KafkaSink<String> sink;
+
+    @BeforeEach
+    void openSink() {
+        topic += "-sequenced";
+        broker.createTopic(topic, TestOutput.SEQUENCE_CONFIG);
+        source = KafkaSource.builder(cluster, topic).build();
+        sink = TestOutput.openSink(
+                createClusterBuilder(broker.getProxy().getAddress())
+                        .setProperty("batch.size", "100")
+                        .build(),
+                topic);
+    }
+
+    @Test
+    void dropsReplayedRecordsThatFormerWriterPublished() throws Exception {
+        try (StreamWriter former = startAttempt()) {
+            publishValues(former, 1, "a");
+            former.storeProgress(false);
+            publishValues(former, 2, "b", "c", "d");
+            try (StreamWriter current = openStream()) {
+                assertThat(current.readProgress()).containsExactly(1);
+                publishValues(current, 2, "b");
+                publishValues(current, 3, "c", "d", "e");
+                assertThatThrownBy(() -> former.storeProgress(false)).isInstanceOf(KafkaException.class);
+                assertVisibleOutput(current, "a", "b", "c", "d", "e");
+            }
+        }
+    }
+
+    @Test
+    void publishesOnceWhileFormerWriterRacesWithOtherBatchBoundaries() throws Exception {
+        String[] values = IntStream.range(0, 420).mapToObj(Integer::toString).toArray(String[]::new);
+        try (StreamWriter former = startAttempt();
+                StreamWriter current = openStream()) {
+            assertThat(current.readProgress()).containsExactly(0);
+            var formerRun = CompletableFuture.runAsync(() -> publishInParts(former, values, 7));
+            publishInParts(current, values, 30);
+            // The former writer fails if it needs a transaction.
+            formerRun.handle((result, failure) -> true).join();
+            assertVisibleOutput(current, values);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesBatchOnceWhenItIsDelayedOrItsResponseIsLost(boolean isDelayed) throws Exception {
+        try (StreamWriter writer = startAttempt()) {
+            var interception = broker.getProxy().holdNextRequest(ApiKeys.PRODUCE);
+            var publication = CompletableFuture.runAsync(() -> publishValues(writer, 1, "a", "b"));
+            if (!isDelayed) {
+                interception.get().deliverRequest();
+            }
+            interception.get().client().close();
+            publication.get();
+            publishInParts(writer, "cdefgh".split("(?<=.)", 6), 1);
+            interception.get().deliverRequest();
+            assertVisibleOutput(writer, "a", "b", "c", "d", "e", "f", "g", "h");
+        }
+    }
+
+    @Test
+    void scansLogAfterProducerStateHasExpired() throws Exception {
+        publishAndExpireState();
+        try (StreamWriter current = openStream()) {
+            assertThat(current.readProgress()).containsExactly(0);
+            publishValues(current, 1, "a", "b", "c");
+            assertVisibleOutput(current, "a", "b", "c");
+        }
+    }
+
+    @Test
+    void stopsIfStateHasExpiredAndRecordsWereDeleted() throws Exception {
+        publishAndExpireState();
+        try (AdminSession session = broker.openAdmin();
+                StreamWriter current = openStream()) {
+            session.sendRequest(
+                    admin -> admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
+                            .all());
+            assertThatThrownBy(() -> publishValues(current, 1, "a", "b", "c"))
+                    .isInstanceOf(ConnectorException.class)
+                    .hasMessageContainingAll("Cannot tell", "--repeat-output");
+        }
+    }
+
+    @Test
+    void showsDeferralToOtherJobsUntilItEndsAndThenFencesWriter() throws Exception {
+        try (StreamWriter former = startAttempt()) {
+            former.storeProgress(true);
+            publishValues(former, 1, "a");
+            assertThat(sink.getDestination().inspectStream(topic, 0).isDeferred())
+                    .isTrue();
+            former.storeProgress(true);
+            assertThat(sink.getDestination().inspectStream(topic, 0).isDeferred())
+                    .isFalse();
+            try (StreamWriter current = openStream()) {
+                assertThatThrownBy(() -> publishValues(former, 2, "stale")).isInstanceOf(KafkaException.class);
+                assertThat(current.readProgress()).containsExactly(1);
+                assertVisibleOutput(current, "a");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "message.timestamp.before.max.ms, 300001",
+        "message.timestamp.type, LogAppendTime",
+        "retention.ms, 3599999",
+        "retention.bytes, 1000000000"
+    })
+    void changesToTransactionsWhenTopicNoLongerQualifies(String name, String value) throws Exception {
+        try (StreamWriter writer = startAttempt()) {
+            publishValues(writer, 1, "a");
+            broker.changeConfig(new ConfigResource(ConfigResource.Type.TOPIC, topic), name, value);
+            sink.discoverPartitionCounts();
+            publishValues(writer, 2, "b");
+            assertThat(writer.defersProgress()).isFalse();
+        }
+        try (StreamWriter current = openStream()) {
+            assertThat(current.readProgress()).containsExactly(2);
+            assertVisibleOutput(current, "a", "b");
+        }
+    }
+
+    private void publishAndExpireState() throws InterruptedException {
+        try (StreamWriter former = startAttempt()) {
+            publishValues(former, 1, "a", "b");
+        }
+        var resource = new ConfigResource(ConfigResource.Type.BROKER, "1");
+        var partition = new TopicPartition(topic, 0);
+        broker.changeConfig(resource, "producer.id.expiration.ms", "1");
+        try (AdminSession session = broker.openAdmin()) {
+            while (!session.sendRequest(
+                            admin -> admin.describeProducers(List.of(partition)).partitionResult(partition))
+                    .activeProducers()
+                    .isEmpty()) {
+                Thread.sleep(20);
+            }
+        }
+        broker.changeConfig(resource, "producer.id.expiration.ms", "86400000");
+    }
+
+    private StreamWriter openStream() {
+        return sink.getDestination().openStream(topic, 0);
+    }
+
+    private StreamWriter startAttempt() {
+        StreamWriter writer = openStream();
+        writer.startAttempt(new byte[1]);
+        assertThat(writer.defersProgress()).isTrue();
+        return writer;
+    }
+
+    private void publishInParts(StreamWriter writer, String[] values, int partLength) {
+        for (int start = 0; start < values.length; start += partLength) {
+            publishValues(writer, 1, Arrays.copyOfRange(values, start, start + partLength));
+        }
+    }
+
+    private void publishValues(StreamWriter writer, int progress, String... values) {
+        TestOutput.publishRecords(sink, writer, List.of(values), progress);
+    }
+
+    private void assertVisibleOutput(StreamWriter writer, String... expectedValues) throws InterruptedException {
+        writer.startAttempt(new byte[1]);
+        TestOutput.assertVisibleOutput(sink, writer, source, expectedValues);
+    }
+}
