@@ -53,12 +53,19 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
 
     /** With the default backoff of 100 ms, a transaction that directly follows another stalls. */
     private static final Map<String, String> PRODUCER_DEFAULTS = Map.of(
-            "batch.size", "1048576",
-            "max.request.size", Integer.toString(Limits.MAX_VALUE_BYTES),
-            "retry.backoff.ms", "2",
+            "batch.size",
+            "4194304",
+            "compression.type",
+            "lz4",
+            "max.request.size",
+            Integer.toString(Limits.MAX_VALUE_BYTES),
+            "retry.backoff.ms",
+            "2",
             // As long as delivery.timeout.ms, so that a broker restart needs no takeover (journal/chaos.md).
-            "max.block.ms", "120000",
-            "transaction.timeout.ms", "20000");
+            "max.block.ms",
+            "120000",
+            "transaction.timeout.ms",
+            "20000");
 
     private static final Map<String, String> CONSUMER_REQUIREMENTS = Map.of(
             "isolation.level", "read_committed",
