@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -196,31 +195,21 @@ public final class FileStoreDisk implements StoreDisk {
     public void replaceManifest(byte[] manifest) {
         try {
             for (String name : MANIFEST_NAMES) {
-                replaceManifestCopy(directory.resolve(name), manifest);
+                Path temporaryPath = directory.resolve(name + ".tmp");
+                try (FileChannel channel = FileChannel.open(
+                        temporaryPath,
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.TRUNCATE_EXISTING)) {
+                    writeFully(channel, 0, manifest, 0, manifest.length);
+                    channel.force(true);
+                }
+                Files.move(temporaryPath, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
             }
             syncDirectory(directory);
         } catch (IOException e) {
             throw createFailure("replace the manifest of", e);
         }
-    }
-
-    private void replaceManifestCopy(Path path, byte[] manifest) throws IOException {
-        Path temporaryPath = directory.resolve(path.getFileName() + ".tmp");
-        try (FileChannel channel = FileChannel.open(
-                temporaryPath,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.TRUNCATE_EXISTING)) {
-            writeFully(channel, 0, manifest, 0, manifest.length);
-            channel.force(true);
-        } catch (IOException e) {
-            // The store must open on a full disk, or the node could not trim its log.
-            if (Files.exists(path) && Arrays.equals(Files.readAllBytes(path), manifest)) {
-                return;
-            }
-            throw e;
-        }
-        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     }
 
     private static void syncDirectory(Path path) throws IOException {

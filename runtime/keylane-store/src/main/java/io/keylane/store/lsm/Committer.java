@@ -3,9 +3,11 @@ package io.keylane.store.lsm;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.store.BackgroundTask;
 import io.keylane.store.ShardPosition;
+import io.keylane.store.StoreException;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -137,6 +139,23 @@ final class Committer implements BackgroundTask {
             states.forEach(
                     state -> state.shard().durablePosition = state.entry().position());
             committedChangeCount = capturedChangeCount;
+        }
+    }
+
+    /**
+     * Both copies of the manifest must agree, and record any lost run, before free space is reused. If they already do, a
+     * failure is ignored: a node can trim its log on a full disk only while its store is open.
+     */
+    void commitLoadedState() {
+        try {
+            commitChanges();
+        } catch (StoreException e) {
+            List<byte[]> copies = context.disk().readManifests();
+            if (copies.size() < 2
+                    || !Arrays.equals(copies.get(0), copies.get(1))
+                    || context.shards().listShards().stream().anyMatch(shard -> shard.hasLostRun)) {
+                throw e;
+            }
         }
     }
 }

@@ -89,8 +89,7 @@ public final class LsmStateStore implements StateStore {
         try {
             LsmStateStore store = new LsmStateStore(
                     StoreLoader.loadStore(disk, new MemoryBudget(cacheBytes, sizes), runtime, hashSeed, meters));
-            // Both copies of the manifest must agree, and record any lost run, before free space is reused.
-            store.committer.commitChanges();
+            store.committer.commitLoadedState();
             store.registerGauges();
             store.startThreads();
             return store;
