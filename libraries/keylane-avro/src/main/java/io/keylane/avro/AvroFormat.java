@@ -1,5 +1,7 @@
 package io.keylane.avro;
 
+import io.keylane.api.serialization.FormatHistory;
+import io.keylane.api.serialization.VersionedSerializer;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.JsonMapping;
@@ -39,7 +41,7 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
     private AvroFormat(GenericData model, Schema schema, Schema writerSchema) {
         this.model = model;
         this.schema = schema;
-        this.datumWriter = model.createDatumWriter(schema);
+        this.datumWriter = model instanceof SpecificData ? model.createDatumWriter(schema) : new CheckedDatumWriter<>(schema);
         this.datumReader = model.createDatumReader(writerSchema, schema);
     }
 
@@ -63,17 +65,10 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
      * Returns a function that reads bytes of {@code writerSchema} as records of this format, by Avro's rules of schema
      * resolution.
      *
-     * @throws IllegalArgumentException if the schemas are incompatible
+     * @throws IllegalArgumentException if the schemas are incompatible, or if a value could change
      */
     public Function<ByteReader, T> createDecoder(Schema writerSchema) {
-        var incompatibilities = SchemaCompatibility.checkReaderWriterCompatibility(schema, writerSchema)
-                .getResult()
-                .getIncompatibilities();
-        if (!incompatibilities.isEmpty()) {
-            var first = incompatibilities.get(0);
-            throw new IllegalArgumentException("%s cannot read writerSchema: %s at %s: %s"
-                    .formatted(schema.getFullName(), first.getType(), first.getLocation(), first.getMessage()));
-        }
+        SchemaResolution.checkReadable(schema, writerSchema);
         return new AvroFormat<T>(model, schema, writerSchema)::read;
     }
 
@@ -136,7 +131,8 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @Override
     public Serializer<T> withFormatHistory(List<String> formats) {
-        return new AvroStateSerializer<>(this, formats);
+        FormatHistory history = FormatHistory.findFormat(formats, getFormat());
+return new VersionedSerializer<>(this, history, VersionedSerializer.Prefix.INDEX, index -> index == history.declaredIndex() ? this::read : new AvroFormat<T>(model, schema, StoredSchemas.createWriterSchema(history, index))::read);
     }
 
     @Override
@@ -150,6 +146,6 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
     }
 
     private MalformedBytesException createReadError(Exception cause) {
-        return new MalformedBytesException("not a valid %s record: %s".formatted(schema.getFullName(), cause), cause);
+        return new MalformedBytesException("not a valid %s record: %s".formatted(schema.getFullName(), cause.getClass().getName()), cause);
     }
 }

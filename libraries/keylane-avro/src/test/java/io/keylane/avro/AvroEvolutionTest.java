@@ -1,5 +1,7 @@
 package io.keylane.avro;
 
+import org.apache.avro.generic.GenericRecordBuilder;
+import io.keylane.api.serialization.ObjectCopier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,8 +91,59 @@ class AvroEvolutionTest {
                 .isNull();
     }
 
-    private static AvroFormat<GenericRecord> createFormat(String fields) {
+    @Test
+void readsRemovedAndReaddedFieldAsItsDefault() {
+String format = SECOND.getFormat();
+byte[] stored = SECOND.withFormatHistory(List.of(format)).toBytes(SECOND.fromJson("{\"age\":500,\"tier\":\"GOLD\",\"count\":7,\"parent\":null}"));
+String reduced = createFormat("{'name': 'tier', 'type': {'type': 'enum', 'name': 'Tier', 'symbols': ['GOLD', 'NEW', 'BASIC']}},"
+ + "{'name': 'count', 'type': 'long'}, {'name': 'parent', 'type': ['null', 'User']}").getFormat();
+var readded = SECOND.withFormatHistory(List.of(format, reduced, format));
+
+GenericRecord record = readded.fromBytes(stored);
+assertThat(SECOND.toJson(record)).isEqualTo("{\"age\":3,\"tier\":\"GOLD\",\"count\":7,\"parent\":null}");
+GenericRecord copy = ObjectCopier.copyIfMutable(record);
+copy.put("age", 9);
+assertThat(readded.fromBytes(readded.toBytes(copy)).get("age")).isEqualTo(9);
+assertThat(record.get("age")).isEqualTo(3);
+}
+
+@ParameterizedTest
+@CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'bytes','logicalType':'decimal','precision':9,'scale':2 | 'bytes','logicalType':'decimal','precision':9,'scale':4
+            'bytes','logicalType':'decimal','precision':9 | 'bytes','logicalType':'decimal','precision':4
+            'bytes','logicalType':'decimal','precision':9 | 'string'
+            'long','logicalType':'timestamp-millis' | 'long','logicalType':'timestamp-micros'
+            'long','logicalType':'timestamp-millis' | 'long','logicalType':'local-timestamp-millis'
+            'int','logicalType':'time-millis' | 'long','logicalType':'time-micros'
+            'int','logicalType':'date' | 'long','logicalType':'timestamp-millis'
+            'long' | 'double'
+            """)
+void refusesWriterSchemaWhoseValuesWouldChange(String writerType, String readerType) {
+String field = "{'name': 'amounts', 'type': {'type': 'array', 'items': ['null', {'type': %s}]}}";
+
+assertThatThrownBy(() -> createFormat(field.replace("%s", readerType)).createDecoder(createSchema(field.replace("%s", writerType))))
+.hasMessageContainingAll("field='User.amounts'", "could change its value");
+}
+
+@Test
+void writesRecordOfAnotherSchemaByFieldName() {
+String payer = "{'name': 'payer', 'type': 'int'}";
+String payee = "{'name': 'payee', 'type': 'int'}";
+GenericRecord record = new GenericRecordBuilder(createSchema(payee + "," + payer)).set("payer", 1).set("payee", 2).build();
+AvroFormat<GenericRecord> format = createFormat(payer + "," + payee);
+
+assertThat(format.toJson(format.fromBytes(format.toBytes(record)))).isEqualTo("{\"payer\":1,\"payee\":2}");
+assertThatThrownBy(() -> createFormat(payer).toBytes(record)).hasMessageContaining("field='payee'");
+record.put("payer", 1L << 32);
+assertThatThrownBy(() -> format.toBytes(record)).hasMessageContaining("int cannot hold");
+}
+
+private static AvroFormat<GenericRecord> createFormat(String fields) {
+return AvroFormat.forSchema(createSchema(fields));
+}
+
+private static Schema createSchema(String fields) {
         String schema = "{'type': 'record', 'name': 'User', 'fields': [" + fields + "]}";
-        return AvroFormat.forSchema(new Schema.Parser().parse(schema.replace('\'', '"')));
+        return new Schema.Parser().parse(schema.replace('\'', '"'));
     }
 }

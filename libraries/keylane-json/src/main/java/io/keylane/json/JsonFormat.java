@@ -1,5 +1,8 @@
 package io.keylane.json;
 
+import com.fasterxml.jackson.core.StreamReadFeature;
+import io.keylane.api.serialization.FormatHistory;
+import io.keylane.api.serialization.VersionedSerializer;
 import com.fasterxml.jackson.core.ErrorReportConfiguration;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
@@ -35,8 +38,9 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
     private JsonFormat(Class<T> valueClass, ObjectMapper mapper) {
         this.valueClass = valueClass;
         this.mapper = mapper;
-        this.objectReader = mapper.readerFor(valueClass).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-        this.objectWriter = mapper.writer().without(SerializationFeature.INDENT_OUTPUT);
+        ObjectReader reader = mapper.readerFor(valueClass).withAttribute(TimeDeserializer.HAS_NUMERIC_TIMES, mapper.isEnabled(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS) || !mapper.isEnabled(DeserializationFeature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS)).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+        this.objectReader = JsonShape.repeatsTypeProperty(mapper, valueClass) ? reader.without(StreamReadFeature.STRICT_DUPLICATE_DETECTION) : reader;
+this.objectWriter = mapper.writer().without(SerializationFeature.INDENT_OUTPUT);
     }
 
     /** Returns the format of {@code valueClass} with the mapper of {@link #createMapperBuilder}. */
@@ -49,8 +53,8 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
     }
 
     /**
-     * Returns the default configuration. It ignores unknown fields, but never guesses: a missing primitive, or a
-     * fraction for an integer, is an error. Equal values give equal bytes, unless they contain a set.
+     * Returns the default configuration. It binds a value unchanged or refuses it, and ignores an unknown field unless
+     * that resembles a missing one. Equal values give equal bytes, unless they contain a set.
      */
     public static JsonMapper.Builder createMapperBuilder() {
         JsonFactory factory = JsonFactory.builder()
@@ -60,12 +64,9 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
                         .build())
                 .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
                 .build();
-        return JsonMapper.builder(factory)
+        return ExactBinding.configureMapper(JsonMapper.builder(factory))
                 .addModules(new JavaTimeModule(), new Jdk8Module())
-                .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES, DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-                .enable(
-                        DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
-                        DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+                .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
                 .disable(
                         SerializationFeature.WRITE_DATES_AS_TIMESTAMPS,
                         SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
@@ -88,6 +89,11 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @Override
     public T read(ByteReader reader) {
+return readValue(objectReader, reader);
+}
+
+@SuppressWarnings("TypeParameterUnusedInFormals") // objectReader determines the type.
+static <V> V readValue(ObjectReader objectReader, ByteReader reader) {
         int length = reader.getRemainingBytes();
         try {
             return JsonErrors.requireValue(objectReader.readValue(reader.getArray(), reader.skipBytes(length), length));
@@ -99,16 +105,19 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
     /** Names the properties and their types, so that other keys, or state that cannot be read, are refused at start. */
     @Override
     public String getFormat() {
-        return new ResolvingFormat("json", JsonShape.describeType(mapper, valueClass), "").toFormat();
-    }
+        return describeFormat().toFormat();
+}
 
-    /** Stored values may have fields that were removed since, whatever the mapper's configuration. */
-    @Override
-    public Serializer<T> withFormatHistory(List<String> formats) {
-        return mapper.isEnabled(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-                ? forClass(valueClass, mapper.copy().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES))
-                : this;
-    }
+@Override
+public Serializer<T> withFormatHistory(List<String> formats) {
+ResolvingFormat format = describeFormat();
+FormatHistory history = FormatHistory.findFormat(formats, format.toFormat());
+return new VersionedSerializer<>(this, history, VersionedSerializer.Prefix.OPTIONAL_INDEX, index -> new StoredJsonDecoder<>(objectReader, format.parseStructure(), history, index));
+}
+
+private ResolvingFormat describeFormat() {
+return new ResolvingFormat("json", JsonShape.describeType(mapper, valueClass), "");
+}
 
     @Override
     public void checkUsableForKeys() {

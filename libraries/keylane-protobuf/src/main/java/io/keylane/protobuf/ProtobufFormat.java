@@ -1,5 +1,11 @@
 package io.keylane.protobuf;
 
+import com.google.protobuf.Descriptors.Descriptor;
+import io.keylane.api.serialization.FormatHistory;
+import java.util.List;
+import io.keylane.api.serialization.ResolvingFormat;
+import java.util.Set;
+import io.keylane.api.serialization.VersionedSerializer;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -14,11 +20,11 @@ import java.io.UncheckedIOException;
 /** Converts messages to the Protocol Buffers wire format, without a length or other framing, and back. */
 public final class ProtobufFormat<T extends Message> implements Serializer<T> {
     private final Parser<T> parser;
-    private final String typeName;
+    private final Descriptor descriptor;
 
-    private ProtobufFormat(Parser<T> parser, String typeName) {
+    private ProtobufFormat(Parser<T> parser, Descriptor descriptor) {
         this.parser = parser;
-        this.typeName = typeName;
+        this.descriptor = descriptor;
     }
 
     /** Returns the format of the type of {@code defaultInstance}, such as {@code Payment.getDefaultInstance()}. */
@@ -26,7 +32,7 @@ public final class ProtobufFormat<T extends Message> implements Serializer<T> {
     public static <T extends Message> ProtobufFormat<T> forMessage(T defaultInstance) {
         return new ProtobufFormat<>(
                 (Parser<T>) defaultInstance.getParserForType(),
-                defaultInstance.getDescriptorForType().getFullName());
+                defaultInstance.getDescriptorForType());
     }
 
     @Override
@@ -50,15 +56,31 @@ public final class ProtobufFormat<T extends Message> implements Serializer<T> {
             return parser.parseFrom(reader.getArray(), reader.skipBytes(length), length);
         } catch (InvalidProtocolBufferException exception) {
             throw new MalformedBytesException(
-                    "not a valid %s message: %s".formatted(typeName, exception.getMessage()), exception);
+                    "not a valid %s message: %s".formatted(descriptor.getFullName(), exception.getMessage()), exception);
         }
     }
 
-    /** Names only the message type: its fields may change as far as Protocol Buffers allows. */
+    
     @Override
     public String getFormat() {
-        return "protobuf:" + typeName;
-    }
+        return "protobuf:" + descriptor.getFullName();
+}
+
+/** Describes the fields, so that a change which would misread stored values is refused at start. */
+@Override
+public String getValueFormat() {
+return new ResolvingFormat(getFormat(), MessageStructure.describeMessage(descriptor), ResolvingFormat.NUMBERED_FIELDS).toFormat();
+}
+
+@Override
+@SuppressWarnings("unchecked") // A message's builder returns the message's own class.
+public Serializer<T> withFormatHistory(List<String> formats) {
+FormatHistory history = FormatHistory.findFormat(formats, getValueFormat());
+return new VersionedSerializer<>(this, history, VersionedSerializer.Prefix.OPTIONAL_INDEX, index -> {
+Set<String> readdedFields = history.findReaddedFields(index);
+return readdedFields.isEmpty() ? this::read : reader -> (T) MessageStructure.clearFields(read(reader), readdedFields);
+});
+}
 
     @Override
     public boolean isImmutable() {

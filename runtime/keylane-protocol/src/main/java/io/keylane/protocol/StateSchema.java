@@ -44,7 +44,7 @@ public record StateSchema(
                         selectKind(state),
                         keyFormat,
                         mapKeyFormat,
-                        state.getValueSerializer().getFormat()));
+                        state.getValueSerializer().getValueFormat()));
             }
         }
         return schemas;

@@ -1,5 +1,7 @@
 package io.keylane.api.serialization;
 
+import java.util.HashSet;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  * @param names the components of a record or the constants of an enum
  * @param children the types of a record's components, or the type arguments
  */
-record Layout(String kind, boolean isNullable, List<String> names, List<Layout> children) {
+public record Layout(String kind, boolean isNullable, List<String> names, List<Layout> children) {
+/** Starts the name of a record's field that describes one of its subtypes. Stored values may have any subtype. */
+public static final String SUBTYPE_PREFIX = "%=";
+
+
     private static final Set<String> PRIMITIVES =
             Set.of("boolean", "byte", "short", "char", "int", "long", "float", "double");
 
@@ -33,7 +39,39 @@ record Layout(String kind, boolean isNullable, List<String> names, List<Layout> 
         return parser.isValid && parser.position == format.length() ? layout : null;
     }
 
-    boolean isPrimitive() {
+    /** Returns the dotted names of all fields at any depth, each after {@code prefix}. */
+Set<String> listFieldPaths(String prefix) {
+    Set<String> paths = new HashSet<>();
+    for (int index = 0; index < children.size(); index++) {
+        String childPrefix = prefix;
+        if (!names.isEmpty()) {
+            paths.add(prefix + names.get(index));
+            childPrefix += names.get(index) + ".";
+        }
+        paths.addAll(children.get(index).listFieldPaths(childPrefix));
+    }
+    return paths;
+}
+
+Layout withoutSubtypes() {
+    return new Layout(kind, isNullable,
+        names.stream().filter(name -> !name.startsWith(SUBTYPE_PREFIX)).toList(),
+        IntStream.range(0, children.size())
+            .filter(index -> names.isEmpty() || !names.get(index).startsWith(SUBTYPE_PREFIX))
+            .mapToObj(index -> children.get(index).withoutSubtypes())
+            .toList());
+}
+
+/** Returns this layout with the fields at {@code paths} renamed, so that they match no declared field. */
+Layout withHiddenFields(Set<String> paths, String prefix) {
+    return new Layout(kind, isNullable,
+        names.stream().map(name -> paths.contains(prefix + name) ? "-" + name : name).toList(),
+        IntStream.range(0, children.size())
+            .mapToObj(index -> children.get(index).withHiddenFields(paths, names.isEmpty() ? prefix : prefix + names.get(index) + "."))
+            .toList());
+}
+
+boolean isPrimitive() {
         return PRIMITIVES.contains(kind);
     }
 

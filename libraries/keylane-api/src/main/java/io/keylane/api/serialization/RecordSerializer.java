@@ -71,12 +71,13 @@ final class RecordSerializer<T> implements Serializer<T> {
             return Serializer.super.withFormatHistory(formats);
         }
         int firstHeader = firstLayout.names().size();
-        Map<Integer, Conversion> conversions = new HashMap<>();
-        for (int index = 0; index < formats.size(); index++) {
-            conversions.put(firstHeader + index, FormatEvolution.compileConversion(formats.get(index), getFormat()));
-        }
-        return new RecordSerializer<>(recordClass, codec, firstHeader + formats.indexOf(getFormat()), conversions);
-    }
+        FormatHistory history = FormatHistory.findFormat(formats, getFormat());
+Map<Integer, Conversion> conversions = new HashMap<>();
+for (int index = 0; index < formats.size(); index++) {
+conversions.put(firstHeader + index, FormatEvolution.compileConversion(formats.get(index), getFormat(), history.findReaddedFields(index)));
+}
+return new RecordSerializer<>(recordClass, codec, firstHeader + history.declaredIndex(), conversions);
+}
 
     @Override
     public Class<T> getValueClass() {

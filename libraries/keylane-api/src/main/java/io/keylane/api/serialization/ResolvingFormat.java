@@ -1,5 +1,6 @@
 package io.keylane.api.serialization;
 
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Fields may be removed, reordered, or added with a default. Enum constants may be added or reordered.
  *
- * @param encoding formats of different encodings are incompatible
+ * @param encoding formats of different encodings are incompatible; it may also be the whole name of an earlier format
+ *     that described no structure
  * @param structure a {@code type}
  * @param detail any text that the serializer needs to read values of this format later, such as their schema
  */
 public record ResolvingFormat(String encoding, String structure, String detail) {
-    private static final String PREFIX = "resolving:";
+    /** The detail of a format whose stored fields are numbered, so that they may be renamed. */
+public static final String NUMBERED_FIELDS = "numbered";
+
+/** The Protocol Buffers types that read the bytes of a narrower type unchanged. */
+private static final Map<String, String> WIDER_KINDS = Map.of("int32", "int64", "uint32", "uint64", "sint32", "sint64");
+
+private static final String PREFIX = "resolving:";
     private static final Pattern RESERVED_CHARACTER = Pattern.compile("[(),:<>!% ]");
 
     /** Returns null unless {@code format} is a result of {@link #toFormat}. */
@@ -37,7 +45,13 @@ public record ResolvingFormat(String encoding, String structure, String detail) 
                 .formatted((int) match.group().charAt(0)));
     }
 
-    /** Returns the result for {@link Serializer#getFormat}. */
+    /** Returns whether any record in {@code format} has a field with {@code name}. */
+public static boolean hasField(String format, String name) {
+String field = escapeName(name) + ":";
+return format.contains("(" + field) || format.contains("," + field);
+}
+
+/** Returns the result for {@link Serializer#getFormat}. */
     public String toFormat() {
         return PREFIX + encoding + " " + structure + (detail.isEmpty() ? "" : " " + detail);
     }
@@ -47,12 +61,14 @@ public record ResolvingFormat(String encoding, String structure, String detail) 
         checkType(stored.parseStructure(), parseStructure(), "");
     }
 
-    Layout parseStructure() {
+    public Layout parseStructure() {
         return Objects.requireNonNull(Layout.parseFormat(structure));
     }
 
     private static void checkType(Layout stored, Layout declared, String path) {
-        Conversion.checkKind(stored, declared, path);
+        if (!declared.kind().equals(WIDER_KINDS.get(stored.kind()))) {
+Conversion.checkKind(stored, declared, path);
+}
         if (stored.kind().equals("record")) {
             checkFields(stored, declared, path.isEmpty() ? "" : path + ".");
         } else if (stored.kind().equals("enum")) {
@@ -73,6 +89,11 @@ public record ResolvingFormat(String encoding, String structure, String detail) 
     }
 
     private static void checkFields(Layout stored, Layout declared, String prefix) {
+for (String name : stored.names()) {
+if (name.startsWith(Layout.SUBTYPE_PREFIX) && !declared.names().contains(name)) {
+throw Conversion.createConflict(prefix + name, "is a subtype of stored values, but is not declared");
+}
+}
         for (int index = 0; index < declared.names().size(); index++) {
             String name = declared.names().get(index);
             Layout field = declared.children().get(index);

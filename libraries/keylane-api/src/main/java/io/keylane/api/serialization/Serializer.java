@@ -13,14 +13,19 @@ public interface Serializer<T> {
     /** Names the byte format. A job that cannot read its stored state's formats is refused at start. */
     String getFormat();
 
+/** Names the format of state values, which may describe more than that of keys. Its changes form the history. */
+default String getValueFormat() {
+return getFormat();
+}
+
     /**
      * Returns the serializer for a state whose values may have any of {@code formats}. The engine calls it; only record
      * serializers and those with a {@link ResolvingFormat} support more than their own format.
      *
-     * @param formats all that the state has had, in the order of their first use, including {@link #getFormat}
+     * @param formats those of a {@link FormatHistory}, including {@link #getValueFormat}
      */
     default Serializer<T> withFormatHistory(List<String> formats) {
-        if (!formats.equals(List.of(getFormat()))) {
+        if (!formats.equals(List.of(getValueFormat()))) {
             throw new IllegalArgumentException(
                     "A serializer of format='%s' cannot read formats=%s".formatted(getFormat(), formats));
         }

@@ -1,5 +1,7 @@
 package io.keylane.api.serialization;
 
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -11,7 +13,7 @@ public final class Serializers {
             String.class,
             true,
             (value, writer) -> writer.writeUtf8(value),
-            reader -> reader.readUtf8(reader.getRemainingBytes()));
+            Serializers::readValidUtf8);
 
     public static final Serializer<Long> LONG = new ScalarSerializer<>(
             "long", Long.class, true, (value, writer) -> writer.writeLong(value), ByteReader::readLong);
@@ -56,7 +58,20 @@ public final class Serializers {
         return new RecordSerializer<>(recordClass, CodecCompiler.compileRoot(recordClass, true));
     }
 
-    private record ScalarSerializer<T>(
+    /** Replacing malformed bytes would make different keys equal. */
+private static String readValidUtf8(ByteReader reader) {
+int start = reader.getPosition();
+String text = reader.readUtf8(reader.getRemainingBytes());
+if (text.indexOf('\uFFFD') >= 0) {
+byte[] encoded = text.getBytes(UTF_8);
+if (!Arrays.equals(encoded, 0, encoded.length, reader.getArray(), start, reader.getPosition())) {
+throw new MalformedBytesException("the bytes are not valid UTF-8");
+}
+}
+return text;
+}
+
+private record ScalarSerializer<T>(
             String format,
             Class<T> valueClass,
             boolean isImmutable,

@@ -1,5 +1,7 @@
 package io.keylane.api.state;
 
+import io.keylane.api.serialization.ObjectCopier;
+import java.util.function.UnaryOperator;
 import io.keylane.api.serialization.Serializer;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -22,19 +24,19 @@ public final class Fold<I, A, R> {
         this.finisher = finisher;
     }
 
-    public static <I, A, R> Fold<I, A, R> fromAggregate(AggregateFunction<I, A, R> function) {
+    /** {@code function} receives copies, because one value may be added to several windows or states. */
+public static <I, A, R> Fold<I, A, R> fromAggregate(AggregateFunction<I, A, R> function) {
         return new Fold<>(
-                value -> function.add(value, function.createAccumulator()),
-                (accumulator, value) -> function.add(value, accumulator),
+                value -> function.add(ObjectCopier.copyIfMutable(value), function.createAccumulator()),
+                (accumulator, value) -> function.add(ObjectCopier.copyIfMutable(value), accumulator),
                 function::merge,
                 function::getResult);
     }
 
-    /** {@code serializer} copies the first value, because {@code reducer} may change its first argument. */
+    /** {@code serializer} copies each value, because {@code reducer} may change its arguments. */
     public static <V> Fold<V, V, V> fromReducer(BinaryOperator<V> reducer, Serializer<V> serializer) {
-        return new Fold<>(
-                value -> serializer.isImmutable() ? value : serializer.fromBytes(serializer.toBytes(value)),
-                reducer,
+        UnaryOperator<V> copier = value -> serializer.isImmutable() ? value : serializer.fromBytes(serializer.toBytes(value));
+return new Fold<>(copier, (accumulator, value) -> reducer.apply(accumulator, copier.apply(value)),
                 reducer,
                 value -> value);
     }

@@ -68,7 +68,7 @@ public record StateFormat(
                         ValueJson<?> mapKey =
                                 state instanceof MapState<?, ?> map ? new ValueJson<>(map.getKeySerializer()) : BYTES;
                         ValueJson<?> value =
-                                new ValueJson<>(catalog.bindSerializer(stateId, state.getValueSerializer()));
+                                ValueJson.forState(catalog, stateId, state.getValueSerializer());
                         return new StateFormat(stateId, schema, true, state, key, mapKey, value);
                     }
                 }

@@ -1,5 +1,10 @@
 package io.keylane.cli.state;
 
+import java.util.Arrays;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import java.util.List;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.protocol.StateCatalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
@@ -45,20 +50,36 @@ public final class ValueJson<T> {
             .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE, SerializationFeature.FAIL_ON_EMPTY_BEANS)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
-            .addModule(CompositeMapKeys.createModule())
+            .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+.addModule(CompositeMapKeys.createModule())
             .build();
 
     private final Serializer<T> serializer;
     private final @Nullable JsonMapping<T> mapping;
     private final @Nullable ObjectReader reader;
 
-    @SuppressWarnings("unchecked") // A serializer maps its own values.
-    public ValueJson(Serializer<T> serializer) {
-        this.serializer = serializer;
-        this.mapping = serializer instanceof JsonMapping<?> ? (JsonMapping<T>) serializer : null;
-        Class<T> valueClass = serializer.getValueClass();
-        this.reader = valueClass == null ? null : MAPPER.readerFor(valueClass);
-    }
+    /** Base64 has the bytes of this serializer, which do not depend on the state's format history. */
+private final Serializer<T> portable;
+
+private final JsonComparison comparison;
+
+public ValueJson(Serializer<T> serializer) {
+this(serializer, serializer, serializer);
+}
+
+@SuppressWarnings("unchecked") // A serializer maps its own values.
+private ValueJson(Serializer<T> declared, Serializer<T> serializer, Serializer<T> portable) {
+this.serializer = serializer;
+this.portable = portable;
+this.mapping = declared instanceof JsonMapping<?> ? (JsonMapping<T>) declared : null;
+Class<T> valueClass = declared.getValueClass();
+this.reader = valueClass == null ? null : MAPPER.readerFor(valueClass);
+this.comparison = new JsonComparison(declared.getFormat());
+}
+
+static <V> ValueJson<V> forState(StateCatalog catalog, int stateId, Serializer<V> declared) {
+return new ValueJson<>(declared, catalog.bindSerializer(stateId, declared), declared.withFormatHistory(List.of(declared.getValueFormat())));
+}
 
     public Serializer<T> getSerializer() {
         return serializer;
@@ -71,7 +92,7 @@ public final class ValueJson<T> {
         } else if (reader != null) {
             generator.writePOJO(serializer.fromBytes(bytes));
         } else {
-            generator.writeBinary(bytes);
+            generator.writeBinary(portable.toBytes(serializer.fromBytes(bytes)));
         }
     }
 
@@ -82,24 +103,36 @@ public final class ValueJson<T> {
      */
     public T parseValue(String name, byte[] json, int offset, int length) {
         T value;
-        try {
+String change;
+try {
             if (mapping != null) {
                 value = mapping.fromJson(new String(json, offset, length, UTF_8));
             } else if (reader != null) {
                 value = reader.readValue(json, offset, length);
             } else {
-                value = serializer.fromBytes(MAPPER.readValue(json, offset, length, byte[].class));
+                value = portable.fromBytes(MAPPER.readValue(json, offset, length, byte[].class));
             }
-        } catch (IOException | RuntimeException exception) {
+        change = value == null ? null : findChange(name, Arrays.copyOfRange(json, offset, offset + length), value);
+} catch (IOException | RuntimeException exception) {
             throw new IllegalArgumentException(describeMismatch(name, exception), exception);
         }
         if (value == null) {
             throw new IllegalArgumentException(name + " must not be null");
-        }
+        } else if (change != null) {
+throw new IllegalArgumentException(change);
+}
         return value;
     }
 
-    /** Returns the bytes of a key from the command line: a string as it is, and any other type as JSON. */
+    private @Nullable String findChange(String name, byte[] input, T value) throws IOException {
+if (mapping == null && reader == null) {
+return null;
+}
+byte[] stored = mapping != null ? mapping.toJson(value).getBytes(UTF_8) : MAPPER.writeValueAsBytes(value);
+return Arrays.equals(input, stored) ? null : comparison.findChange(MAPPER.readTree(input), MAPPER.readTree(stored), name);
+}
+
+/** Returns the bytes of a key from the command line: a string as it is, and any other type as JSON. */
     public byte[] serializeArgument(String text) {
         if (serializer.getFormat().equals(Serializers.STRING.getFormat())) {
             return Serializers.STRING.toBytes(text);
@@ -114,7 +147,10 @@ public final class ValueJson<T> {
 
     /** The messages of parsers quote their input, which is state data. */
     private String describeMismatch(String name, Exception exception) {
-        StringBuilder path = new StringBuilder(name);
+        if (mapping != null && exception instanceof MalformedBytesException) {
+return name + ": " + exception.getMessage();
+}
+StringBuilder path = new StringBuilder(name);
         if (exception instanceof JsonMappingException mismatch) {
             for (JsonMappingException.Reference step : mismatch.getPath()) {
                 boolean isElement = step.getFieldName() == null || step.getFrom() instanceof Map;

@@ -1,0 +1,56 @@
+package io.keylane.api.serialization;
+
+import java.util.function.Function;
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Set;
+/**
+ * The formats with which successive versions of a job wrote one state. A stored value has the index of its format.
+ *
+ * <p>Release 0.1.0 listed each format once, so its histories do not say which version followed which. Such a history is
+ * continued with its current format twice in a row, which occurs nowhere else. The order holds from there on.
+ *
+ * @param declaredIndex the index of the format that the running version writes
+ */
+public record FormatHistory(List<String> formats, int declaredIndex) {
+    public static FormatHistory findFormat(List<String> formats, String declaredFormat) {
+        int index = formats.lastIndexOf(declaredFormat);
+        if (index < 0) {
+            throw new IllegalArgumentException("formats=%s lacks format='%s'".formatted(formats, declaredFormat));
+        }
+        return new FormatHistory(formats, index);
+    }
+
+    /**
+     * Returns the declared fields that were removed after the version with {@code storedIndex}. A value of that version
+     * must read them as absent, like one that was rewritten meanwhile.
+     *
+     * @param fieldLister returns the fields of a format
+     */
+    public Set<String> findReaddedFields(int storedIndex, Function<String, Set<String>> fieldLister) {
+        int firstOrderedIndex = IntStream.range(1, formats.size())
+                .filter(index -> formats.get(index).equals(formats.get(index - 1)))
+                .findFirst()
+                .orElse(0);
+        Set<String> earlierFields = new HashSet<>();
+        Set<String> removedFields = new HashSet<>();
+        for (int index = storedIndex; index < declaredIndex; index++) {
+            Set<String> fields = fieldLister.apply(formats.get(index));
+            if (index >= firstOrderedIndex) {
+                earlierFields.stream().filter(field -> !fields.contains(field)).forEach(removedFields::add);
+            }
+            earlierFields.addAll(fields);
+        }
+        removedFields.retainAll(fieldLister.apply(formats.get(declaredIndex)));
+        return removedFields;
+    }
+
+    /** Identifies each field by its dotted path in the format's {@link Layout}. */
+    public Set<String> findReaddedFields(int storedIndex) {
+        return findReaddedFields(storedIndex, format -> {
+            Layout layout = FormatEvolution.parseStructure(format);
+            return layout == null ? Set.of() : layout.listFieldPaths("");
+        });
+    }
+}

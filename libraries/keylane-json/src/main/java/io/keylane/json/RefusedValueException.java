@@ -1,0 +1,12 @@
+package io.keylane.json;
+
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.core.JsonParser;
+/** Refuses JSON that Jackson would bind with a loss or a guess. Its message has no data. */
+final class RefusedValueException extends JsonMappingException {
+    private static final long serialVersionUID = 1;
+
+    RefusedValueException(JsonParser parser, String message) {
+        super(parser, message);
+    }
+}

@@ -1,0 +1,93 @@
+package io.keylane.json;
+
+import io.keylane.api.serialization.ByteReader;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import io.keylane.api.serialization.FormatHistory;
+import java.util.function.Function;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.databind.ObjectReader;
+import io.keylane.api.serialization.ResolvingFormat;
+import java.util.Set;
+import java.util.stream.Stream;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.net.URLDecoder;
+import io.keylane.api.serialization.Layout;
+
+/** Reads the state values of one format in a history, without the fields that were removed and added again since. */
+final class StoredJsonDecoder<T> implements Function<ByteReader, T> {
+    /** A type at its dotted path, which ends with a dot. {@code enclosing} resolves references to outer records. */
+    private record Position(Layout type, String prefix, List<Position> enclosing) {}
+
+    private final FormatHistory history;
+    private final ObjectReader objectReader;
+    private final Set<String> readdedFields;
+    private final Position root;
+
+    StoredJsonDecoder(ObjectReader inputReader, Layout declared, FormatHistory history, int storedIndex) {
+        this.history = history;
+        this.readdedFields = history.findReaddedFields(storedIndex);
+        this.root = new Position(declared, "", List.of());
+        // Stored values may have removed fields. 
+        this.objectReader = inputReader.without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).without(StreamReadFeature.STRICT_DUPLICATE_DETECTION).withAttribute(StoredJsonDecoder.class, this);
+    }
+
+    /** Returns whether any format of the state has a field with {@code name}. */
+    boolean isDescribed(String name) {
+        return history.formats().stream().anyMatch(format -> ResolvingFormat.hasField(format, name));
+    }
+
+    @Override
+    public T apply(ByteReader reader) {
+        if (readdedFields.isEmpty()) {
+            return JsonFormat.readValue(objectReader, reader);
+        }
+        JsonNode tree = JsonFormat.readValue(objectReader.forType(JsonNode.class).with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS).without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES), reader);
+        removeFields(tree, root);
+        return JsonFormat.readValue(objectReader, new ByteReader(tree.toString().getBytes(UTF_8)));
+    }
+
+    private void removeFields(JsonNode node, Position position) {
+        Layout type = position.type();
+        if (type.kind().startsWith("#")) {
+            removeFields(node, position.enclosing().get(Integer.parseInt(type.kind().substring(1))));
+        } else if (type.kind().equals("record")) {
+            removeRecordFields(node, position);
+        } else if (!type.children().isEmpty()) {
+            var element = new Position(type.children().get(type.children().size() - 1), position.prefix(), position.enclosing());
+            node.forEach(child -> removeFields(child, element));
+        }
+    }
+
+    private void removeRecordFields(JsonNode node, Position position) {
+        List<Position> enclosing = Stream.concat(position.enclosing().stream(), Stream.of(position)).toList();
+        for (int index = 0; index < position.type().names().size(); index++) {
+            String name = position.type().names().get(index);
+            String path = position.prefix() + name;
+            var child = new Position(position.type().children().get(index), path + ".", enclosing);
+            String jsonName = URLDecoder.decode(name.replace(Layout.SUBTYPE_PREFIX, "").replace("+", "%2B"), UTF_8);
+            if (name.startsWith(Layout.SUBTYPE_PREFIX)) {
+                JsonNode content = findSubtypeContent(node, jsonName);
+                if (content != null) {
+                    removeFields(content, child);
+                }
+            } else if (readdedFields.contains(path) && node instanceof ObjectNode object) {
+                object.remove(jsonName);
+            } else if (node.has(jsonName)) {
+                removeFields(node.get(jsonName), child);
+            }
+        }
+    }
+
+    /** Returns the object if it has {@code typeId}. That is in a property, or in a wrapper object or array. */
+    private static @Nullable JsonNode findSubtypeContent(JsonNode node, String typeId) {
+        if (node.valueStream().noneMatch(value -> typeId.equals(value.textValue()))) {
+            return node.size() == 1 ? node.get(typeId) : null;
+        }
+        return node.isArray() ? node.get(1) : node;
+    }
+}

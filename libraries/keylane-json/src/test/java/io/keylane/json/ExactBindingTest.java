@@ -1,0 +1,133 @@
+package io.keylane.json;
+
+import java.math.BigDecimal;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import com.fasterxml.jackson.annotation.JsonFormat.Feature;
+import java.time.Instant;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import io.keylane.api.serialization.MalformedBytesException;
+import java.util.Map;
+import java.time.OffsetDateTime;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.keylane.api.serialization.Serializer;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import org.junit.jupiter.api.Test;
+import java.time.ZonedDateTime;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+
+class ExactBindingTest {
+    record Values(Instant instant, OffsetDateTime offset, ZonedDateTime zoned, LocalDateTime local, LocalDate day, Duration duration, Object untyped,
+        Map<String, Object> extras, JsonNode tree, Number number, BigDecimal amount, Long count, Byte small, Double ratio, Float share, long[] counts,
+        double[] ratios, List<Integer> sizes, Boolean flag, Character letter, String cardNumber) {}
+
+    private static final JsonFormat<Values> FORMAT = JsonFormat.forClass(Values.class);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "offset":"2026-06-30T21:15:00-04:00"
+            "zoned":"2026-06-30T21:15:00-04:00[America/New_York]"
+            "instant":"2026-06-30T21:15:00.123456789Z"
+            "untyped":1.000000000000000001
+            "untyped":[123456789012345678901234567890,1E+999,0.5]
+            "extras":{"a":{"b":1.000000000000000001}}
+            "tree":{"a":[1.000000000000000001,19.90]}
+            "number":1.000000000000000001
+            "amount":19.90
+            "ratio":0.30000000000000004
+            "ratio":"NaN"
+            "ratios":[0.0,1.5,"Infinity"]
+            "share":3.4028235E38
+            """)
+    void keepsValueThroughInputStateAndOutput(String field) {
+        Serializer<Values> state = FORMAT.withFormatHistory(List.of(FORMAT.getFormat()));
+
+        assertThat(FORMAT.toJson(state.fromBytes(state.toBytes(FORMAT.fromJson("{" + field + "}"))))).contains(field + ",");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "instant":1800000000000          | a number has no unit
+            "instant":"1800000000000"        | a number has no unit
+            "offset":1800000000000           | a number has no unit
+            "duration":1500                  | a number has no unit
+            "instant":""                     | not a valid Instant
+            "local":"2026-06-30T21:15:00Z"   | not a valid LocalDateTime
+            "day":"2026-06-30T21:15:00"      | not a valid LocalDate
+            "count":1,"count":2              | duplicate field
+            "extras":{"4111":1,"4111":2}     | duplicate field
+            "count":"12"                     | it is a string
+            "count":""                       | it is a string
+            "amount":"12"                    | it is a string
+            "counts":["12"]                  | it is a string
+            "sizes":["12"]                   | it is a string
+            "flag":"true"                    | it is a string
+            "flag":2                         | it is a number
+            "letter":65                      | it is a number
+            "cardNumber":4111                | not a valid String
+            "cardNumber":true                | not a valid String
+            "small":200                      | out of the range of byte
+            "ratio":1e999                    | cannot hold
+            "ratio":1.000000000000000001     | cannot hold
+            "ratios":[9007199254740993]      | cannot hold
+            "share":16777217                 | cannot hold
+            "amout":5                        | 'amount' is missing, and the unknown field 'amout'
+            "card_number":"4111"             | 'cardNumber' is missing, and the unknown field 'card_number'
+            """)
+    void refusesValueThatWouldChange(String field, String expectedCause) {
+        assertThatThrownBy(() -> FORMAT.fromJson("{" + field + "}")).isInstanceOf(MalformedBytesException.class).hasMessageContaining(expectedCause).hasMessageNotContaining("4111");
+    }
+
+    @Test
+    void acceptsOrdinaryInput() {
+        Values values = FORMAT.fromJson("{\"amounts\":[1],\"amount\":1,\"other\":2,\"ratio\":0.10000000000000001,\"share\":2,\"untyped\":1.5}");
+
+        assertThat(List.of(values.amount(), values.ratio(), values.share(), values.untyped())).containsExactly(BigDecimal.ONE, 0.1, 2f, 1.5);
+    }
+
+    static final class Annotated {
+        @com.fasterxml.jackson.annotation.JsonFormat(shape = Shape.STRING)
+        public long id;
+
+        @com.fasterxml.jackson.annotation.JsonFormat(shape = Shape.NUMBER, without = {Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS, Feature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS})
+        public Instant time;
+
+        @JsonUnwrapped(prefix = "x_")
+        public Inner unwrapped;
+    }
+
+    static final class Inner {
+        @com.fasterxml.jackson.annotation.JsonFormat(pattern = "yyyyMMdd")
+        public LocalDate day;
+    }
+
+    @Test
+    void followsAnnotationsThatDeclareTheRepresentation() {
+        var format = JsonFormat.forClass(Annotated.class);
+        String json = "{\"id\":\"12\",\"time\":1800000000000,\"x_day\":\"20260630\"}";
+
+        assertThat(format.fromJson(json).time).isEqualTo(Instant.ofEpochSecond(1_800_000_000));
+        assertThat(format.toJson(format.fromJson(json))).isEqualTo(json);
+    }
+
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", visible = true)
+    @JsonSubTypes(@JsonSubTypes.Type(value = Refund.class, name = "refund"))
+    interface Event {}
+
+    record Refund(String type, Object amount, double rate) implements Event {}
+
+    @Test
+    void readsBackSubtypeThatHasTheTypeProperty() {
+        var format = JsonFormat.forClass(Event.class);
+        Event event = format.fromJson("{\"amount\":1.000000000000000001,\"rate\":0.30000000000000004,\"type\":\"refund\"}");
+
+        assertThat(format.fromBytes(format.toBytes(event))).isEqualTo(new Refund("refund", new BigDecimal("1.000000000000000001"), 0.1 + 0.2));
+    }
+}
