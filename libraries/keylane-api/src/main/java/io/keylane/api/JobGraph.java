@@ -1,5 +1,6 @@
 package io.keylane.api;
 
+import java.util.TreeSet;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.Source;
 import io.keylane.api.graph.GraphInterceptor;
@@ -19,7 +20,8 @@ public final class JobGraph {
 
     private final List<GraphNode> nodes = new ArrayList<>();
     private final Set<String> names = new HashSet<>();
-    private @Nullable Destination destination;
+    private final Set<String> confirmedRemovals = new TreeSet<>();
+private @Nullable Destination destination;
     private GraphInterceptor interceptor = GraphInterceptor.NONE;
     private Duration maxEventTimeLead = DEFAULT_MAX_EVENT_TIME_LEAD;
 
@@ -56,7 +58,22 @@ public final class JobGraph {
         return TimeUnit.MILLISECONDS.convert(maxEventTimeLead);
     }
 
-    /** Returns all nodes, each after its input. */
+    /**
+ * Confirms that this version may lack something that the stored job has. Otherwise it is refused, since an accidental
+ * change of a name would lose state or repeat input.
+ *
+ * @param name that of a source or an operator, or {@code OPERATOR/STATE}
+ */
+public void confirmRemoval(String name) {
+confirmedRemovals.add(name);
+}
+
+public List<String> getConfirmedRemovals() {
+return List.copyOf(confirmedRemovals);
+}
+
+/** Returns all nodes, each after its input. */
+
     public List<GraphNode> getNodes() {
         return List.copyOf(nodes);
     }

@@ -33,7 +33,7 @@ final class ExactBinding extends BeanDeserializerModifier {
     static JsonMapper.Builder configureMapper(JsonMapper.Builder builder) {
         return builder.addModule(new SimpleModule(ExactBinding.class.getName()).setDeserializerModifier(new ExactBinding()).addDeserializer(Number.class, new UntypedNumberDeserializer()))
                 .addHandler(new FieldNameCheck.Collector())
-                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                
                 .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT, DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
                 .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES, DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
                 .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)

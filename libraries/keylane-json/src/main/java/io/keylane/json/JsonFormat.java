@@ -1,5 +1,6 @@
 package io.keylane.json;
 
+import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import io.keylane.api.serialization.FormatHistory;
 import io.keylane.api.serialization.VersionedSerializer;
@@ -39,7 +40,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         this.valueClass = valueClass;
         this.mapper = mapper;
         ObjectReader reader = mapper.readerFor(valueClass).withAttribute(TimeDeserializer.HAS_NUMERIC_TIMES, mapper.isEnabled(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS) || !mapper.isEnabled(DeserializationFeature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS)).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-        this.objectReader = JsonShape.repeatsTypeProperty(mapper, valueClass) ? reader.without(StreamReadFeature.STRICT_DUPLICATE_DETECTION) : reader;
+        this.objectReader = JsonShape.repeatsTypeProperty(mapper, valueClass) ? reader : reader.with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
 this.objectWriter = mapper.writer().without(SerializationFeature.INDENT_OUTPUT);
     }
 
@@ -83,7 +84,7 @@ this.objectWriter = mapper.writer().without(SerializationFeature.INDENT_OUTPUT);
             writer.writeBytes(objectWriter.writeValueAsBytes(value));
         } catch (IOException exception) {
             throw new IllegalArgumentException(
-                    "Cannot write %s as JSON: %s".formatted(valueClass.getName(), exception.getMessage()), exception);
+                    "Cannot write %s as JSON: %s".formatted(valueClass.getName(), exception instanceof InvalidDefinitionException definition ? definition.getOriginalMessage() : exception), exception);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.keylane.testing;
 
+import io.keylane.engine.keyed.RedactedException;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.protocol.Failure;
 import java.util.function.Supplier;
@@ -40,8 +41,9 @@ final class JobErrors {
         if (failure.offset() >= 0) {
             location += " at partition=%d, offset=%d".formatted(failure.partition(), failure.offset());
         }
-        boolean isCause = lastException != null && failure.message().equals(lastException.toString());
-        recordError("The job failed%s: %s".formatted(location, failure.message()), isCause ? lastException : null);
+        // A test may show the exception's message, which the failure omits.
+Throwable cause = lastException != null && failure.message().equals(RedactedException.describeException(lastException)) ? lastException : null;
+recordError("The job failed%s: %s".formatted(location, cause == null ? failure.message() : cause), cause);
     }
 
     void resetTimerCount() {

@@ -134,7 +134,7 @@ final class DataDirectory implements AutoCloseable {
                             entry -> IDENTITY_COPIES.stream().anyMatch(entry::endsWith)))
                     .toList();
         }
-        Path target = Files.createTempDirectory(directory, "corrupt-");
+        Path target = Files.createTempDirectory(directory, Quarantine.DIRECTORY_PREFIX);
         LOGGER.error("{} is corrupt; moving the directory's content to {} and starting empty", IDENTITY_FILE, target);
         for (Path entry : entries) {
             Files.move(entry, target.resolve(entry.getFileName()));

@@ -1,5 +1,7 @@
 package io.keylane.node;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -10,6 +12,18 @@ import java.nio.file.attribute.PosixFilePermissions;
 /** Creates files and directories that only their owner can access. */
 public final class PrivateFiles {
     private PrivateFiles() {}
+
+    /** Deletes {@code directory} and its content, if it exists. Symbolic links are not followed. */
+    public static void deleteRecursively(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            try (Stream<Path> paths = Files.walk(directory)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        }
+    }
+
 
     /** Creates {@code directory} and its missing parents with mode 0700. An existing directory keeps its mode. */
     public static void createDirectory(Path directory) throws IOException {

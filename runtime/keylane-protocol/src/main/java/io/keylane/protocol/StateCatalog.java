@@ -1,5 +1,9 @@
 package io.keylane.protocol;
 
+import java.util.Collections;
+import java.util.function.Function;
+import io.keylane.api.state.State;
+import io.keylane.protocol.format.StorageKeys;
 import io.keylane.api.serialization.FormatEvolution;
 import io.keylane.api.serialization.Serializer;
 import java.util.ArrayList;
@@ -12,16 +16,17 @@ import org.jspecify.annotations.Nullable;
  * Every state that a job has ever declared. The lists only grow; an index is the state id in storage keys.
  *
  * @param schemas the latest declaration of each state
- * @param valueFormats the formats that each state's values may have, in the order of their first use
+ * @param valueFormats the {@code FormatHistory} of each state
+ * @param layoutVersion the version of the job's storage keys, cells and key hash; release 0.1.0 stored version 1 as 0
  */
-public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFormats) {
+public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFormats, int layoutVersion) {
     public static final StateCatalog EMPTY = new StateCatalog(List.of());
 
     /** Creates the catalog of a job that has never changed. */
     public StateCatalog(List<StateSchema> schemas) {
         this(
                 schemas,
-                schemas.stream().map(schema -> List.of(schema.valueFormat())).toList());
+                schemas.stream().map(schema -> List.of(schema.valueFormat())).toList(), StorageKeys.LAYOUT_VERSION);
     }
 
     /** Returns the id of a state, or of the operator's timers if {@code state} is empty. */
@@ -45,7 +50,10 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
 
     /** Returns why a job with {@code declaredSchemas} cannot read the stored state, or null if it can. */
     public @Nullable String findConflict(List<StateSchema> declaredSchemas) {
-        for (StateSchema declared : declaredSchemas) {
+        if (layoutVersion > StorageKeys.LAYOUT_VERSION) {
+return "The state has layoutVersion=%d, but this release reads only up to %d".formatted(layoutVersion, StorageKeys.LAYOUT_VERSION);
+}
+for (StateSchema declared : selectStates(declaredSchemas)) {
             int stateId = findStateId(schemas, declared.operator(), declared.state());
             String conflict = stateId < 0 ? null : findConflict(stateId, declared);
             if (conflict != null) {
@@ -59,36 +67,75 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
         return null;
     }
 
-    /** Returns this catalog with the new states and formats of {@code declaredSchemas}, which must not conflict. */
-    public StateCatalog withSchemas(List<StateSchema> declaredSchemas) {
-        List<StateSchema> newSchemas = new ArrayList<>(schemas);
-        List<List<String>> newFormats = new ArrayList<>(valueFormats);
-        for (StateSchema declared : declaredSchemas) {
-            int stateId = findStateId(newSchemas, declared.operator(), declared.state());
-            if (stateId < 0) {
-                newSchemas.add(declared);
-                newFormats.add(List.of(declared.valueFormat()));
-            } else {
-                newSchemas.set(stateId, declared);
-                newFormats.set(
-                        stateId,
-                        Stream.concat(newFormats.get(stateId).stream(), Stream.of(declared.valueFormat()))
-                                .distinct()
-                                .toList());
-            }
-        }
-        return new StateCatalog(List.copyOf(newSchemas), List.copyOf(newFormats));
+    /** Like {@link #findConflict(List)}, but also refuses to run a job that abandons state without a confirmation. */
+public @Nullable String findUpgradeConflict(List<StateSchema> declaredSchemas) {
+    String conflict = findConflict(declaredSchemas);
+    if (conflict != null) {
+        return conflict;
     }
+    List<StateSchema> states = selectStates(declaredSchemas);
+    boolean addsState = states.stream().anyMatch(state -> findStateId(schemas, state.operator(), state.state()) < 0);
+    List<String> names = schemas.stream()
+        .filter(stored -> !stored.isRemoved() && findStateId(states, stored.operator(), stored.state()) < 0)
+        // Without a full history, the state may have been removed long ago.
+        .filter(stored -> stored.hasFullHistory() || addsState)
+        .map(stored -> findStateId(states, stored.operator(), "") < 0 ? stored.operator() : stored.operator() + "/" + stored.state())
+        .filter(name -> !declaredSchemas.contains(StateSchema.confirmRemoval(name)))
+        .distinct().toList();
+    return names.isEmpty() ? null : ("The job no longer declares %s, whose entries and timers it would lose. A renamed state or operator starts"
+        + " empty. Keep the name, or confirm the removal with worker.confirmed-removals=%s").formatted(names, String.join(",", names));
+}
 
-    private @Nullable String findConflict(int stateId, StateSchema declared) {
+/** Returns this catalog with the new states and formats of {@code declaredSchemas}, which must not conflict. */
+public StateCatalog withSchemas(List<StateSchema> declaredSchemas) {
+    List<StateSchema> newSchemas = new ArrayList<>(schemas);
+    newSchemas.replaceAll(StateSchema::markRemoved);
+    List<List<String>> newFormats = new ArrayList<>(valueFormats);
+    for (StateSchema declared : selectStates(declaredSchemas)) {
+        int stateId = findStateId(schemas, declared.operator(), declared.state());
+        if (stateId < 0) {
+            newSchemas.add(declared);
+            newFormats.add(List.of(declared.valueFormat()));
+        } else {
+            newSchemas.set(stateId, declared);
+            newFormats.set(stateId, extendHistory(stateId, declared.valueFormat()));
+        }
+    }
+    return new StateCatalog(List.copyOf(newSchemas), List.copyOf(newFormats), StorageKeys.LAYOUT_VERSION);
+}
+
+private List<String> extendHistory(int stateId, String declaredFormat) {
+    StateSchema stored = schemas.get(stateId);
+    List<String> formats = new ArrayList<>(valueFormats.get(stateId));
+    if (!stored.hasFullHistory() && formats.size() > 1) {
+        formats.addAll(Collections.nCopies(2, stored.valueFormat()));
+    }
+    if (!declaredFormat.equals(stored.valueFormat())) {
+        formats.add(declaredFormat);
+    }
+    return List.copyOf(formats);
+}
+
+private static List<StateSchema> selectStates(List<StateSchema> declaredSchemas) {
+    return declaredSchemas.stream().filter(schema -> !schema.isRemoved()).toList();
+}
+
+private static boolean hasSameFormat(StateSchema stored, StateSchema declared, Function<StateSchema, String> format) {
+    return format.apply(stored).equals(format.apply(declared))
+        || (!stored.hasFullHistory() && FormatEvolution.equalsWithoutSubtypes(format.apply(stored), format.apply(declared)));
+}
+
+private @Nullable String findConflict(int stateId, StateSchema declared) {
         StateSchema stored = schemas.get(stateId);
         if (stored.kind() != declared.kind()) {
             return describeChange("kind", stored.kind(), declared.kind());
-        } else if (!stored.keyFormat().equals(declared.keyFormat())) {
+        } else if (!hasSameFormat(stored, declared, StateSchema::keyFormat)) {
             return describeChange("keyFormat", stored.keyFormat(), declared.keyFormat());
-        } else if (!stored.mapKeyFormat().equals(declared.mapKeyFormat())) {
+        } else if (!hasSameFormat(stored, declared, StateSchema::mapKeyFormat)) {
             return describeChange("mapKeyFormat", stored.mapKeyFormat(), declared.mapKeyFormat());
-        }
+        } else if (stored.hasFullHistory() && stored.ttlMillis() != declared.ttlMillis()) {
+return describeChange("ttl", describeTtl(stored), describeTtl(declared)) + ". Export and import the state to apply that to its entries";
+}
         return valueFormats.get(stateId).stream()
                 .map(format -> FormatEvolution.findConflict(format, declared.valueFormat()))
                 .filter(Objects::nonNull)
@@ -96,7 +143,11 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
                 .orElseGet(() -> FormatEvolution.findRenamedField(stored.valueFormat(), declared.valueFormat()));
     }
 
-    private static String describeChange(String property, Object stored, Object declared) {
+    private static String describeTtl(StateSchema schema) {
+return schema.ttlMillis() == State.NO_EXPIRY ? "none" : schema.ttlMillis() + " ms";
+}
+
+private static String describeChange(String property, Object stored, Object declared) {
         return "it is stored with %1$s='%2$s', but declared with %1$s='%3$s'".formatted(property, stored, declared);
     }
 

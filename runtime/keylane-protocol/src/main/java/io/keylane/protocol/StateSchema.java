@@ -15,9 +15,17 @@ import java.util.List;
  * @param state the state name; empty for {@link Kind#TIMERS}
  * @param mapKeyFormat empty unless the kind is {@link Kind#MAP} or {@link Kind#LIST}
  * @param valueFormat empty for {@link Kind#TIMERS}
+ * @param ttlMillis as {@link State#getTtlMillis}; 0 if release 0.1.0 stored the schema
+ * @param isRemoved in a catalog, whether the job no longer declares the state; among a job's declarations, it marks the
+ *     confirmation that the source, operator or state named by {@code operator} may be missing
  */
 public record StateSchema(
-        String operator, String state, Kind kind, String keyFormat, String mapKeyFormat, String valueFormat) {
+        String operator, String state, Kind kind, String keyFormat, String mapKeyFormat, String valueFormat, long ttlMillis, boolean isRemoved) {
+/** Creates the schema of timers, or of a state without a time to live. */
+public StateSchema(String operator, String state, Kind kind, String keyFormat, String mapKeyFormat, String valueFormat) {
+this(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, State.NO_EXPIRY, false);
+}
+
     /** The ordinals are stored. */
     public enum Kind {
         TIMERS,
@@ -28,7 +36,7 @@ public record StateSchema(
         LIST
     }
 
-    /** Returns the schemas of all keyed operators of {@code graph}. */
+    /** Returns the schemas of all keyed operators of {@code graph}, and its confirmed removals. */
     public static List<StateSchema> describeGraph(JobGraph graph) {
         List<StateSchema> schemas = new ArrayList<>();
         for (Operation.Process<?, ?, ?> process : graph.getOperations(Operation.Process.class)) {
@@ -44,11 +52,26 @@ public record StateSchema(
                         selectKind(state),
                         keyFormat,
                         mapKeyFormat,
-                        state.getValueSerializer().getValueFormat()));
+                        state.getValueSerializer().getValueFormat(), state.getTtlMillis(), false));
             }
         }
-        return schemas;
+        graph.getConfirmedRemovals().forEach(name -> schemas.add(confirmRemoval(name)));
+return schemas;
     }
+
+/** Returns the declaration for {@link JobGraph#confirmRemoval}. */
+public static StateSchema confirmRemoval(String name) {
+return new StateSchema(name, "", Kind.TIMERS, "", "", "").markRemoved();
+}
+
+StateSchema markRemoved() {
+return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, true);
+}
+
+/** Returns whether the release that stored this schema recorded TTLs, removals and the order of formats. */
+boolean hasFullHistory() {
+return ttlMillis != 0;
+}
 
     private static Kind selectKind(State<?> state) {
         if (state instanceof ListState) {

@@ -1,5 +1,6 @@
 package io.keylane.storage;
 
+import java.io.UncheckedIOException;
 import io.keylane.node.Quarantine;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.storage.runtime.StoreProvider;
@@ -41,8 +42,17 @@ record DirectoryStoreProvider(Path directory, long cacheBytes, long hashSeed, Me
                     "Deleting the data file of the corrupt store in {}: its replacement needs the space", directory);
             Files.deleteIfExists(directory.resolve(FileStoreDisk.DATA_FILE_NAME));
         }
-        Path parent = Files.createTempDirectory(directory.resolve("..").normalize(), "corrupt-");
+        Path parent = Files.createTempDirectory(directory.resolveSibling(""), Quarantine.DIRECTORY_PREFIX);
         Path target = Files.move(directory, parent.resolve(directory.getFileName()));
         LOGGER.error("Moved the corrupt store to {}. Delete it when no shard is under-replicated", target);
     }
+
+@Override
+public void deleteQuarantinedData() {
+try {
+Quarantine.deleteDirectories(directory.resolveSibling(""));
+} catch (IOException exception) {
+throw new UncheckedIOException(exception);
+}
+}
 }

@@ -99,7 +99,7 @@ final class StorageService {
                     senderName,
                     new PurgeResponse(
                             request.purgeId(),
-                            getOrCreateJob(request.jobId()).purges.advancePurge(request)));
+                            jobs.values().stream().allMatch(job -> job.purges.areShardsLive()) ? getOrCreateJob(request.jobId()).purges.advancePurge(request) : "the repair of its shards"));
         }
     }
 

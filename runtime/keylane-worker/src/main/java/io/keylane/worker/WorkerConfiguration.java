@@ -1,5 +1,7 @@
 package io.keylane.worker;
 
+import java.util.Arrays;
+import io.keylane.api.JobGraph;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -36,7 +38,12 @@ public final class WorkerConfiguration {
             "[]",
             "The job's arguments, as a JSON array of strings.",
             WorkerConfiguration::parseArguments);
-    public static final Setting<Integer> TASKS = new Setting<>(
+    public static final Setting<List<String>> CONFIRMED_REMOVALS = new Setting<>("worker.confirmed-removals", "",
+"The sources, operators and OPERATOR/STATE names that this version of the job may lack, separated by commas.",
+text -> Arrays.stream(text.split(",", -1)).map(String::strip).filter(name -> !name.isEmpty()).toList());
+public static final Setting<Boolean> SHOW_EXCEPTION_MESSAGES = new Setting<>("worker.show-exception-messages", "false",
+"Whether logs and status show the messages of the job's exceptions, which may quote records.", SettingParsers::parseBoolean);
+public static final Setting<Integer> TASKS = new Setting<>(
             "worker.tasks",
             "auto",
             "The number of task threads. With auto, three quarters of the available cores, and at most 24.",
@@ -107,8 +114,7 @@ public final class WorkerConfiguration {
     static final List<Setting<?>> ALL = List.of(
             JOB,
             JOB_NAME,
-            JOB_ARGUMENTS,
-            TASKS,
+            JOB_ARGUMENTS, CONFIRMED_REMOVALS, SHOW_EXCEPTION_MESSAGES, TASKS,
             WARM_UP,
             STATE_CACHE,
             PENDING_RECORD_BUFFER,
@@ -128,7 +134,12 @@ public final class WorkerConfiguration {
         return configuration.get(JOB_NAME).orElseGet(() -> configuration.get(JOB));
     }
 
-    static WorkerSettings createWorkerSettings(Configuration configuration) {
+    public static JobGraph confirmRemovals(Configuration configuration, JobGraph graph) {
+configuration.get(CONFIRMED_REMOVALS).forEach(graph::confirmRemoval);
+return graph;
+}
+
+static WorkerSettings createWorkerSettings(Configuration configuration) {
         long cacheBytes = configuration.get(STATE_CACHE);
         int taskCount = configuration.get(TASKS);
         if (cacheBytes / taskCount < MIN_TASK_CACHE_BYTES) {

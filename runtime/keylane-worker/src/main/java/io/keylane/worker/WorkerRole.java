@@ -1,5 +1,6 @@
 package io.keylane.worker;
 
+import io.keylane.engine.keyed.RedactedException;
 import io.keylane.api.Job;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.ConnectorUnavailableException;
@@ -41,7 +42,9 @@ public final class WorkerRole implements NodeRole {
     public AutoCloseable start(NodeContext context) {
         WorkerSettings settings = WorkerConfiguration.createWorkerSettings(context.getConfiguration());
         PreparedJob job = prepareJob(context.getConfiguration());
-        EventLoop mainLoop = context.getEnvironment().getMainLoop();
+        job.graphs().forEach(graph -> WorkerConfiguration.confirmRemovals(context.getConfiguration(), graph));
+RedactedException.setShowsMessages(context.getConfiguration().get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES));
+EventLoop mainLoop = context.getEnvironment().getMainLoop();
         Worker worker = CompletableFuture.supplyAsync(() -> startWorker(context, job, settings), mainLoop)
                 .join();
         context.addReadinessCheck(

@@ -68,26 +68,32 @@ class StoredStateIT extends AccountClusterFixture {
                         .requireSuccess()
                         .output())
                 .contains((exported.size() - 1) + " entries");
-        Keylane.waitUntil("the replaced job's log is deleted", () -> findFiles(
-                        file -> file.getFileName().toString().startsWith("job-1-"))
+        Keylane.waitUntil("the replaced job's log is deleted", () -> findFiles(directory, file -> file.getFileName().toString().startsWith("job-1-"))
                 .isEmpty());
     }
 
-    private void eraseKey() {
+    private void eraseKey() throws IOException {
         Set<String> otherEntries = new HashSet<>(exportEntries());
         assertThat(otherEntries.removeIf(line -> line.contains(KEY))).isTrue();
-        assertThat(findFiles(StoredStateIT::containsKey))
+        assertThat(findFilesWithText(directory, KEY))
                 .anyMatch(file -> file.endsWith("data"))
                 .anyMatch(file -> file.toString().endsWith(".log"));
 
         runCommand("state erase", "misspelt", KEY).requireFailure("misspelt", AccountJob.OPERATOR);
-        runCommand("state erase", AccountJob.OPERATOR, KEY).requireSuccess();
+        runCommand("state erase", AccountJob.OPERATOR, KEY + "\r").requireFailure("matched nothing", "KEY 1 (has outer whitespace");
+Files.writeString(Files.createDirectories(directory.resolve("storage-0/corrupt-1/store")).resolve("data"), KEY);
+Path savepoint = directory.resolveSibling("savepoint");
+runCommand("savepoint create", savepoint).requireSuccess();
+Path keysFile = Files.writeString(directory.resolveSibling("keys.txt"), "\uFEFF" + KEY + "\r\n\r\n");
+runCommand("state erase", AccountJob.OPERATOR, "--keys-file", keysFile, "--savepoint", savepoint).requireSuccess();
 
-        assertThat(findFiles(StoredStateIT::containsKey)).isEmpty();
+        assertThat(findFilesWithText(directory, KEY)).isEmpty();
         assertThat(exportEntries()).isEqualTo(otherEntries);
         Keylane.waitUntil(
                 "the job continues",
                 () -> cluster.createClient(null).getStatus().jobState() == JobState.RUNNING);
+runCommand("savepoint restore", "--replace", savepoint).requireSuccess();
+assertThat(exportEntries()).isEqualTo(otherEntries);
     }
 
     private void waitForOffset(long offset) {
@@ -111,8 +117,12 @@ class StoredStateIT extends AccountClusterFixture {
                 .collect(Collectors.toSet());
     }
 
-    /** Searches the whole cluster directory. Files may be deleted meanwhile. */
-    private List<Path> findFiles(Predicate<Path> condition) {
+    static List<Path> findFilesWithText(Path directory, String text) {
+return findFiles(directory, file -> containsText(file, text));
+}
+
+/** Files may be deleted during the search. */
+private static List<Path> findFiles(Path directory, Predicate<Path> condition) {
         List<Path> found = new ArrayList<>();
         for (Deque<File> pending = new ArrayDeque<>(List.of(directory.toFile())); !pending.isEmpty(); ) {
             File file = pending.pop();
@@ -124,9 +134,9 @@ class StoredStateIT extends AccountClusterFixture {
         return found;
     }
 
-    private static boolean containsKey(Path file) {
+    private static boolean containsText(Path file, String text) {
         try {
-            return Files.readString(file, StandardCharsets.ISO_8859_1).contains(KEY);
+            return Files.readString(file, StandardCharsets.ISO_8859_1).contains(text);
         } catch (NoSuchFileException deleted) {
             return false;
         } catch (IOException exception) {

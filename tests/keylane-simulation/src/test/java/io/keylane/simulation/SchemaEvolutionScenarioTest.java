@@ -85,7 +85,7 @@ class SchemaEvolutionScenarioTest {
 
         startVersion(ORIGINAL);
         assertThat(processKey("a")).isEqualTo("a=Original[count=3, lastText=null]");
-        assertThat(processKey("b")).isEqualTo("b=Original[count=1, lastText=text]");
+        assertThat(processKey("b")).isEqualTo("b=Original[count=1, lastText=null]");
     }
 
     @Test

@@ -25,7 +25,7 @@ public interface KeyContext<O> extends StateReader, Output<O> {
     <V> void append(ListState<V> state, V value);
 
     /**
-     * Adds {@code value} to the accumulator after this callback has returned; it must not change until then. Unless the
+     * Adds {@code value} to the accumulator after this callback has returned. Unless the
      * function's body has read {@code state}, the key waits for a round trip if the accumulator is not cached.
      */
     <I, A, R> void add(AggregatingState<I, A, R> state, I value);

@@ -12,8 +12,8 @@ import java.util.function.ToLongFunction;
  * @param <E> the elements of a {@link Page}
  */
 public abstract sealed class CollectionState<V, E> extends State<V> permits ListState, MapState {
-    CollectionState(String name, Serializer<V> valueSerializer, ToLongFunction<? super V> expiryFunction) {
-        super(name, valueSerializer, expiryFunction);
+    CollectionState(String name, Serializer<V> valueSerializer, TimeToLive<V> timeToLive) {
+        super(name, valueSerializer, timeToLive);
     }
 
     /** Returns the serializer of the keys that address the entries of one collection. */

@@ -8,17 +8,17 @@ import java.util.function.ToLongFunction;
 
 /** One list per key, in the order of appending. An append reads nothing and writes only the new element. */
 public final class ListState<V> extends CollectionState<V, V> {
-    private ListState(String name, Serializer<V> serializer, ToLongFunction<? super V> expiryFunction) {
-        super(name, serializer, expiryFunction);
+    private ListState(String name, Serializer<V> serializer, TimeToLive<V> timeToLive) {
+        super(name, serializer, timeToLive);
     }
 
     public static <V> ListState<V> declare(String name, Serializer<V> serializer) {
-        return new ListState<>(name, serializer, value -> NO_EXPIRY);
+        return new ListState<>(name, serializer, TimeToLive.createUnlimited());
     }
 
     /** Returns a declaration whose elements expire once the watermark reaches their event time plus {@code ttl} - 1 ms. */
     public ListState<V> withTtl(Duration ttl, ToLongFunction<? super V> eventTimeMillis) {
-        return new ListState<>(getName(), getValueSerializer(), createExpiryFunction(ttl, eventTimeMillis));
+        return new ListState<>(getName(), getValueSerializer(), TimeToLive.fromDuration(ttl, eventTimeMillis));
     }
 
     /** An element's key is its position: a number that the engine chooses, and that increases with each append. */

@@ -14,21 +14,21 @@ public final class MapState<M, V> extends CollectionState<V, Map.Entry<M, V>> {
             String name,
             Serializer<M> keySerializer,
             Serializer<V> valueSerializer,
-            ToLongFunction<? super V> expiryFunction) {
-        super(name, valueSerializer, expiryFunction);
+            TimeToLive<V> timeToLive) {
+        super(name, valueSerializer, timeToLive);
         this.keySerializer = keySerializer;
     }
 
     public static <M, V> MapState<M, V> declare(
             String name, Serializer<M> keySerializer, Serializer<V> valueSerializer) {
         keySerializer.checkUsableForKeys();
-        return new MapState<>(name, keySerializer, valueSerializer, value -> NO_EXPIRY);
+        return new MapState<>(name, keySerializer, valueSerializer, TimeToLive.createUnlimited());
     }
 
     /** Returns a declaration whose entries expire once the watermark reaches their event time plus {@code ttl} - 1 ms. */
     public MapState<M, V> withTtl(Duration ttl, ToLongFunction<? super V> eventTimeMillis) {
         return new MapState<>(
-                getName(), keySerializer, getValueSerializer(), createExpiryFunction(ttl, eventTimeMillis));
+                getName(), keySerializer, getValueSerializer(), TimeToLive.fromDuration(ttl, eventTimeMillis));
     }
 
     @Override

@@ -11,15 +11,15 @@ public abstract sealed class State<V> permits ValueState, CollectionState, Aggre
 
     private final String name;
     private final Serializer<V> valueSerializer;
-    private final ToLongFunction<? super V> expiryFunction;
+    private final TimeToLive<V> timeToLive;
 
-    State(String name, Serializer<V> valueSerializer, ToLongFunction<? super V> expiryFunction) {
+    State(String name, Serializer<V> valueSerializer, TimeToLive<V> timeToLive) {
         if (name.isEmpty()) {
             throw new IllegalArgumentException("A state name must not be empty");
         }
         this.name = name;
         this.valueSerializer = valueSerializer;
-        this.expiryFunction = expiryFunction;
+        this.timeToLive = timeToLive;
     }
 
     public final String getName() {
@@ -32,17 +32,11 @@ public abstract sealed class State<V> permits ValueState, CollectionState, Aggre
 
     /** Returns the lowest watermark at which {@code value} is expired, or {@link #NO_EXPIRY}. */
     public final long computeExpiry(V value) {
-        return expiryFunction.applyAsLong(value);
+        return timeToLive.expiryFunction().applyAsLong(value);
     }
 
-    static <V> ToLongFunction<V> createExpiryFunction(Duration ttl, ToLongFunction<? super V> eventTimeMillis) {
-        long lastValidOffsetMillis = ttl.toMillis() - 1;
-        if (lastValidOffsetMillis < 0) {
-            throw new IllegalArgumentException("ttl=%s must be at least 1 ms".formatted(ttl));
-        }
-        return value -> {
-            long eventTime = eventTimeMillis.applyAsLong(value);
-            return eventTime > NO_EXPIRY - lastValidOffsetMillis ? NO_EXPIRY : eventTime + lastValidOffsetMillis;
-        };
-    }
+    /** Returns the time to live, or {@link #NO_EXPIRY}. */
+public final long getTtlMillis() {
+return timeToLive.millis();
+}
 }

@@ -6,16 +6,16 @@ import java.util.function.ToLongFunction;
 
 /** One value per key. */
 public final class ValueState<V> extends State<V> {
-    private ValueState(String name, Serializer<V> serializer, ToLongFunction<? super V> expiryFunction) {
-        super(name, serializer, expiryFunction);
+    private ValueState(String name, Serializer<V> serializer, TimeToLive<V> timeToLive) {
+        super(name, serializer, timeToLive);
     }
 
     public static <V> ValueState<V> declare(String name, Serializer<V> serializer) {
-        return new ValueState<>(name, serializer, value -> NO_EXPIRY);
+        return new ValueState<>(name, serializer, TimeToLive.createUnlimited());
     }
 
     /** Returns a declaration whose value expires once the watermark reaches its event time plus {@code ttl} - 1 ms. */
     public ValueState<V> withTtl(Duration ttl, ToLongFunction<? super V> eventTimeMillis) {
-        return new ValueState<>(getName(), getValueSerializer(), createExpiryFunction(ttl, eventTimeMillis));
+        return new ValueState<>(getName(), getValueSerializer(), TimeToLive.fromDuration(ttl, eventTimeMillis));
     }
 }

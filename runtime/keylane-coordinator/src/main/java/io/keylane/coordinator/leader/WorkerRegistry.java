@@ -145,7 +145,7 @@ final class WorkerRegistry {
             // The last checkpoint of a replaced version may complete after its successor was admitted.
             sessions.values()
                     .forEach(session -> session.isAdmitted &= session.registration == null
-                            || admissionCatalog.findConflict(session.registration.schemas()) == null);
+                            || admissionCatalog.findUpgradeConflict(session.registration.schemas()) == null);
         }
         sessions.values()
                 .removeIf(session -> session.isLeaving()
@@ -193,7 +193,7 @@ final class WorkerRegistry {
                             .formatted(registration.taskCount(), keyGroupCount));
             return;
         }
-        String schemaConflict = job == null ? null : job.storedCatalog().findConflict(registration.schemas());
+        String schemaConflict = job == null ? null : job.storedCatalog().findUpgradeConflict(registration.schemas());
         if (schemaConflict != null) {
             refuseWorker(session, schemaConflict);
             return;

@@ -1,5 +1,6 @@
 package io.keylane.engine.edit;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.EditMessage.PurgeRequest;
 import io.keylane.protocol.message.EditMessage.PurgeResponse;
 import io.keylane.protocol.message.Message;
@@ -28,11 +29,11 @@ public final class DiskPurge implements MessageHandler {
     private final CompletableFuture<Boolean> purged = new CompletableFuture<>();
     private PurgeRequest request;
 
-    public DiskPurge(Environment environment, int jobId, List<String> nodeNames, KeyEraser.Erasure erasure) {
+    public DiskPurge(Environment environment, int jobId, List<String> nodeNames, CheckpointId checkpoint, int[] shards) {
         this.environment = environment;
         this.nodeNames = nodeNames;
         this.request =
-                new PurgeRequest(environment.createRandom().nextLong(), jobId, erasure.checkpoint(), erasure.shards());
+                new PurgeRequest(environment.createRandom().nextLong(), jobId, checkpoint, shards);
     }
 
     /** Becomes the handler of the transport, which must know the nodes. */

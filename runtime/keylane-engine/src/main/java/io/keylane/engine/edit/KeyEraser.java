@@ -29,12 +29,13 @@ public final class KeyEraser {
     private static final int MAX_EPOCH_BYTES = 16 << 20;
     private static final int MAX_OPEN_RANGE_COUNT = 64;
 
-    /** The commit of an erasure, and the shards of its keys. */
-    public record Erasure(CheckpointId checkpoint, long entryCount, int[] shards) {}
+    /** The commit of an erasure, the shards of its keys, and the keys that had no entry. */
+    public record Erasure(CheckpointId checkpoint, long entryCount, int[] shards, Set<ByteBuffer> unmatchedKeys) {}
 
     private final StateEditor editor;
     private final Set<ByteBuffer> keys = new HashSet<>();
-    private final Set<Integer> stateIds = new TreeSet<>();
+    private final Set<ByteBuffer> unmatchedKeys = new HashSet<>();
+private final Set<Integer> stateIds = new TreeSet<>();
     private final Set<Integer> shards = new TreeSet<>();
     private final ArrayDeque<ShardRange> unreadRanges = new ArrayDeque<>();
     private final CompletableFuture<Erasure> result = new CompletableFuture<>();
@@ -51,6 +52,7 @@ public final class KeyEraser {
         for (byte[] key : erasedKeys) {
             int shard = KeyGroups.getKeyGroup(key, grant.placement().getShardCount());
             keys.add(ByteBuffer.wrap(key));
+unmatchedKeys.add(ByteBuffer.wrap(key));
             stateIds.forEach(stateId -> unreadRanges.add(ShardRange.ofState(shard, stateId, key)));
             if (shards.add(shard)) {
                 unreadRanges.addAll(ShardRange.listTimerRanges(shard));
@@ -76,7 +78,7 @@ public final class KeyEraser {
         if (openRangeCount == 0) {
             int[] shardArray = shards.stream().mapToInt(Integer::intValue).toArray();
             var unused = editor.writeEpoch(deletions.takeEntries(), "")
-                    .thenAccept(checkpoint -> result.complete(new Erasure(checkpoint, entryCount, shardArray)));
+                    .thenAccept(checkpoint -> result.complete(new Erasure(checkpoint, entryCount, shardArray, unmatchedKeys)));
         }
     }
 
@@ -91,6 +93,7 @@ public final class KeyEraser {
                 Entries.writeKey(writer, storageKey, 0, storageKey.length);
                 Entries.writeAbsentCell(writer);
                 entryCount++;
+unmatchedKeys.remove(ByteBuffer.wrap(decoded.key()));
             }
         }
         if (deletions.getByteCount() > MAX_EPOCH_BYTES) {

@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.serialization.ObjectCopier;
 import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.StateFuture;
 import io.keylane.protocol.format.EntryCursor;
@@ -26,7 +27,7 @@ final class PendingAggregate<I, A, R> {
     }
 
     void addValue(I value) {
-        values.add(value);
+        values.add(ObjectCopier.copyIfMutable(value));
     }
 
     /** Returns the accumulator with the values that were added until now. */

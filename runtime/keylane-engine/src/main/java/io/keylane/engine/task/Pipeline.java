@@ -134,7 +134,7 @@ final class Pipeline {
         Output<Object> output = createOutput(node);
         if (operation instanceof Operation.FlatMap) {
             FlatMapFunction<Object, Object> function = ((Operation.FlatMap<Object, Object>) operation).function();
-            return record -> function.processRecord(record, output);
+            return RecordIsolation.isolateInput(graph, node, record -> function.processRecord(record, output));
         }
         if (operation instanceof Operation.Union) {
             return output::emit;

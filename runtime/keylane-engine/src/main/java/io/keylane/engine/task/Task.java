@@ -1,5 +1,6 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.keyed.RedactedException;
 import io.keylane.api.JobGraph;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.graph.Operation;
@@ -318,7 +319,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
         try {
             action.run();
         } catch (Throwable exception) {
-            LOG.warn("Task failed in attempt={}", attempt, exception);
+            LOG.warn("Task failed in attempt={}", attempt, RedactedException.redactException(exception));
             close();
             listener.reportFailure(OperatorException.describeFailure(exception));
         }

@@ -17,7 +17,10 @@ import java.util.Arrays;
  * Ids and lengths are variable-width numbers. A timer's value is empty. Event-time timers sort first, by time.
  */
 public final class StorageKeys {
-    private static final int TIMER_PREFIX = 0;
+    /** Covers these keys, the cells of {@link Entries} and the hash of {@link KeyGroups}. A job's catalog stores it. */
+public static final int LAYOUT_VERSION = 1;
+
+private static final int TIMER_PREFIX = 0;
 
     /** No state has the id that this prefix stands for, so the engine uses that state's keys for its own entries. */
     private static final int RESERVED_PREFIX = Integer.MAX_VALUE;

@@ -38,7 +38,12 @@ public final class JobPurges {
         this.trimmer = trimmer;
     }
 
-    /** Advances a purge, and returns what it waits for, or an empty string once it is complete. */
+    /** Returns whether no shard of this job could still need the node's quarantined data, which a purge deletes. */
+public boolean areShardsLive() {
+return job.getShards().stream().filter(ShardReplica::isOwned).allMatch(shard -> shard.state == ShardReplica.State.LIVE);
+}
+
+/** Advances a purge, and returns what it waits for, or an empty string once it is complete. */
     public String advancePurge(PurgeRequest request) {
         Purge purge = purges.get(request.purgeId());
         if (purge == null) {
@@ -82,7 +87,8 @@ public final class JobPurges {
         purges.put(request.purgeId(), new Purge(storeResult));
         // The apply loop first finishes the deletion of shards that have moved away.
         context.runTask(context.getApplyLoop(), () -> {
-            var unused = (request.shards().length == 0
+            context.getStoreProvider().deleteQuarantinedData();
+var unused = (request.shards().length == 0
                             ? context.getStore().overwriteFreeSpace()
                             : context.getStore().purgeShards(storeShards))
                     .thenAccept(storeResult::complete);

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     /** Marks the exceptions that may restart the job. */
-    public static final String INJECTED_FAULT_MARKER = "Injected fault";
+    public static final String INJECTED_FAULT_MARKER = "InjectedFault";
 
     private final Program program;
     private final InputLog<InputRecord> input;

@@ -200,7 +200,7 @@ public final class StateOperations {
     private void startPurge(SimulatedNode node, StateEditor editor, EditGrant grant, KeyEraser.Erasure erasure) {
         List<String> nodeNames =
                 editor.getPlacement().nodes().stream().map(NodeEndpoint::name).toList();
-        var unused = new DiskPurge(node, grant.jobId(), nodeNames, erasure).startPurge();
+        var unused = new DiskPurge(node, grant.jobId(), nodeNames, erasure.checkpoint(), erasure.shards()).startPurge();
         cluster.getSimulation().schedule(TIMEOUT_POLL_COUNT * POLL_NANOS, node::crash);
     }
 

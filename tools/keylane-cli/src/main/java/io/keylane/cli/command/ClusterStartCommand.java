@@ -1,5 +1,6 @@
 package io.keylane.cli.command;
 
+import io.keylane.worker.WorkerConfiguration;
 import io.keylane.api.JobGraph;
 import io.keylane.cli.local.ClusterManifest;
 import io.keylane.cli.local.ClusterSpec;
@@ -103,7 +104,8 @@ final class ClusterStartCommand implements Runnable {
         JobGraph graph = Jobs.buildGraph(spec.jobName(), spec.jobArguments(), spec.jobClassPath());
         cluster.createMaintenance().startWithState(spec, () -> {
             String name = cluster.getJobName(cluster.findWorker(null));
-            var loads = new StateLoads(cluster.createClient(name), name, graph, false, repeatsOutput);
+            WorkerConfiguration.confirmRemovals(cluster.loadConfiguration(), graph);
+var loads = new StateLoads(cluster.createClient(name), name, graph, false, repeatsOutput);
             if (restored != null) {
                 loads.restoreSavepoint(restored);
             } else {

@@ -87,7 +87,7 @@ final class ClusterTarget {
         if (cluster != null) {
             classPath.addAll(cluster.readManifest().jobClassPath());
         }
-        return Jobs.buildGraph(name, configuration.get(WorkerConfiguration.JOB_ARGUMENTS), classPath);
+        return WorkerConfiguration.confirmRemovals(configuration, Jobs.buildGraph(name, configuration.get(WorkerConfiguration.JOB_ARGUMENTS), classPath));
     }
 
     Configuration loadConfiguration() {

@@ -1,5 +1,8 @@
 package io.keylane.cli.command;
 
+import java.util.concurrent.Callable;
+import java.io.IOException;
+import io.keylane.cli.transfer.NodeWiper;
 import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.admin.ShardMoveMonitor;
 import io.keylane.cli.local.LocalCluster;
@@ -12,8 +15,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "decommission",
         description =
-                "Moves all shards off a storage node. With --dir, it then ends the node and deletes its data; a worker hands its tasks over.")
-final class DecommissionCommand implements Runnable {
+                "Moves all shards off a storage node, and wipes its files. With --dir, it then ends the node and deletes its data; a worker hands its tasks over.")
+final class DecommissionCommand implements Callable<Integer> {
     @Mixin
     ClusterTarget target;
 
@@ -24,17 +27,22 @@ final class DecommissionCommand implements Runnable {
     boolean isCancelled;
 
     @Override
-    public void run() {
+    public Integer call() throws IOException {
         LocalCluster cluster = target.findLocalCluster();
         ClusterClient client = target.createClient();
         if (isCancelled) {
             client.decommissionNode(nodeName, false);
             System.out.printf("%s accepts shards again.%n", nodeName);
-            return;
+            return 0;
         }
         if (cluster == null || cluster.readManifest().findNode(nodeName).role() != Role.WORKER) {
             client.decommissionNode(nodeName, true);
             new ShardMoveMonitor(client, System.err::println).waitUntilEmpty(nodeName);
+if (client.describeCluster().findNode(nodeName).filter(node -> node.isAlive()).isPresent()) {
+NodeWiper.wipeNode(client, nodeName);
+} else if (cluster == null) {
+System.out.printf("%s is not running, so its files still hold state that no erasure will reach.%n", nodeName);
+}
         }
         if (cluster == null) {
             System.out.printf("%s holds no shards. Stop its process and delete its data directory.%n", nodeName);
@@ -42,5 +50,6 @@ final class DecommissionCommand implements Runnable {
             cluster.createResizer().removeNode(nodeName);
             System.out.printf("%s has left the cluster.%n", nodeName);
         }
+return 0;
     }
 }

@@ -21,7 +21,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "state", description = "Reads, imports and changes committed state.")
+
+@Command(name = "state", description = "Reads, imports and changes committed state.", subcommands = EraseCommand.class)
+
 public final class StateCommand {
     /** Unlike {@code System.out}, it reports a closed pipe or a full disk. */
     private static final OutputStream STANDARD_OUTPUT = new FileOutputStream(FileDescriptor.out);
@@ -87,31 +89,7 @@ public final class StateCommand {
                 client.discardImport() ? "The import is discarded." : "The job has no unfinished import."));
     }
 
-    @Command(name = "erase", description = "Deletes all state and timers of keys, also from the storage nodes' files.")
-    void eraseKeys(
-            @Mixin ClusterTarget target,
-            @Mixin ClassPathOption classPath,
-            @Option(
-                            names = "--timeout",
-                            paramLabel = "SECONDS",
-                            defaultValue = "3600",
-                            description = "The wait for the storage nodes' files. Default: ${DEFAULT-VALUE}.")
-                    int timeoutSeconds,
-            @Parameters(index = "0", paramLabel = "OPERATOR", description = "The name of a keyed operator.")
-                    String operator,
-            @Parameters(index = "1..*", arity = "1..*", paramLabel = "KEY", description = "As for state get.")
-                    List<String> keys)
-            throws IOException {
-        JobGraph graph = target.loadJob(classPath.classPaths);
-        target.runOperation(client -> new StateEraser(
-                        client, target.getJobName(), graph, Duration.ofSeconds(timeoutSeconds))
-                .eraseKeys(
-                        operator,
-                        keys,
-                        erasure -> System.out.printf(
-                                "Erased %d entries at checkpoint %s.%n", erasure.entryCount(), erasure.checkpoint())));
-        System.out.println("No storage node's files hold the erased entries any more.");
-    }
+
 
     private static Instant parseTime(String time) {
         try {
@@ -126,4 +104,5 @@ public final class StateCommand {
                     exception);
         }
     }
+
 }

@@ -1,5 +1,6 @@
 package io.keylane.cli.command;
 
+import picocli.CommandLine.Option;
 import io.keylane.api.JobGraph;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.process.Jobs;
@@ -25,7 +26,10 @@ final class UpgradeCommand implements Runnable {
     @Mixin
     ClassPathOption classPath;
 
-    @Parameters(paramLabel = "JOB_ARGUMENT", description = "Default: the current ones.")
+    @Option(names = "--confirm-removal", paramLabel = "NAME", split = ",", description = "A source, operator or OPERATOR/STATE that the new version may lack.")
+List<String> removals = new ArrayList<>();
+
+@Parameters(paramLabel = "JOB_ARGUMENT", description = "Default: the current ones.")
     List<String> jobArguments = new ArrayList<>();
 
     @Override
@@ -33,16 +37,16 @@ final class UpgradeCommand implements Runnable {
         LocalCluster cluster = target.findLocalCluster();
         if (cluster != null) {
             String jobName = cluster.getJobName(cluster.findWorker(target.jobName));
-            cluster.createMaintenance().upgradeJob(jobName, Jobs.resolveClassPath(classPath.classPaths), jobArguments);
+            cluster.createMaintenance().upgradeJob(jobName, Jobs.resolveClassPath(classPath.classPaths), jobArguments, removals);
             System.out.printf("Job %s is running the new version.%n", jobName);
-        } else if (jobArguments.isEmpty()) {
+        } else if (jobArguments.isEmpty() && removals.isEmpty()) {
             JobGraph graph = target.loadJob(classPath.classPaths);
-            StateFormat.listFormats(graph, PinnedScan.readCatalog(target.createClient()));
+            StateFormat.checkUpgrade(graph, PinnedScan.readCatalog(target.createClient()));
             System.out.printf(
                     "The new version of job %s can read its state. Run \"cluster stop\", then restart all its workers with it.%n",
                     target.getJobName());
         } else {
-            throw new StartupException("With --config, the job's arguments come from worker.job-arguments");
+            throw new StartupException("With --config, the job's arguments come from worker.job-arguments, and its removals from worker.confirmed-removals");
         }
     }
 }

@@ -144,13 +144,7 @@ public final class ClusterDirectory {
 
     /** Deletes {@code directory} and its content, if it exists. Symbolic links are not followed. */
     public static void deleteRecursively(Path directory) throws IOException {
-        if (Files.exists(directory)) {
-            try (Stream<Path> paths = Files.walk(directory)) {
-                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(path);
-                }
-            }
-        }
+        PrivateFiles.deleteRecursively(directory);
     }
 
     private Path getManifestFile() {

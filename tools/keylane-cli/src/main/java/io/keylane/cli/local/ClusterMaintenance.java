@@ -32,8 +32,8 @@ public final class ClusterMaintenance {
     private final ClusterDirectory directory;
     private final NodeLauncher launcher;
 
-    /** What a job's workers run. {@code arguments} is the text of the setting. */
-    private record Version(List<String> classPath, String arguments) {}
+    /** What a job's workers run. {@code arguments} and {@code removals} are the texts of their settings. */
+    private record Version(List<String> classPath, String arguments, String removals) {}
 
     ClusterMaintenance(LocalCluster cluster, ClusterDirectory directory, NodeLauncher launcher) {
         this.cluster = cluster;
@@ -66,19 +66,19 @@ public final class ClusterMaintenance {
      *
      * @param classPath empty to keep it; so is {@code arguments}
      */
-    public void upgradeJob(String jobName, List<String> classPath, List<String> arguments) {
+    public void upgradeJob(String jobName, List<String> classPath, List<String> arguments, List<String> removals) {
         cluster.requireRunning();
         Version previous = new Version(
                 cluster.readManifest().jobClassPath(),
                 Objects.requireNonNull(directory
                         .runLocked(() -> directory.readSettings(
                                 cluster.findWorker(jobName).name()))
-                        .get(ARGUMENTS_SETTING)));
+                        .get(ARGUMENTS_SETTING)), "");
         Version next = new Version(
                 classPath.isEmpty() ? previous.classPath() : classPath,
                 arguments.isEmpty()
                         ? previous.arguments()
-                        : AdminJson.MAPPER.valueToTree(arguments).toString());
+                        : AdminJson.MAPPER.valueToTree(arguments).toString(), String.join(",", removals));
         ClusterClient client = cluster.createClient(jobName);
         // All jobs of a local cluster share its class path.
         for (LocalNode worker : cluster.readManifest().findNodes(Role.WORKER)) {
@@ -91,7 +91,8 @@ public final class ClusterMaintenance {
                             : configuration.get(WorkerConfiguration.JOB_ARGUMENTS),
                     next.classPath());
             if (worker.equals(cluster.findWorker(jobName))) {
-                StateFormat.listFormats(graph, PinnedScan.readCatalog(client));
+                removals.forEach(graph::confirmRemoval);
+StateFormat.checkUpgrade(graph, PinnedScan.readCatalog(client));
             }
         }
         if (client.getStatus().jobState() == JobState.RUNNING) {
@@ -115,6 +116,7 @@ public final class ClusterMaintenance {
         directory.runLocked(() -> {
             for (LocalNode worker : listWorkers(jobName)) {
                 directory.updateSetting(worker.name(), ARGUMENTS_SETTING, version.arguments());
+directory.updateSetting(worker.name(), WorkerConfiguration.CONFIRMED_REMOVALS.name(), version.removals());
             }
             ClusterManifest manifest = directory.readManifest();
             directory.writeManifest(new ClusterManifest(

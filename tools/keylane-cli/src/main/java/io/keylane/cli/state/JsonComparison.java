@@ -35,8 +35,8 @@ final class JsonComparison {
         for (Map.Entry<String, JsonNode> field : input.properties()) {
             String name = field.getKey();
             boolean isDeclared = ResolvingFormat.hasField(format, name);
-            // Other names may be map keys, which are data.
-            String fieldPath = isDeclared || (!stored.has(name) && name.matches("[\\p{L}_]+\\d?")) ? path + "." + name : path + ".*";
+            // Other names are probably map keys, which are data.
+            String fieldPath = isDeclared || name.matches("[\\p{L}_]+\\d?") ? path + "." + name : path + ".*";
             if (stored.has(name)) {
                 String change = findChange(field.getValue(), stored.get(name), fieldPath);
                 if (change != null) {

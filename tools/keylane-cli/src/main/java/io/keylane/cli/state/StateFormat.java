@@ -41,7 +41,16 @@ public record StateFormat(
                 .toList();
     }
 
-    /** Returns the formats of one operator, its timers first. */
+    /** Refuses a version of the job that the coordinators would refuse. */
+public static void checkUpgrade(JobGraph graph, StateCatalog stored) {
+listFormats(graph, stored);
+String conflict = stored.findUpgradeConflict(StateSchema.describeGraph(graph));
+if (conflict != null) {
+throw new StartupException(conflict + " (with --dir, the option --confirm-removal)");
+}
+}
+
+/** Returns the formats of one operator, its timers first. */
     public static List<StateFormat> selectOperator(List<StateFormat> formats, String operator) {
         List<StateFormat> selected = formats.stream()
                 .filter(format -> format.schema.operator().equals(operator))

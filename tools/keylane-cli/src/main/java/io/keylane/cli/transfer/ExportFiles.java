@@ -60,8 +60,11 @@ public final class ExportFiles implements ImportSource {
         }
         totalBytes = byteCount;
         header = findHeader(files);
+
         isExtended = header.isExtendedBy(graph);
-        catalog = new StateCatalog(StateSchema.describeGraph(graph));
+        
+        catalog = StateCatalog.EMPTY.withSchemas(StateSchema.describeGraph(graph));
+
         formats = StateFormat.listFormats(graph, catalog);
         chunks = new LineChunks(files);
     }
@@ -151,7 +154,7 @@ public final class ExportFiles implements ImportSource {
             if (chunk == null) {
                 break;
             }
-            pendingChunks.addLast(parsers.submit(() -> parseChunk(chunk, new EntryParser(formats, chunkWatermarks))));
+            pendingChunks.addLast(parsers.submit(() -> parseChunk(chunk, new EntryParser(formats, chunkWatermarks, header.checkpoint() != null))));
         }
         return !pendingChunks.isEmpty();
     }

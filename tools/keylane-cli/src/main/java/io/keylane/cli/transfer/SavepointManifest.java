@@ -43,7 +43,8 @@ public record SavepointManifest(
             int formatVersion, long checksum, @Nullable JsonNode savepoint) {}
 
     public static SavepointManifest readManifest(Path directory) throws IOException {
-        Path file = directory.resolve(FILE_NAME);
+        SavepointEraser.finishErasure(directory);
+Path file = directory.resolve(FILE_NAME);
         if (!Files.isRegularFile(file)) {
             throw new StartupException("%s is not a complete savepoint: it has no %s".formatted(directory, FILE_NAME));
         }

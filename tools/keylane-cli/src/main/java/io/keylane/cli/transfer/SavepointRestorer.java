@@ -22,16 +22,11 @@ public final class SavepointRestorer {
             throws IOException {
         try (SavepointSource source = new SavepointSource(directory)) {
             SavepointManifest manifest = source.getManifest();
-            String conflict = manifest.catalog().findConflict(StateSchema.describeGraph(graph));
+            String conflict = manifest.catalog().findUpgradeConflict(StateSchema.describeGraph(graph));
             if (conflict != null) {
                 throw new StartupException("The job cannot read the savepoint: " + conflict);
             }
-            if (!manifest.catalog().schemas().isEmpty()
-                    && !manifest.job().equals(jobName)
-                    && manifest.catalog().schemas().stream().noneMatch(StateSchema.describeGraph(graph)::contains)) {
-                throw new StartupException("The savepoint is of job='%s', and job='%s' has none of its operators"
-                        .formatted(manifest.job(), jobName));
-            }
+            
             OutputGuard guard = repeatsOutput ? OutputGuard.NONE : OutputGuard.continueOutput(client, graph, manifest);
             new StateImporter(client, jobName, graph, source, replacesJob, guard.withExistingOutput(graph))
                     .importState();

@@ -64,7 +64,12 @@ final class ShardFile implements Closeable {
                 directory, shard, manifest.jobInstanceId() + manifest.checkpoint(), Set.of(StandardOpenOption.READ));
     }
 
-    static Path getPath(Path directory, int shard) {
+    /** Creates the file of the same shard and savepoint in another directory. */
+ShardFile createReplacement(Path directory) throws IOException {
+return new ShardFile(directory, shard, savepointId, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
+}
+
+static Path getPath(Path directory, int shard) {
         return directory.resolve(String.format(Locale.ROOT, "shard-%05d.bin", shard));
     }
 

@@ -1,5 +1,13 @@
 package io.keylane.cli.transfer;
 
+import java.nio.ByteBuffer;
+import java.util.stream.Collectors;
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.Set;
 import io.keylane.api.JobGraph;
 import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.admin.ClusterUnavailableException;
@@ -24,6 +32,7 @@ import java.util.function.Consumer;
 /** Erases keys from a job's state, and then from the storage nodes' disks. */
 public final class StateEraser {
     private static final int MAX_ATTEMPT_COUNT = 3;
+private static final int MAX_REPORTED_KEY_COUNT = 20;
 
     /** The job completes no checkpoint while the command waits for its attempt. */
     private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
@@ -43,15 +52,41 @@ public final class StateEraser {
         this.purgeTimeout = purgeTimeout;
     }
 
-    /** Calls {@code onCommit} when the job no longer has the keys, and returns when no storage node's file has them. */
-    public void eraseKeys(String operator, List<String> keyTexts, Consumer<KeyEraser.Erasure> onCommit)
-            throws IOException {
+    /** Erases the keys from the job and from {@code savepoints}. Fails afterwards if a key had no entry in any of them. */
+public void eraseKeys(String operator, List<KeyArgument> arguments, List<Path> savepoints, Consumer<String> output) throws IOException {
         // A wrong argument must not interrupt the job.
         StateCatalog catalog = PinnedScan.readCatalog(client);
         ValueJson<?> keyFormat = StateFormat.selectOperator(StateFormat.listFormats(graph, catalog), operator)
                 .get(0)
                 .key();
-        List<byte[]> keys = keyTexts.stream().map(keyFormat::serializeArgument).toList();
+        List<byte[]> keys = arguments.stream().map(argument -> argument.serializeKey(keyFormat)).toList();
+Map<Path, SavepointEraser> savepointErasers = new LinkedHashMap<>();
+for (Path savepoint : savepoints) {
+savepointErasers.put(savepoint.toRealPath(), new SavepointEraser(savepoint, graph));
+}
+Set<ByteBuffer> unmatchedKeys = keys.stream().map(ByteBuffer::wrap).collect(Collectors.toCollection(HashSet::new));
+eraseFromJob(operator, keys, erasure -> {
+unmatchedKeys.retainAll(erasure.unmatchedKeys());
+output.accept("Erased %d entries at checkpoint %s.".formatted(erasure.entryCount(), erasure.checkpoint()));
+});
+for (var savepoint : savepointErasers.entrySet()) {
+Set<ByteBuffer> matchedKeys = savepoint.getValue().eraseKeys(operator, keys);
+unmatchedKeys.removeAll(matchedKeys);
+output.accept("Erased %d keys from %s.".formatted(matchedKeys.size(), savepoint.getKey()));
+}
+requireNoMismatch(operator, IntStream.range(0, keys.size()).filter(index -> unmatchedKeys.contains(ByteBuffer.wrap(keys.get(index)))).mapToObj(arguments::get).toList());
+}
+
+private static void requireNoMismatch(String operator, List<KeyArgument> unmatched) {
+if (!unmatched.isEmpty()) {
+String locations = unmatched.stream().limit(MAX_REPORTED_KEY_COUNT).map(KeyArgument::describeMismatch).collect(Collectors.joining(", ", "", unmatched.size() > MAX_REPORTED_KEY_COUNT ? " and more" : ""));
+throw new StartupException(("%d of the keys matched nothing in operator='%s': %s. They are misspelled, or were erased before."
+ + " The erasure of all other keys is complete").formatted(unmatched.size(), operator, locations));
+}
+}
+
+/** Calls {@code onCommit} when the job no longer has the keys, and returns when no storage node's file has them. */
+private void eraseFromJob(String operator, List<byte[]> keys, Consumer<KeyEraser.Erasure> onCommit) throws IOException {
         for (int attemptCount = 1; ; attemptCount++) {
             try (ToolSession session = new ToolSession(client.getAccess())) {
                 runErasure(session, operator, keys, onCommit);
@@ -84,7 +119,7 @@ public final class StateEraser {
                 .filter(name -> editor.getPlacement().nodes().stream()
                         .anyMatch(node -> node.name().equals(name)))
                 .toList();
-        var purge = new DiskPurge(session.getEnvironment(), grant.jobId(), nodeNames, erasure);
+        var purge = new DiskPurge(session.getEnvironment(), grant.jobId(), nodeNames, erasure.checkpoint(), erasure.shards());
         try {
             session.awaitStep(session.submitStep(purge::startPurge), purgeTimeout, purge::getWaitReason, progress);
         } catch (ClusterUnavailableException exception) {

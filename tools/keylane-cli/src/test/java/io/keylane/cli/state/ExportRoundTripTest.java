@@ -1,5 +1,6 @@
 package io.keylane.cli.state;
 
+import io.keylane.json.JsonFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -56,7 +57,9 @@ class ExportRoundTripTest {
 
     private record Profile(boolean isOpen, float ratio, double mean, byte[] digest, Map<Key, Long> totals) {}
 
-    private static class OpaqueSerializer implements Serializer<Boolean> {
+    private record Purchase(Long amount, List<Key> keys) {}
+
+private static class OpaqueSerializer implements Serializer<Boolean> {
         @Override
         public void write(Boolean value, ByteWriter writer) {
             Serializers.BOOLEAN.write(value, writer);
@@ -108,7 +111,7 @@ class ExportRoundTripTest {
                     ListState.declare("history", Serializers.STRING),
                     ReducingState.declare("total", Long::sum, Serializers.LONG),
                     ValueState.declare("opaque", new OpaqueSerializer()),
-                    ValueState.declare("mapped", new MappedSerializer()));
+                    ValueState.declare("mapped", new MappedSerializer()), ValueState.declare("json", JsonFormat.forClass(Purchase.class)));
         }
 
         @Override
@@ -167,7 +170,14 @@ class ExportRoundTripTest {
         assertThat(importAndRender()).isEqualTo(LINES);
     }
 
-    @Test
+    @ParameterizedTest
+@CsvSource({"true, 1004", "false, 104"})
+void replacesExpiryOnlyInAnExport(boolean isExported, String expectedExpiry) throws IOException {
+writeFile("a", (isExported ? "{'checkpoint':'1-1'," + HEADER.substring(1) : HEADER) + "\n" + LINES.get(1).replace("1004", "104"));
+assertThat(importAndRender()).containsExactly(LINES.get(1).replace("1004", expectedExpiry));
+}
+
+@Test
     void acceptsAnyFieldOrderAndDerivesExpiry() throws IOException {
         writeFile(
                 "a",
@@ -191,6 +201,15 @@ class ExportRoundTripTest {
             {'operator':'op','key':{'id':1},'state':'history','index':-1,'value':''} | index=-1
             {'operator':'op','key':{'id':1},'state':'totals','value':1}              | must be one of [profile,
             {'operator':'op','key':{'id':1},'timer':100}                             | would never fire
+            {'operator':'op','key':{'id':1},'state':'json','value':{'amout':5}}      | unknown field 'amout'
+            {'operator':'op','key':{'id':1},'state':'json','value':{'total':5}}      | value.total is not a field
+            {'operator':'op','key':{'id':1},'state':'json','value':{'keys':[{'id':1,'x':0}]}} | value.keys[].x is not a field
+            {'operator':'op','key':{'id':1},'state':'total','value':'12'}            | value is a JSON string
+            {'operator':'op','key':{'id':1},'state':'history','index':0,'value':1.10} | value is a JSON number
+            {'operator':'op','key':{'id':null},'state':'total','value':1}            | key.id must not be null
+            {'operator':'op','key':{'id':1},'state':'profile','value':{'is_open':1}} | value.is_open is a JSON number
+            {'operator':'op','key':{'id':1},'state':'profile','value':{'ratio':16777217}} | its type cannot hold
+            {'format_version':3,'source_offsets':[],'new_field':1}                   | format_version=3
             {'source_offsets':[]}                                                    | differs from the first
             """)
     void reportsFileLineAndCauseWithoutData(String line, String expectedCause) throws IOException {

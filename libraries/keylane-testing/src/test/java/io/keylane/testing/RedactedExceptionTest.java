@@ -1,0 +1,32 @@
+package io.keylane.testing;
+
+import io.keylane.api.function.AsyncCallException;
+import io.keylane.engine.keyed.OperatorException;
+import java.io.PrintWriter;
+import io.keylane.engine.keyed.RedactedException;
+import io.keylane.api.serialization.Serializers;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.StringWriter;
+import org.assertj.core.api.Assertions;
+
+/** It is outside the engine's packages, whose own messages are not hidden. */
+class RedactedExceptionTest {
+    @Test
+    void hidesMessagesOfUserCodeAndLibrariesAtAnyDepth() {
+        Throwable parseError = Assertions.catchThrowable(() -> Integer.valueOf(String.join("", "4111", "x")));
+        Throwable failure = new IllegalStateException("card 4111", new AsyncCallException("lookup", parseError));
+        failure.addSuppressed(new IllegalArgumentException("4111"));
+        var located = new OperatorException("card", 1, 7, failure);
+        StringWriter log = new StringWriter();
+        RedactedException.redactException(located).printStackTrace(new PrintWriter(log));
+
+        assertThat(log.toString()).doesNotContain("4111").contains("NumberFormatException", "RedactedExceptionTest.java");
+        assertThat(OperatorException.describeFailure(located).message()).doesNotContain("4111").startsWith("java.lang.IllegalStateException: ").contains("RedactedExceptionTest.java");
+    }
+
+    @Test
+    void keepsMessagesOfKeylane() {
+        assertThat(RedactedException.describeException(Assertions.catchThrowable(() -> Serializers.STRING.fromBytes(new byte[] {-1})))).endsWith("the bytes are not valid UTF-8");
+    }
+}
