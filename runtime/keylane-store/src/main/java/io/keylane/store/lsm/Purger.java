@@ -94,8 +94,9 @@ final class Purger implements BackgroundTask {
     }
 
     private BooleanSupplier startFullMerge(Shard shard) {
-        compactor.requestFullMerge(shard);
+        // The request itself counts as the merge of a shard without runs.
         long requiredCount = shard.purgeCount + 1;
+        compactor.requestFullMerge(shard);
         return () -> shard.isDeleted || shard.corruption != null || shard.purgeCount >= requiredCount;
     }
 
