@@ -54,7 +54,7 @@ final class StoredStateTest {
     @Test
     void forgetsVersionThatCompletedNoCheckpoint() {
         for (ScriptedWorker worker : cluster.startWorkers()) {
-            worker.schemas = List.of(ScriptedWorker.createSchema("added", "long"));
+            worker.schemas = List.of(ScriptedWorker.createSchema("added", "long"), StateSchema.confirmRemoval("operator"));
             worker.isAcknowledging = false;
         }
         cluster.runUntilState(JobState.STARTING, 2);
@@ -63,7 +63,7 @@ final class StoredStateTest {
                 .containsExactly("count");
 
         cluster.startWorkers()
-                .forEach(worker -> worker.schemas = List.of(ScriptedWorker.createSchema("added", "string")));
+                .forEach(worker -> worker.schemas = List.of(ScriptedWorker.createSchema("added", "string"), StateSchema.confirmRemoval("operator")));
         cluster.runUntilState(JobState.RUNNING, 3);
     }
 
