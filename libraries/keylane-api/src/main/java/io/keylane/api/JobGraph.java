@@ -1,6 +1,5 @@
 package io.keylane.api;
 
-import java.util.TreeSet;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.Source;
 import io.keylane.api.graph.GraphInterceptor;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ public final class JobGraph {
     private final List<GraphNode> nodes = new ArrayList<>();
     private final Set<String> names = new HashSet<>();
     private final Set<String> confirmedRemovals = new TreeSet<>();
-private @Nullable Destination destination;
+    private @Nullable Destination destination;
     private GraphInterceptor interceptor = GraphInterceptor.NONE;
     private Duration maxEventTimeLead = DEFAULT_MAX_EVENT_TIME_LEAD;
 
@@ -59,21 +59,20 @@ private @Nullable Destination destination;
     }
 
     /**
- * Confirms that this version may lack something that the stored job has. Otherwise it is refused, since an accidental
- * change of a name would lose state or repeat input.
- *
- * @param name that of a source or an operator, or {@code OPERATOR/STATE}
- */
-public void confirmRemoval(String name) {
-confirmedRemovals.add(name);
-}
+     * Confirms that this version may lack something that the stored job has. Otherwise it is refused, since an accidental
+     * change of a name would lose state or repeat input.
+     *
+     * @param name that of a source or an operator, or {@code OPERATOR/STATE}
+     */
+    public void confirmRemoval(String name) {
+        confirmedRemovals.add(name);
+    }
 
-public List<String> getConfirmedRemovals() {
-return List.copyOf(confirmedRemovals);
-}
+    public List<String> getConfirmedRemovals() {
+        return List.copyOf(confirmedRemovals);
+    }
 
-/** Returns all nodes, each after its input. */
-
+    /** Returns all nodes, each after its input. */
     public List<GraphNode> getNodes() {
         return List.copyOf(nodes);
     }

@@ -1,20 +1,19 @@
 package io.keylane.avro;
 
-import io.keylane.api.serialization.FormatHistory;
-import io.keylane.api.serialization.VersionedSerializer;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.FormatHistory;
 import io.keylane.api.serialization.JsonMapping;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.ResolvingFormat;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
+import io.keylane.api.serialization.VersionedSerializer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.avro.Schema;
-import org.apache.avro.SchemaCompatibility;
 import org.apache.avro.SchemaNormalization;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
@@ -41,7 +40,8 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
     private AvroFormat(GenericData model, Schema schema, Schema writerSchema) {
         this.model = model;
         this.schema = schema;
-        this.datumWriter = model instanceof SpecificData ? model.createDatumWriter(schema) : new CheckedDatumWriter<>(schema);
+        this.datumWriter =
+                model instanceof SpecificData ? model.createDatumWriter(schema) : new CheckedDatumWriter<>(schema);
         this.datumReader = model.createDatumReader(writerSchema, schema);
     }
 
@@ -132,7 +132,13 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
     @Override
     public Serializer<T> withFormatHistory(List<String> formats) {
         FormatHistory history = FormatHistory.findFormat(formats, getFormat());
-return new VersionedSerializer<>(this, history, VersionedSerializer.Prefix.INDEX, index -> index == history.declaredIndex() ? this::read : new AvroFormat<T>(model, schema, StoredSchemas.createWriterSchema(history, index))::read);
+        return new VersionedSerializer<>(
+                this,
+                history,
+                VersionedSerializer.Prefix.INDEX,
+                index -> index == history.declaredIndex()
+                        ? this::read
+                        : new AvroFormat<T>(model, schema, StoredSchemas.createWriterSchema(history, index))::read);
     }
 
     @Override
@@ -146,6 +152,9 @@ return new VersionedSerializer<>(this, history, VersionedSerializer.Prefix.INDEX
     }
 
     private MalformedBytesException createReadError(Exception cause) {
-        return new MalformedBytesException("not a valid %s record: %s".formatted(schema.getFullName(), cause.getClass().getName()), cause);
+        return new MalformedBytesException(
+                "not a valid %s record: %s"
+                        .formatted(schema.getFullName(), cause.getClass().getName()),
+                cause);
     }
 }

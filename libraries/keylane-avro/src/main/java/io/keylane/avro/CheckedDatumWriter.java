@@ -1,15 +1,15 @@
 package io.keylane.avro;
 
-import java.math.BigDecimal;
-import java.util.concurrent.ConcurrentHashMap;
-import org.apache.avro.io.Encoder;
-import org.apache.avro.generic.GenericRecordBuilder;
 import java.io.IOException;
-import org.apache.avro.Schema;
+import java.math.BigDecimal;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericFixed;
+import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.avro.generic.IndexedRecord;
+import org.apache.avro.io.Encoder;
 
 /**
  * Writes generic records by field name, and refuses values that would change. Avro's own writer takes fields by index
@@ -33,8 +33,11 @@ final class CheckedDatumWriter<T> extends GenericDatumWriter<T> {
     @Override
     protected void writeWithoutConversion(Schema schema, Object datum, Encoder encoder) throws IOException {
         if ((datum instanceof Number number && !canHold(schema.getType(), number))
-                || (schema.getType() == Schema.Type.FIXED && datum instanceof GenericFixed fixed && fixed.bytes().length != schema.getFixedSize())) {
-            throw new IllegalArgumentException("The Avro type %s cannot hold this value of class=%s".formatted(schema.getName(), datum.getClass().getName()));
+                || (schema.getType() == Schema.Type.FIXED
+                        && datum instanceof GenericFixed fixed
+                        && fixed.bytes().length != schema.getFixedSize())) {
+            throw new IllegalArgumentException("The Avro type %s cannot hold this value of class=%s"
+                    .formatted(schema.getName(), datum.getClass().getName()));
         }
         super.writeWithoutConversion(schema, datum, encoder);
     }
@@ -44,14 +47,16 @@ final class CheckedDatumWriter<T> extends GenericDatumWriter<T> {
             case INT -> number instanceof Integer || areEqual(number, number.intValue());
             case LONG -> number instanceof Long || areEqual(number, number.longValue());
             case FLOAT -> number instanceof Float || areEqual(number, number.floatValue());
-            case DOUBLE -> number instanceof Double || number instanceof Float || areEqual(number, number.doubleValue());
+            case DOUBLE ->
+                number instanceof Double || number instanceof Float || areEqual(number, number.doubleValue());
             default -> true;
         };
     }
 
     private static boolean areEqual(Number first, Number second) {
-        return Double.isFinite(first.doubleValue()) && Double.isFinite(second.doubleValue())
-                ? new BigDecimal(first.toString()).compareTo(new BigDecimal(second.toString())) == 0 : first.toString().equals(second.toString());
+        return (Double.isFinite(first.doubleValue()) && Double.isFinite(second.doubleValue()))
+                ? new BigDecimal(first.toString()).compareTo(new BigDecimal(second.toString())) == 0
+                : first.toString().equals(second.toString());
     }
 
     private IndexedRecord convertRecord(Schema schema, IndexedRecord record) {
@@ -63,7 +68,8 @@ final class CheckedDatumWriter<T> extends GenericDatumWriter<T> {
         GenericRecordBuilder builder = new GenericRecordBuilder(schema);
         for (Schema.Field field : record.getSchema().getFields()) {
             if (schema.getField(field.name()) == null) {
-                throw new IllegalArgumentException("The record has field='%s', which schema=%s lacks".formatted(field.name(), schema.getFullName()));
+                throw new IllegalArgumentException("The record has field='%s', which schema=%s lacks"
+                        .formatted(field.name(), schema.getFullName()));
             }
             builder.set(field.name(), record.get(field.pos()));
         }

@@ -1,16 +1,17 @@
 package io.keylane.avro;
 
-import io.keylane.api.serialization.FormatHistory;
-import java.util.HashMap;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.keylane.api.serialization.FormatHistory;
 import io.keylane.api.serialization.ResolvingFormat;
-import org.apache.avro.Schema;
-import java.util.Set;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.apache.avro.Schema;
+
 /** Recovers the schemas of stored values from a state's format history. */
 final class StoredSchemas {
     private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -19,7 +20,8 @@ final class StoredSchemas {
 
     /** Returns the schema with {@code storedIndex}. Fields that were removed and added again match no declared field. */
     static Schema createWriterSchema(FormatHistory history, int storedIndex) {
-        Set<String> readdedFields = history.findReaddedFields(storedIndex, format -> indexFields(parseSchema(format)).keySet());
+        Set<String> readdedFields = history.findReaddedFields(
+                storedIndex, format -> indexFields(parseSchema(format)).keySet());
         JsonNode schema = parseSchema(history.formats().get(storedIndex));
         indexFields(schema).forEach((name, field) -> {
             if (readdedFields.contains(name)) {

@@ -1,12 +1,11 @@
 package io.keylane.avro;
 
-import org.apache.avro.generic.GenericRecordBuilder;
-import io.keylane.api.serialization.ObjectCopier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.serialization.FormatEvolution;
 import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.serialization.ObjectCopier;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.avro.generated.Item;
 import io.keylane.avro.generated.Order;
@@ -15,6 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -92,23 +92,26 @@ class AvroEvolutionTest {
     }
 
     @Test
-void readsRemovedAndReaddedFieldAsItsDefault() {
-String format = SECOND.getFormat();
-byte[] stored = SECOND.withFormatHistory(List.of(format)).toBytes(SECOND.fromJson("{\"age\":500,\"tier\":\"GOLD\",\"count\":7,\"parent\":null}"));
-String reduced = createFormat("{'name': 'tier', 'type': {'type': 'enum', 'name': 'Tier', 'symbols': ['GOLD', 'NEW', 'BASIC']}},"
- + "{'name': 'count', 'type': 'long'}, {'name': 'parent', 'type': ['null', 'User']}").getFormat();
-var readded = SECOND.withFormatHistory(List.of(format, reduced, format));
+    void readsRemovedAndReaddedFieldAsItsDefault() {
+        String format = SECOND.getFormat();
+        byte[] stored = SECOND.withFormatHistory(List.of(format))
+                .toBytes(SECOND.fromJson("{\"age\":500,\"tier\":\"GOLD\",\"count\":7,\"parent\":null}"));
+        String reduced = createFormat(
+                        "{'name': 'tier', 'type': {'type': 'enum', 'name': 'Tier', 'symbols': ['GOLD', 'NEW', 'BASIC']}},"
+                                + "{'name': 'count', 'type': 'long'}, {'name': 'parent', 'type': ['null', 'User']}")
+                .getFormat();
+        var readded = SECOND.withFormatHistory(List.of(format, reduced, format));
 
-GenericRecord record = readded.fromBytes(stored);
-assertThat(SECOND.toJson(record)).isEqualTo("{\"age\":3,\"tier\":\"GOLD\",\"count\":7,\"parent\":null}");
-GenericRecord copy = ObjectCopier.copyIfMutable(record);
-copy.put("age", 9);
-assertThat(readded.fromBytes(readded.toBytes(copy)).get("age")).isEqualTo(9);
-assertThat(record.get("age")).isEqualTo(3);
-}
+        GenericRecord record = readded.fromBytes(stored);
+        assertThat(SECOND.toJson(record)).isEqualTo("{\"age\":3,\"tier\":\"GOLD\",\"count\":7,\"parent\":null}");
+        GenericRecord copy = ObjectCopier.copyIfMutable(record);
+        copy.put("age", 9);
+        assertThat(readded.fromBytes(readded.toBytes(copy)).get("age")).isEqualTo(9);
+        assertThat(record.get("age")).isEqualTo(3);
+    }
 
-@ParameterizedTest
-@CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             'bytes','logicalType':'decimal','precision':9,'scale':2 | 'bytes','logicalType':'decimal','precision':9,'scale':4
             'bytes','logicalType':'decimal','precision':9 | 'bytes','logicalType':'decimal','precision':4
             'bytes','logicalType':'decimal','precision':9 | 'string'
@@ -118,31 +121,35 @@ assertThat(record.get("age")).isEqualTo(3);
             'int','logicalType':'date' | 'long','logicalType':'timestamp-millis'
             'long' | 'double'
             """)
-void refusesWriterSchemaWhoseValuesWouldChange(String writerType, String readerType) {
-String field = "{'name': 'amounts', 'type': {'type': 'array', 'items': ['null', {'type': %s}]}}";
+    void refusesWriterSchemaWhoseValuesWouldChange(String writerType, String readerType) {
+        String field = "{'name': 'amounts', 'type': {'type': 'array', 'items': ['null', {'type': %s}]}}";
 
-assertThatThrownBy(() -> createFormat(field.replace("%s", readerType)).createDecoder(createSchema(field.replace("%s", writerType))))
-.hasMessageContainingAll("field='User.amounts'", "could change its value");
-}
+        assertThatThrownBy(() -> createFormat(field.replace("%s", readerType))
+                        .createDecoder(createSchema(field.replace("%s", writerType))))
+                .hasMessageContainingAll("field='User.amounts'", "could change its value");
+    }
 
-@Test
-void writesRecordOfAnotherSchemaByFieldName() {
-String payer = "{'name': 'payer', 'type': 'int'}";
-String payee = "{'name': 'payee', 'type': 'int'}";
-GenericRecord record = new GenericRecordBuilder(createSchema(payee + "," + payer)).set("payer", 1).set("payee", 2).build();
-AvroFormat<GenericRecord> format = createFormat(payer + "," + payee);
+    @Test
+    void writesRecordOfAnotherSchemaByFieldName() {
+        String payer = "{'name': 'payer', 'type': 'int'}";
+        String payee = "{'name': 'payee', 'type': 'int'}";
+        GenericRecord record = new GenericRecordBuilder(createSchema(payee + "," + payer))
+                .set("payer", 1)
+                .set("payee", 2)
+                .build();
+        AvroFormat<GenericRecord> format = createFormat(payer + "," + payee);
 
-assertThat(format.toJson(format.fromBytes(format.toBytes(record)))).isEqualTo("{\"payer\":1,\"payee\":2}");
-assertThatThrownBy(() -> createFormat(payer).toBytes(record)).hasMessageContaining("field='payee'");
-record.put("payer", 1L << 32);
-assertThatThrownBy(() -> format.toBytes(record)).hasMessageContaining("int cannot hold");
-}
+        assertThat(format.toJson(format.fromBytes(format.toBytes(record)))).isEqualTo("{\"payer\":1,\"payee\":2}");
+        assertThatThrownBy(() -> createFormat(payer).toBytes(record)).hasMessageContaining("field='payee'");
+        record.put("payer", 1L << 32);
+        assertThatThrownBy(() -> format.toBytes(record)).hasMessageContaining("int cannot hold");
+    }
 
-private static AvroFormat<GenericRecord> createFormat(String fields) {
-return AvroFormat.forSchema(createSchema(fields));
-}
+    private static AvroFormat<GenericRecord> createFormat(String fields) {
+        return AvroFormat.forSchema(createSchema(fields));
+    }
 
-private static Schema createSchema(String fields) {
+    private static Schema createSchema(String fields) {
         String schema = "{'type': 'record', 'name': 'User', 'fields': [" + fields + "]}";
         return new Schema.Parser().parse(schema.replace('\'', '"'));
     }

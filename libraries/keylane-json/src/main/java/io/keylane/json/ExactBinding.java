@@ -1,55 +1,63 @@
 package io.keylane.json;
 
+import com.fasterxml.jackson.annotation.JsonFormat.Value;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.BeanDescription;
-import java.math.BigDecimal;
+import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.module.SimpleModule;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.JsonDeserializer;
-import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
-import com.fasterxml.jackson.annotation.JsonFormat.Value;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.deser.BeanDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.std.NumberDeserializers;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.ArrayType;
 import com.fasterxml.jackson.databind.type.LogicalType;
-import com.fasterxml.jackson.databind.deser.std.NumberDeserializers;
+import java.io.IOException;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /** Configures Jackson so that a value is either bound unchanged or refused. */
 final class ExactBinding extends BeanDeserializerModifier {
     private static final long serialVersionUID = 1;
 
     static JsonMapper.Builder configureMapper(JsonMapper.Builder builder) {
-        return builder.addModule(new SimpleModule(ExactBinding.class.getName()).setDeserializerModifier(new ExactBinding()).addDeserializer(Number.class, new UntypedNumberDeserializer()))
+        return builder.addModule(new SimpleModule(ExactBinding.class.getName())
+                        .setDeserializerModifier(new ExactBinding())
+                        .addDeserializer(Number.class, new UntypedNumberDeserializer()))
                 .addHandler(new FieldNameCheck.Collector())
-                
-                .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT, DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
-                .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES, DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+                .disable(
+                        DeserializationFeature.ACCEPT_FLOAT_AS_INT,
+                        DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+                .enable(
+                        DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
+                        DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
                 .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
                 .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
                 .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-                .withCoercionConfig(LogicalType.Textual, coercions -> coercions.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
-                        .setCoercion(CoercionInputShape.Float, CoercionAction.Fail).setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail));
+                .withCoercionConfig(LogicalType.Textual, coercions -> coercions
+                        .setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                        .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                        .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail));
     }
 
     /** Returns what annotations and the mapper's overrides declare. {@code property} is null at the root. */
     static Value findFormat(DeserializationContext context, @Nullable BeanProperty property, Class<?> type) {
-        return property == null ? context.getDefaultPropertyFormat(type) : property.findPropertyFormat(context.getConfig(), type);
+        return property == null
+                ? context.getDefaultPropertyFormat(type)
+                : property.findPropertyFormat(context.getConfig(), type);
     }
 
     @Override
-    public JsonDeserializer<?> modifyDeserializer(DeserializationConfig config, BeanDescription description, JsonDeserializer<?> deserializer) {
+    public JsonDeserializer<?> modifyDeserializer(
+            DeserializationConfig config, BeanDescription description, JsonDeserializer<?> deserializer) {
         Class<?> type = description.getBeanClass();
         if (deserializer instanceof BeanDeserializer) {
             return FieldNameCheck.wrapDeserializer(deserializer, description);
@@ -63,9 +71,15 @@ final class ExactBinding extends BeanDeserializerModifier {
     }
 
     @Override
-    public JsonDeserializer<?> modifyArrayDeserializer(DeserializationConfig config, ArrayType type, BeanDescription description, JsonDeserializer<?> deserializer) {
+    public JsonDeserializer<?> modifyArrayDeserializer(
+            DeserializationConfig config,
+            ArrayType type,
+            BeanDescription description,
+            JsonDeserializer<?> deserializer) {
         boolean isText = type.hasRawClass(byte[].class) || type.hasRawClass(char[].class);
-        return type.getContentType().isPrimitive() && !isText ? new ScalarDeserializer(deserializer, type.getRawClass()) : deserializer;
+        return type.getContentType().isPrimitive() && !isText
+                ? new ScalarDeserializer(deserializer, type.getRawClass())
+                : deserializer;
     }
 
     /** Reads a fraction in an {@code Object} or {@code Number} as a Double if that keeps its value, else as a BigDecimal. */
@@ -81,7 +95,9 @@ final class ExactBinding extends BeanDeserializerModifier {
                 return number;
             }
             BigDecimal exact = new BigDecimal(text);
-            return Double.isFinite(number.doubleValue()) && new BigDecimal(number.toString()).compareTo(exact) == 0 ? number : exact;
+            return (Double.isFinite(number.doubleValue()) && new BigDecimal(number.toString()).compareTo(exact) == 0)
+                    ? number
+                    : exact;
         }
     }
 }

@@ -1,10 +1,10 @@
 package io.keylane.json;
 
-import java.math.BigDecimal;
-import java.io.IOException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import java.io.IOException;
+import java.math.BigDecimal;
 import java.math.MathContext;
 
 /** Refuses a number that the requested type cannot hold, and an array element that is not of the array's type. */
@@ -56,9 +56,14 @@ final class ExactParser extends JsonParserDelegate {
     /** Accepts any correctly rounded print of {@code value}, such as 0.10000000000000001 for 0.1. */
     private void checkDigits(Number value) throws IOException {
         BigDecimal input = new BigDecimal(getText());
-        if (Double.isInfinite(value.doubleValue()) || (input.compareTo(new BigDecimal(value.toString())) != 0
-                && input.compareTo(new BigDecimal(value.doubleValue()).round(new MathContext(input.precision()))) != 0)) {
-            throw new RefusedValueException(this, "a %s cannot hold the number's digits; use BigDecimal".formatted(scalarClass.getSimpleName()));
+        if (Double.isInfinite(value.doubleValue())
+                || (input.compareTo(new BigDecimal(value.toString())) != 0
+                        && input.compareTo(
+                                        new BigDecimal(value.doubleValue()).round(new MathContext(input.precision())))
+                                != 0)) {
+            throw new RefusedValueException(
+                    this,
+                    "a %s cannot hold the number's digits; use BigDecimal".formatted(scalarClass.getSimpleName()));
         }
     }
 }

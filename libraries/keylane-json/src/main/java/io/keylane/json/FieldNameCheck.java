@@ -1,23 +1,22 @@
 package io.keylane.json;
 
-import java.util.ArrayList;
-import com.fasterxml.jackson.databind.BeanDescription;
-import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
-import com.fasterxml.jackson.databind.DeserializationContext;
-import java.io.IOException;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
+import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.util.ClassUtil;
+import java.io.IOException;
+import java.lang.reflect.AccessibleObject;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import com.fasterxml.jackson.databind.BeanProperty;
-import com.fasterxml.jackson.databind.JsonDeserializer;
-import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
-import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
-import com.fasterxml.jackson.databind.util.ClassUtil;
-import java.lang.reflect.AccessibleObject;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses an object that leaves a field null while an ignored field probably holds its value. In input, that is a field
@@ -27,7 +26,12 @@ final class FieldNameCheck extends DelegatingDeserializer {
     /** Collects the ignored fields of the objects that are being read, the innermost last. */
     static final class Collector extends DeserializationProblemHandler {
         @Override
-        public boolean handleUnknownProperty(DeserializationContext context, JsonParser parser, JsonDeserializer<?> deserializer, Object bean, String name) {
+        public boolean handleUnknownProperty(
+                DeserializationContext context,
+                JsonParser parser,
+                JsonDeserializer<?> deserializer,
+                Object bean,
+                String name) {
             if (context.getAttribute(IgnoredFields.class) == null) {
                 context.setAttribute(IgnoredFields.class, new IgnoredFields(new ArrayList<>()));
             }
@@ -71,8 +75,13 @@ final class FieldNameCheck extends DelegatingDeserializer {
         while (bean != null && names.size() > outerCount) {
             String name = names.remove(names.size() - 1);
             for (var field : accessorsByName.entrySet()) {
-                if (mayReplace(name, field.getKey(), context) && !accessorsByName.containsKey(name) && isUnset(field.getValue(), bean)) {
-                    throw new RefusedValueException(parser, "the field '%s' is missing, and the unknown field '%s' seems to replace it".formatted(field.getKey(), name));
+                if (mayReplace(name, field.getKey(), context)
+                        && !accessorsByName.containsKey(name)
+                        && isUnset(field.getValue(), bean)) {
+                    throw new RefusedValueException(
+                            parser,
+                            "the field '%s' is missing, and the unknown field '%s' seems to replace it"
+                                    .formatted(field.getKey(), name));
                 }
             }
         }
@@ -85,10 +94,16 @@ final class FieldNameCheck extends DelegatingDeserializer {
 
     private static boolean isUnset(AnnotatedMember accessor, Object bean) {
         Object value = accessor.getValue(bean);
-        return value == null || value.equals(accessor.getRawType().isPrimitive() ? ClassUtil.defaultValue(accessor.getRawType()) : Optional.empty());
+        return value == null
+                || value.equals(
+                        accessor.getRawType().isPrimitive()
+                                ? ClassUtil.defaultValue(accessor.getRawType())
+                                : Optional.empty());
     }
 
     private static boolean mayReplace(String ignoredName, String declaredName, DeserializationContext context) {
-        return context.getAttribute(StoredJsonDecoder.class) instanceof StoredJsonDecoder<?> decoder ? !decoder.isDescribed(ignoredName) : FieldNames.areSimilar(ignoredName, declaredName);
+        return context.getAttribute(StoredJsonDecoder.class) instanceof StoredJsonDecoder<?> decoder
+                ? !decoder.isDescribed(ignoredName)
+                : FieldNames.areSimilar(ignoredName, declaredName);
     }
 }

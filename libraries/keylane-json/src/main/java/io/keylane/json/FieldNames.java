@@ -14,7 +14,8 @@ final class FieldNames {
         return matchSuffixes(first, 0, second, 0, Math.max(first.length(), second.length()) >= MIN_MISSPELLED_LENGTH);
     }
 
-    private static boolean matchSuffixes(String first, int firstIndex, String second, int secondIndex, boolean allowsTypo) {
+    private static boolean matchSuffixes(
+            String first, int firstIndex, String second, int secondIndex, boolean allowsTypo) {
         while (true) {
             char left = getLowerCase(first, firstIndex);
             char right = getLowerCase(second, secondIndex);
@@ -36,7 +37,9 @@ final class FieldNames {
     private static boolean matchAfterTypo(String first, int firstIndex, String second, int secondIndex) {
         char left = getLowerCase(first, firstIndex);
         char right = getLowerCase(second, secondIndex);
-        boolean isTransposed = Character.isLetter(left) && left == getLowerCase(second, secondIndex + 1) && right == getLowerCase(first, firstIndex + 1);
+        boolean isTransposed = Character.isLetter(left)
+                && left == getLowerCase(second, secondIndex + 1)
+                && right == getLowerCase(first, firstIndex + 1);
         return (Character.isLetter(left) && matchSuffixes(first, firstIndex + 1, second, secondIndex, false))
                 || (Character.isLetter(right) && matchSuffixes(first, firstIndex, second, secondIndex + 1, false))
                 || (isTransposed && matchSuffixes(first, firstIndex + 2, second, secondIndex + 2, false));

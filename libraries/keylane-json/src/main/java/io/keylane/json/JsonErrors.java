@@ -48,10 +48,10 @@ final class JsonErrors {
 
     private static String describeCause(IOException exception) {
         if (exception instanceof RefusedValueException refused) {
-return refused.getOriginalMessage();
-} else if (String.valueOf(exception.getMessage()).startsWith("Duplicate field")) {
-return "an object has a duplicate field";
-} else if (exception instanceof JsonEOFException) {
+            return refused.getOriginalMessage();
+        } else if (String.valueOf(exception.getMessage()).startsWith("Duplicate field")) {
+            return "an object has a duplicate field";
+        } else if (exception instanceof JsonEOFException) {
             return INCOMPLETE_VALUE;
         } else if (exception instanceof InputCoercionException range) {
             return "the number is out of the range of " + range.getTargetType().getSimpleName();
@@ -61,7 +61,11 @@ return "an object has a duplicate field";
             return describeMismatch(mismatch);
         } else if (exception instanceof ValueInstantiationException refusal) {
             return "the constructor of %s threw %s"
-                    .formatted(refusal.getType().getRawClass().getSimpleName(), refusal.getCause() == null ? "an exception" : refusal.getCause().getClass().getName());
+                    .formatted(
+                            refusal.getType().getRawClass().getSimpleName(),
+                            refusal.getCause() == null
+                                    ? "an exception"
+                                    : refusal.getCause().getClass().getName());
         } else if (exception instanceof InvalidDefinitionException definition) {
             return definition.getOriginalMessage();
         } else if (exception instanceof JsonProcessingException syntax) {

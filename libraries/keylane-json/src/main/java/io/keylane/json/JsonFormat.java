@@ -1,11 +1,8 @@
 package io.keylane.json;
 
-import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import io.keylane.api.serialization.FormatHistory;
-import io.keylane.api.serialization.VersionedSerializer;
 import com.fasterxml.jackson.core.ErrorReportConfiguration;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
@@ -13,15 +10,18 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.FormatHistory;
 import io.keylane.api.serialization.JsonMapping;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.ResolvingFormat;
 import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.VersionedSerializer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -39,9 +39,16 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
     private JsonFormat(Class<T> valueClass, ObjectMapper mapper) {
         this.valueClass = valueClass;
         this.mapper = mapper;
-        ObjectReader reader = mapper.readerFor(valueClass).withAttribute(TimeDeserializer.HAS_NUMERIC_TIMES, mapper.isEnabled(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS) || !mapper.isEnabled(DeserializationFeature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS)).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-        this.objectReader = JsonShape.repeatsTypeProperty(mapper, valueClass) ? reader : reader.with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
-this.objectWriter = mapper.writer().without(SerializationFeature.INDENT_OUTPUT);
+        ObjectReader reader = mapper.readerFor(valueClass)
+                .withAttribute(
+                        TimeDeserializer.HAS_NUMERIC_TIMES,
+                        mapper.isEnabled(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
+                                || !mapper.isEnabled(DeserializationFeature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS))
+                .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+        this.objectReader = JsonShape.repeatsTypeProperty(mapper, valueClass)
+                ? reader
+                : reader.with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+        this.objectWriter = mapper.writer().without(SerializationFeature.INDENT_OUTPUT);
     }
 
     /** Returns the format of {@code valueClass} with the mapper of {@link #createMapperBuilder}. */
@@ -84,17 +91,23 @@ this.objectWriter = mapper.writer().without(SerializationFeature.INDENT_OUTPUT);
             writer.writeBytes(objectWriter.writeValueAsBytes(value));
         } catch (IOException exception) {
             throw new IllegalArgumentException(
-                    "Cannot write %s as JSON: %s".formatted(valueClass.getName(), exception instanceof InvalidDefinitionException definition ? definition.getOriginalMessage() : exception), exception);
+                    "Cannot write %s as JSON: %s"
+                            .formatted(
+                                    valueClass.getName(),
+                                    exception instanceof InvalidDefinitionException definition
+                                            ? definition.getOriginalMessage()
+                                            : exception),
+                    exception);
         }
     }
 
     @Override
     public T read(ByteReader reader) {
-return readValue(objectReader, reader);
-}
+        return readValue(objectReader, reader);
+    }
 
-@SuppressWarnings("TypeParameterUnusedInFormals") // objectReader determines the type.
-static <V> V readValue(ObjectReader objectReader, ByteReader reader) {
+    @SuppressWarnings("TypeParameterUnusedInFormals") // objectReader determines the type.
+    static <V> V readValue(ObjectReader objectReader, ByteReader reader) {
         int length = reader.getRemainingBytes();
         try {
             return JsonErrors.requireValue(objectReader.readValue(reader.getArray(), reader.skipBytes(length), length));
@@ -107,18 +120,22 @@ static <V> V readValue(ObjectReader objectReader, ByteReader reader) {
     @Override
     public String getFormat() {
         return describeFormat().toFormat();
-}
+    }
 
-@Override
-public Serializer<T> withFormatHistory(List<String> formats) {
-ResolvingFormat format = describeFormat();
-FormatHistory history = FormatHistory.findFormat(formats, format.toFormat());
-return new VersionedSerializer<>(this, history, VersionedSerializer.Prefix.OPTIONAL_INDEX, index -> new StoredJsonDecoder<>(objectReader, format.parseStructure(), history, index));
-}
+    @Override
+    public Serializer<T> withFormatHistory(List<String> formats) {
+        ResolvingFormat format = describeFormat();
+        FormatHistory history = FormatHistory.findFormat(formats, format.toFormat());
+        return new VersionedSerializer<>(
+                this,
+                history,
+                VersionedSerializer.Prefix.OPTIONAL_INDEX,
+                index -> new StoredJsonDecoder<>(objectReader, format.parseStructure(), history, index));
+    }
 
-private ResolvingFormat describeFormat() {
-return new ResolvingFormat("json", JsonShape.describeType(mapper, valueClass), "");
-}
+    private ResolvingFormat describeFormat() {
+        return new ResolvingFormat("json", JsonShape.describeType(mapper, valueClass), "");
+    }
 
     @Override
     public void checkUsableForKeys() {

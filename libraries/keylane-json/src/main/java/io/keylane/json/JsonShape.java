@@ -1,34 +1,34 @@
 package io.keylane.json;
 
-import java.util.HashSet;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
-import com.fasterxml.jackson.databind.util.ClassUtil;
-import java.util.HashMap;
-import io.keylane.api.serialization.Layout;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.databind.util.ClassUtil;
+import io.keylane.api.serialization.Layout;
 import io.keylane.api.serialization.ResolvingFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes a type as the structure of a {@link ResolvingFormat}. It names a class only if the JSON does. */
 final class JsonShape {
     private final ObjectMapper mapper;
     private final List<JavaType> enclosingTypes = new ArrayList<>();
     private boolean hasSet;
-private final Set<String> typeProperties = new HashSet<>();
+    private final Set<String> typeProperties = new HashSet<>();
 
     private JsonShape(ObjectMapper mapper) {
         this.mapper = mapper;
@@ -39,23 +39,24 @@ private final Set<String> typeProperties = new HashSet<>();
     }
 
     /** Returns whether Jackson may write a field twice: as a type id, and as a property of the class. */
-static boolean repeatsTypeProperty(ObjectMapper mapper, Class<?> valueClass) {
-JsonShape shape = new JsonShape(mapper);
-String structure = shape.describeShape(mapper.constructType(valueClass), null);
-return shape.typeProperties.stream().anyMatch(name -> ResolvingFormat.hasField(structure, name));
-}
+    static boolean repeatsTypeProperty(ObjectMapper mapper, Class<?> valueClass) {
+        JsonShape shape = new JsonShape(mapper);
+        String structure = shape.describeShape(mapper.constructType(valueClass), null);
+        return shape.typeProperties.stream().anyMatch(name -> ResolvingFormat.hasField(structure, name));
+    }
 
-static boolean containsSet(ObjectMapper mapper, Class<?> valueClass) {
+    static boolean containsSet(ObjectMapper mapper, Class<?> valueClass) {
         JsonShape shape = new JsonShape(mapper);
         shape.describeShape(mapper.constructType(valueClass), null);
         return shape.hasSet;
     }
 
     /** {@code member} is the property of that type, whose annotations may list subtypes. */
-private String describeShape(JavaType type, @Nullable AnnotatedMember member) {
+    private String describeShape(JavaType type, @Nullable AnnotatedMember member) {
         hasSet |= type.isTypeOrSubTypeOf(Set.class);
         if (type.isMapLikeType()) {
-            return "Map<%s,%s>".formatted(describeShape(type.getKeyType(), null), describeShape(type.getContentType(), member));
+            return "Map<%s,%s>"
+                    .formatted(describeShape(type.getKeyType(), null), describeShape(type.getContentType(), member));
         } else if (type.isContainerType()) {
             return "List<" + describeShape(type.getContentType(), member) + ">";
         } else if (type.isReferenceType()) {
@@ -70,51 +71,63 @@ private String describeShape(JavaType type, @Nullable AnnotatedMember member) {
             return "#" + enclosingTypes.indexOf(type);
         }
         enclosingTypes.add(type);
-        Stream<String> properties = mapper.getSerializationConfig().introspect(type).findProperties().stream().filter(BeanPropertyDefinition::couldSerialize).map(this::describeProperty);
-String shape = Stream.concat(properties, describeSubtypes(type, member)).collect(Collectors.joining(",", "record(", ")"));
-enclosingTypes.remove(type);
-return shape;
-}
-
-private Stream<String> describeSubtypes(JavaType type, @Nullable AnnotatedMember member) {
-    var config = mapper.getSerializationConfig();
-    var classInfo = config.introspectClassAnnotations(type).getClassInfo();
-    JsonTypeInfo typeInfo = member != null && member.hasAnnotation(JsonTypeInfo.class) ? member.getAnnotation(JsonTypeInfo.class) : classInfo.getAnnotation(JsonTypeInfo.class);
-    if (typeInfo == null) {
-        return Stream.empty();
+        Stream<String> properties = mapper.getSerializationConfig().introspect(type).findProperties().stream()
+                .filter(BeanPropertyDefinition::couldSerialize)
+                .map(this::describeProperty);
+        String shape = Stream.concat(properties, describeSubtypes(type, member))
+                .collect(Collectors.joining(",", "record(", ")"));
+        enclosingTypes.remove(type);
+        return shape;
     }
-    if (typeInfo.include() == JsonTypeInfo.As.PROPERTY || typeInfo.include() == JsonTypeInfo.As.EXTERNAL_PROPERTY) {
-typeProperties.add(typeInfo.property());
-}
-Map<Class<?>, NamedType> subtypes = new HashMap<>();
-    addPermittedSubclasses(type.getRawClass(), subtypes);
-    mapper.getSubtypeResolver().collectAndResolveSubtypesByClass(config, member, type).forEach(subtype -> subtypes.put(subtype.getType(), subtype));
-    return subtypes.values().stream()
-            .filter(subtype -> !type.hasRawClass(subtype.getType()) && type.isTypeOrSuperTypeOf(subtype.getType()) && ClassUtil.isConcrete(subtype.getType()))
-            .map(subtype -> Layout.SUBTYPE_PREFIX + ResolvingFormat.escapeName(getTypeId(subtype, typeInfo)) + ":" + describeShape(mapper.constructType(subtype.getType()), null))
-            .sorted();
-}
 
-private static void addPermittedSubclasses(Class<?> parent, Map<Class<?>, NamedType> subtypes) {
-    for (Class<?> child : Objects.requireNonNullElse(parent.getPermittedSubclasses(), new Class<?>[0])) {
-        JsonTypeName name = child.getAnnotation(JsonTypeName.class);
-        subtypes.put(child, new NamedType(child, name == null ? null : name.value()));
-        addPermittedSubclasses(child, subtypes);
+    private Stream<String> describeSubtypes(JavaType type, @Nullable AnnotatedMember member) {
+        var config = mapper.getSerializationConfig();
+        var classInfo = config.introspectClassAnnotations(type).getClassInfo();
+        JsonTypeInfo typeInfo = member != null && member.hasAnnotation(JsonTypeInfo.class)
+                ? member.getAnnotation(JsonTypeInfo.class)
+                : classInfo.getAnnotation(JsonTypeInfo.class);
+        if (typeInfo == null) {
+            return Stream.empty();
+        }
+        if (typeInfo.include() == JsonTypeInfo.As.PROPERTY || typeInfo.include() == JsonTypeInfo.As.EXTERNAL_PROPERTY) {
+            typeProperties.add(typeInfo.property());
+        }
+        Map<Class<?>, NamedType> subtypes = new HashMap<>();
+        addPermittedSubclasses(type.getRawClass(), subtypes);
+        mapper.getSubtypeResolver()
+                .collectAndResolveSubtypesByClass(config, member, type)
+                .forEach(subtype -> subtypes.put(subtype.getType(), subtype));
+        return subtypes.values().stream()
+                .filter(subtype -> !type.hasRawClass(subtype.getType())
+                        && type.isTypeOrSuperTypeOf(subtype.getType())
+                        && ClassUtil.isConcrete(subtype.getType()))
+                .map(subtype -> Layout.SUBTYPE_PREFIX + ResolvingFormat.escapeName(getTypeId(subtype, typeInfo)) + ":"
+                        + describeShape(mapper.constructType(subtype.getType()), null))
+                .sorted();
     }
-}
 
-private static String getTypeId(NamedType subtype, JsonTypeInfo typeInfo) {
-    String className = subtype.getType().getName();
-    return switch (typeInfo.use()) {
-        case CLASS -> className;
-        case MINIMAL_CLASS -> className.substring(Math.max(0, className.lastIndexOf('.')));
-        case SIMPLE_NAME -> subtype.hasName() ? subtype.getName() : subtype.getType().getSimpleName();
-        default -> subtype.hasName() ? subtype.getName() : className.substring(className.lastIndexOf('.') + 1);
-    };
-}
+    private static void addPermittedSubclasses(Class<?> parent, Map<Class<?>, NamedType> subtypes) {
+        for (Class<?> child : Objects.requireNonNullElse(parent.getPermittedSubclasses(), new Class<?>[0])) {
+            JsonTypeName name = child.getAnnotation(JsonTypeName.class);
+            subtypes.put(child, new NamedType(child, name == null ? null : name.value()));
+            addPermittedSubclasses(child, subtypes);
+        }
+    }
+
+    private static String getTypeId(NamedType subtype, JsonTypeInfo typeInfo) {
+        String className = subtype.getType().getName();
+        return switch (typeInfo.use()) {
+            case CLASS -> className;
+            case MINIMAL_CLASS -> className.substring(Math.max(0, className.lastIndexOf('.')));
+            case SIMPLE_NAME ->
+                subtype.hasName() ? subtype.getName() : subtype.getType().getSimpleName();
+            default -> subtype.hasName() ? subtype.getName() : className.substring(className.lastIndexOf('.') + 1);
+        };
+    }
 
     private String describeProperty(BeanPropertyDefinition property) {
-        return ResolvingFormat.escapeName(property.getName()) + ":" + describeShape(property.getPrimaryType(), property.getPrimaryMember())
+        return ResolvingFormat.escapeName(property.getName()) + ":"
+                + describeShape(property.getPrimaryType(), property.getPrimaryMember())
                 + (property.isRequired() ? "!" : "");
     }
 

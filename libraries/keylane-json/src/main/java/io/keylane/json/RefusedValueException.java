@@ -1,7 +1,8 @@
 package io.keylane.json;
 
-import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.JsonMappingException;
+
 /** Refuses JSON that Jackson would bind with a loss or a guess. Its message has no data. */
 final class RefusedValueException extends JsonMappingException {
     private static final long serialVersionUID = 1;

@@ -1,22 +1,23 @@
 package io.keylane.json;
 
-import io.keylane.api.serialization.ByteReader;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import io.keylane.api.serialization.FormatHistory;
-import java.util.function.Function;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.ObjectReader;
-import io.keylane.api.serialization.ResolvingFormat;
-import java.util.Set;
-import java.util.stream.Stream;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.net.URLDecoder;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.FormatHistory;
 import io.keylane.api.serialization.Layout;
+import io.keylane.api.serialization.ResolvingFormat;
+import java.net.URLDecoder;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the state values of one format in a history, without the fields that were removed and added again since. */
 final class StoredJsonDecoder<T> implements Function<ByteReader, T> {
@@ -32,8 +33,11 @@ final class StoredJsonDecoder<T> implements Function<ByteReader, T> {
         this.history = history;
         this.readdedFields = history.findReaddedFields(storedIndex);
         this.root = new Position(declared, "", List.of());
-        // Stored values may have removed fields. 
-        this.objectReader = inputReader.without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).without(StreamReadFeature.STRICT_DUPLICATE_DETECTION).withAttribute(StoredJsonDecoder.class, this);
+        // Stored values may have removed fields.
+        this.objectReader = inputReader
+                .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .without(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .withAttribute(StoredJsonDecoder.class, this);
     }
 
     /** Returns whether any format of the state has a field with {@code name}. */
@@ -46,7 +50,12 @@ final class StoredJsonDecoder<T> implements Function<ByteReader, T> {
         if (readdedFields.isEmpty()) {
             return JsonFormat.readValue(objectReader, reader);
         }
-        JsonNode tree = JsonFormat.readValue(objectReader.forType(JsonNode.class).with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS).without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES), reader);
+        JsonNode tree = JsonFormat.readValue(
+                objectReader
+                        .forType(JsonNode.class)
+                        .with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                        .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES),
+                reader);
         removeFields(tree, root);
         return JsonFormat.readValue(objectReader, new ByteReader(tree.toString().getBytes(UTF_8)));
     }
@@ -54,22 +63,26 @@ final class StoredJsonDecoder<T> implements Function<ByteReader, T> {
     private void removeFields(JsonNode node, Position position) {
         Layout type = position.type();
         if (type.kind().startsWith("#")) {
-            removeFields(node, position.enclosing().get(Integer.parseInt(type.kind().substring(1))));
+            removeFields(
+                    node, position.enclosing().get(Integer.parseInt(type.kind().substring(1))));
         } else if (type.kind().equals("record")) {
             removeRecordFields(node, position);
         } else if (!type.children().isEmpty()) {
-            var element = new Position(type.children().get(type.children().size() - 1), position.prefix(), position.enclosing());
+            var element = new Position(
+                    type.children().get(type.children().size() - 1), position.prefix(), position.enclosing());
             node.forEach(child -> removeFields(child, element));
         }
     }
 
     private void removeRecordFields(JsonNode node, Position position) {
-        List<Position> enclosing = Stream.concat(position.enclosing().stream(), Stream.of(position)).toList();
+        List<Position> enclosing = Stream.concat(position.enclosing().stream(), Stream.of(position))
+                .toList();
         for (int index = 0; index < position.type().names().size(); index++) {
             String name = position.type().names().get(index);
             String path = position.prefix() + name;
             var child = new Position(position.type().children().get(index), path + ".", enclosing);
-            String jsonName = URLDecoder.decode(name.replace(Layout.SUBTYPE_PREFIX, "").replace("+", "%2B"), UTF_8);
+            String jsonName =
+                    URLDecoder.decode(name.replace(Layout.SUBTYPE_PREFIX, "").replace("+", "%2B"), UTF_8);
             if (name.startsWith(Layout.SUBTYPE_PREFIX)) {
                 JsonNode content = findSubtypeContent(node, jsonName);
                 if (content != null) {

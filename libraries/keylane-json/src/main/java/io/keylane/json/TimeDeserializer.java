@@ -1,36 +1,45 @@
 package io.keylane.json;
 
-import java.util.Date;
-import com.fasterxml.jackson.databind.DeserializationContext;
-import java.time.Duration;
-import java.io.IOException;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.annotation.JsonFormat.Feature;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.regex.Pattern;
-import java.util.Set;
-import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import com.fasterxml.jackson.databind.BeanProperty;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
-import com.fasterxml.jackson.annotation.JsonFormat.Feature;
-import java.util.Calendar;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
+import java.util.Calendar;
+import java.util.Date;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses a time whose unit Jackson would guess, or of which it would drop a part. */
 final class TimeDeserializer extends DelegatingDeserializer {
     /** A reader's attribute: whether its mapper is configured for times as numbers, which defines their unit. */
     static final String HAS_NUMERIC_TIMES = "keylane.has-numeric-times";
 
-    static final Set<Class<?>> TIME_CLASSES = Set.of(Instant.class, OffsetDateTime.class, ZonedDateTime.class, LocalDate.class, LocalDateTime.class, LocalTime.class, Duration.class, Date.class, Calendar.class);
+    static final Set<Class<?>> TIME_CLASSES = Set.of(
+            Instant.class,
+            OffsetDateTime.class,
+            ZonedDateTime.class,
+            LocalDate.class,
+            LocalDateTime.class,
+            LocalTime.class,
+            Duration.class,
+            Date.class,
+            Calendar.class);
 
     private static final long serialVersionUID = 1;
     private static final Pattern NUMBER = Pattern.compile("\\s*+-?[0-9.]++\\s*+");
@@ -54,12 +63,16 @@ final class TimeDeserializer extends DelegatingDeserializer {
 
     /** A property that declares a pattern or a unit is not checked. */
     @Override
-    public JsonDeserializer<?> createContextual(DeserializationContext context, @Nullable BeanProperty property) throws JsonMappingException {
+    public JsonDeserializer<?> createContextual(DeserializationContext context, @Nullable BeanProperty property)
+            throws JsonMappingException {
         var contextual = super.createContextual(context, property);
         var format = ExactBinding.findFormat(context, property, timeClass);
         // NUMBER_INT alone does not say whether an instant is in seconds or milliseconds.
         boolean declaresUnit = format.getFeature(Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS) != null
-            || (format.getShape().isNumeric() && (format.getShape() != Shape.NUMBER_INT || timeClass == LocalDate.class || timeClass == Date.class));
+                || (format.getShape().isNumeric()
+                        && (format.getShape() != Shape.NUMBER_INT
+                                || timeClass == LocalDate.class
+                                || timeClass == Date.class));
         return format.hasPattern() || declaresUnit ? contextual.getDelegatee() : contextual;
     }
 
@@ -69,14 +82,20 @@ final class TimeDeserializer extends DelegatingDeserializer {
         if (parser.hasToken(JsonToken.VALUE_STRING)) {
             String text = parser.getText();
             Pattern droppedPart = DROPPED_PARTS.get(timeClass);
-            if (text.isBlank() || (droppedPart != null && droppedPart.matcher(text).find())) {
+            if (text.isBlank()
+                    || (droppedPart != null && droppedPart.matcher(text).find())) {
                 throw new RefusedValueException(parser, "the value is not a valid " + timeClass.getSimpleName());
             }
             isNumber = NUMBER.matcher(text).matches();
         }
-        if (isNumber && !Objects.equals(context.getAttribute(HAS_NUMERIC_TIMES), true) && context.getAttribute(StoredJsonDecoder.class) == null) {
-            throw new RefusedValueException(parser, ("the value is not a valid %s: a number has no unit. Use ISO 8601 text or a long field;"
-                    + " for milliseconds, disable READ_DATE_TIMESTAMPS_AS_NANOSECONDS").formatted(timeClass.getSimpleName()));
+        if (isNumber
+                && !Objects.equals(context.getAttribute(HAS_NUMERIC_TIMES), true)
+                && context.getAttribute(StoredJsonDecoder.class) == null) {
+            throw new RefusedValueException(
+                    parser,
+                    ("the value is not a valid %s: a number has no unit. Use ISO 8601 text or a long field;"
+                                    + " for milliseconds, disable READ_DATE_TIMESTAMPS_AS_NANOSECONDS")
+                            .formatted(timeClass.getSimpleName()));
         }
         return _delegatee.deserialize(parser, context);
     }

@@ -1,32 +1,52 @@
 package io.keylane.json;
 
-import java.math.BigDecimal;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import com.fasterxml.jackson.annotation.JsonFormat.Feature;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import java.util.List;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import io.keylane.api.serialization.MalformedBytesException;
-import java.util.Map;
-import java.time.OffsetDateTime;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.keylane.api.serialization.Serializer;
-import com.fasterxml.jackson.annotation.JsonFormat.Shape;
-import org.junit.jupiter.api.Test;
-import java.time.ZonedDateTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonFormat.Feature;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.serialization.Serializer;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ExactBindingTest {
-    record Values(Instant instant, OffsetDateTime offset, ZonedDateTime zoned, LocalDateTime local, LocalDate day, Duration duration, Object untyped,
-        Map<String, Object> extras, JsonNode tree, Number number, BigDecimal amount, Long count, Byte small, Double ratio, Float share, long[] counts,
-        double[] ratios, List<Integer> sizes, Boolean flag, Character letter, String cardNumber) {}
+    record Values(
+            Instant instant,
+            OffsetDateTime offset,
+            ZonedDateTime zoned,
+            LocalDateTime local,
+            LocalDate day,
+            Duration duration,
+            Object untyped,
+            Map<String, Object> extras,
+            JsonNode tree,
+            Number number,
+            BigDecimal amount,
+            Long count,
+            Byte small,
+            Double ratio,
+            Float share,
+            long[] counts,
+            double[] ratios,
+            List<Integer> sizes,
+            Boolean flag,
+            Character letter,
+            String cardNumber) {}
 
     private static final JsonFormat<Values> FORMAT = JsonFormat.forClass(Values.class);
 
@@ -49,7 +69,8 @@ class ExactBindingTest {
     void keepsValueThroughInputStateAndOutput(String field) {
         Serializer<Values> state = FORMAT.withFormatHistory(List.of(FORMAT.getFormat()));
 
-        assertThat(FORMAT.toJson(state.fromBytes(state.toBytes(FORMAT.fromJson("{" + field + "}"))))).contains(field + ",");
+        assertThat(FORMAT.toJson(state.fromBytes(state.toBytes(FORMAT.fromJson("{" + field + "}")))))
+                .contains(field + ",");
     }
 
     @ParameterizedTest
@@ -82,21 +103,28 @@ class ExactBindingTest {
             "card_number":"4111"             | 'cardNumber' is missing, and the unknown field 'card_number'
             """)
     void refusesValueThatWouldChange(String field, String expectedCause) {
-        assertThatThrownBy(() -> FORMAT.fromJson("{" + field + "}")).isInstanceOf(MalformedBytesException.class).hasMessageContaining(expectedCause).hasMessageNotContaining("4111");
+        assertThatThrownBy(() -> FORMAT.fromJson("{" + field + "}"))
+                .isInstanceOf(MalformedBytesException.class)
+                .hasMessageContaining(expectedCause)
+                .hasMessageNotContaining("4111");
     }
 
     @Test
     void acceptsOrdinaryInput() {
-        Values values = FORMAT.fromJson("{\"amounts\":[1],\"amount\":1,\"other\":2,\"ratio\":0.10000000000000001,\"share\":2,\"untyped\":1.5}");
+        Values values = FORMAT.fromJson(
+                "{\"amounts\":[1],\"amount\":1,\"other\":2,\"ratio\":0.10000000000000001,\"share\":2,\"untyped\":1.5}");
 
-        assertThat(List.of(values.amount(), values.ratio(), values.share(), values.untyped())).containsExactly(BigDecimal.ONE, 0.1, 2f, 1.5);
+        assertThat(List.of(values.amount(), values.ratio(), values.share(), values.untyped()))
+                .containsExactly(BigDecimal.ONE, 0.1, 2f, 1.5);
     }
 
     static final class Annotated {
         @com.fasterxml.jackson.annotation.JsonFormat(shape = Shape.STRING)
         public long id;
 
-        @com.fasterxml.jackson.annotation.JsonFormat(shape = Shape.NUMBER, without = {Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS, Feature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS})
+        @com.fasterxml.jackson.annotation.JsonFormat(
+                shape = Shape.NUMBER,
+                without = {Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS, Feature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS})
         public Instant time;
 
         @JsonUnwrapped(prefix = "x_")
@@ -126,8 +154,10 @@ class ExactBindingTest {
     @Test
     void readsBackSubtypeThatHasTheTypeProperty() {
         var format = JsonFormat.forClass(Event.class);
-        Event event = format.fromJson("{\"amount\":1.000000000000000001,\"rate\":0.30000000000000004,\"type\":\"refund\"}");
+        Event event =
+                format.fromJson("{\"amount\":1.000000000000000001,\"rate\":0.30000000000000004,\"type\":\"refund\"}");
 
-        assertThat(format.fromBytes(format.toBytes(event))).isEqualTo(new Refund("refund", new BigDecimal("1.000000000000000001"), 0.1 + 0.2));
+        assertThat(format.fromBytes(format.toBytes(event)))
+                .isEqualTo(new Refund("refund", new BigDecimal("1.000000000000000001"), 0.1 + 0.2));
     }
 }

@@ -1,14 +1,16 @@
 package io.keylane.json;
 
-import java.math.BigDecimal;
-import io.keylane.api.serialization.FormatEvolution;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import java.util.List;
-import com.fasterxml.jackson.databind.jsontype.NamedType;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
+import io.keylane.api.serialization.FormatEvolution;
+import java.math.BigDecimal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class JsonEvolutionTest {
     @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
     interface Method {}
@@ -30,7 +32,11 @@ class JsonEvolutionTest {
     record Open(@JsonTypeInfo(use = JsonTypeInfo.Id.CLASS) Method method) {}
 
     private static JsonFormat<Wallet> createFormat(Class<?> subtype, String typeId) {
-        return JsonFormat.forClass(Wallet.class, JsonFormat.createMapperBuilder().registerSubtypes(new NamedType(subtype, typeId)).build());
+        return JsonFormat.forClass(
+                Wallet.class,
+                JsonFormat.createMapperBuilder()
+                        .registerSubtypes(new NamedType(subtype, typeId))
+                        .build());
     }
 
     private static Wallet createWallet(Long amount) {
@@ -41,18 +47,24 @@ class JsonEvolutionTest {
 
     @Test
     void refusesRenamedFieldAndTypeIdOfASubtype() {
-        assertThat(FormatEvolution.findRenamedField(original.getFormat(), createFormat(RenamedCard.class, "card").getFormat()))
-            .startsWith("field='methods.card.limit.amount' seems to be renamed to 'total'");
-        assertThat(FormatEvolution.findConflict(original.getFormat(), createFormat(Card.class, "credit").getFormat()))
-            .startsWith("field='methods.card' is a subtype of stored values");
-        assertThat(FormatEvolution.equalsWithoutSubtypes("resolving:json record(methods:List<record()>)", original.getFormat())).isTrue();
+        assertThat(FormatEvolution.findRenamedField(
+                        original.getFormat(),
+                        createFormat(RenamedCard.class, "card").getFormat()))
+                .startsWith("field='methods.card.limit.amount' seems to be renamed to 'total'");
+        assertThat(FormatEvolution.findConflict(
+                        original.getFormat(), createFormat(Card.class, "credit").getFormat()))
+                .startsWith("field='methods.card' is a subtype of stored values");
+        assertThat(FormatEvolution.equalsWithoutSubtypes(
+                        "resolving:json record(methods:List<record()>)", original.getFormat()))
+                .isTrue();
     }
 
     @Test
     void readsRemovedAndReaddedFieldAsNull() {
         String format = original.getFormat();
         byte[] stored = original.withFormatHistory(List.of(format)).toBytes(createWallet(500L));
-        var readded = original.withFormatHistory(List.of(format, createFormat(ReducedCard.class, "card").getFormat(), format));
+        var readded = original.withFormatHistory(
+                List.of(format, createFormat(ReducedCard.class, "card").getFormat(), format));
 
         assertThat(readded.fromBytes(stored)).isEqualTo(createWallet(null));
         assertThat(readded.fromBytes(readded.toBytes(createWallet(7L)))).isEqualTo(createWallet(7L));
@@ -61,8 +73,12 @@ class JsonEvolutionTest {
     @Test
     void failsOnRenamedFieldOfAnUndeclaredSubtype() {
         var format = JsonFormat.forClass(Open.class);
-        byte[] stored = format.toJson(new Open(new Card(new Limit(500L, BigDecimal.ONE, null)))).replace("$Card", "$RenamedCard").getBytes(UTF_8);
+        byte[] stored = format.toJson(new Open(new Card(new Limit(500L, BigDecimal.ONE, null))))
+                .replace("$Card", "$RenamedCard")
+                .getBytes(UTF_8);
 
-        assertThatThrownBy(() -> format.withFormatHistory(List.of(format.getFormat())).fromBytes(stored)).hasMessageContaining("'total' is missing, and the unknown field 'amount'");
+        assertThatThrownBy(() ->
+                        format.withFormatHistory(List.of(format.getFormat())).fromBytes(stored))
+                .hasMessageContaining("'total' is missing, and the unknown field 'amount'");
     }
 }

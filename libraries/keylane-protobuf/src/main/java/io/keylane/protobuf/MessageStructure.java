@@ -1,15 +1,15 @@
 package io.keylane.protobuf;
 
-import java.util.stream.Collectors;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Message;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Describes a message type as the structure of a {@code ResolvingFormat}: one record per reachable message type. That
@@ -33,14 +33,24 @@ final class MessageStructure {
             } else if (value instanceof Message child) {
                 builder.setField(field, clearFields(child, paths));
             } else if (value instanceof List<?> elements && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
-                builder.setField(field, elements.stream().map(element -> clearFields((Message) element, paths)).toList());
+                builder.setField(
+                        field,
+                        elements.stream()
+                                .map(element -> clearFields((Message) element, paths))
+                                .toList());
             }
         });
         return builder.build();
     }
 
     private static void addMessage(Descriptor message, Map<String, String> recordsByName) {
-        String record = joinFields(message.getFields().stream().map(field -> "%d:%s%s,%s:number-%d".formatted(field.getNumber(), describeType(field), field.isRequired() ? "!" : "", field.getName(), field.getNumber())));
+        String record = joinFields(message.getFields().stream().map(field -> "%d:%s%s,%s:number-%d"
+                .formatted(
+                        field.getNumber(),
+                        describeType(field),
+                        field.isRequired() ? "!" : "",
+                        field.getName(),
+                        field.getNumber())));
         if (recordsByName.put(message.getFullName(), record) != null) {
             return;
         }
@@ -48,16 +58,23 @@ final class MessageStructure {
             if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
                 addMessage(field.getMessageType(), recordsByName);
             } else if (field.getJavaType() == FieldDescriptor.JavaType.ENUM) {
-                recordsByName.put(field.getEnumType().getFullName(), joinFields(field.getEnumType().getValues().stream().map(constant -> constant.getName() + ":number-" + constant.getNumber())));
+                recordsByName.put(
+                        field.getEnumType().getFullName(),
+                        joinFields(field.getEnumType().getValues().stream()
+                                .map(constant -> constant.getName() + ":number-" + constant.getNumber())));
             }
         }
     }
 
     private static String describeType(FieldDescriptor field) {
         if (field.isMapField()) {
-            return field.getMessageType().getFields().stream().map(MessageStructure::describeType).collect(Collectors.joining(",", "map<", ">"));
+            return field.getMessageType().getFields().stream()
+                    .map(MessageStructure::describeType)
+                    .collect(Collectors.joining(",", "map<", ">"));
         }
-        String type = field.getJavaType() == FieldDescriptor.JavaType.MESSAGE ? field.getMessageType().getFullName() : field.getType().name().toLowerCase(Locale.ROOT);
+        String type = field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+                ? field.getMessageType().getFullName()
+                : field.getType().name().toLowerCase(Locale.ROOT);
         return field.isRepeated() ? "repeated<" + type + ">" : type;
     }
 

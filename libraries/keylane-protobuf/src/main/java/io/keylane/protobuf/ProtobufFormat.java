@@ -1,21 +1,21 @@
 package io.keylane.protobuf;
 
-import com.google.protobuf.Descriptors.Descriptor;
-import io.keylane.api.serialization.FormatHistory;
-import java.util.List;
-import io.keylane.api.serialization.ResolvingFormat;
-import java.util.Set;
-import io.keylane.api.serialization.VersionedSerializer;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.FormatHistory;
 import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.serialization.ResolvingFormat;
 import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.VersionedSerializer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
 
 /** Converts messages to the Protocol Buffers wire format, without a length or other framing, and back. */
 public final class ProtobufFormat<T extends Message> implements Serializer<T> {
@@ -31,8 +31,7 @@ public final class ProtobufFormat<T extends Message> implements Serializer<T> {
     @SuppressWarnings("unchecked") // A message's parser returns the message's own class.
     public static <T extends Message> ProtobufFormat<T> forMessage(T defaultInstance) {
         return new ProtobufFormat<>(
-                (Parser<T>) defaultInstance.getParserForType(),
-                defaultInstance.getDescriptorForType());
+                (Parser<T>) defaultInstance.getParserForType(), defaultInstance.getDescriptorForType());
     }
 
     @Override
@@ -56,31 +55,35 @@ public final class ProtobufFormat<T extends Message> implements Serializer<T> {
             return parser.parseFrom(reader.getArray(), reader.skipBytes(length), length);
         } catch (InvalidProtocolBufferException exception) {
             throw new MalformedBytesException(
-                    "not a valid %s message: %s".formatted(descriptor.getFullName(), exception.getMessage()), exception);
+                    "not a valid %s message: %s".formatted(descriptor.getFullName(), exception.getMessage()),
+                    exception);
         }
     }
 
-    
     @Override
     public String getFormat() {
         return "protobuf:" + descriptor.getFullName();
-}
+    }
 
-/** Describes the fields, so that a change which would misread stored values is refused at start. */
-@Override
-public String getValueFormat() {
-return new ResolvingFormat(getFormat(), MessageStructure.describeMessage(descriptor), ResolvingFormat.NUMBERED_FIELDS).toFormat();
-}
+    /** Describes the fields, so that a change which would misread stored values is refused at start. */
+    @Override
+    public String getValueFormat() {
+        return new ResolvingFormat(
+                        getFormat(), MessageStructure.describeMessage(descriptor), ResolvingFormat.NUMBERED_FIELDS)
+                .toFormat();
+    }
 
-@Override
-@SuppressWarnings("unchecked") // A message's builder returns the message's own class.
-public Serializer<T> withFormatHistory(List<String> formats) {
-FormatHistory history = FormatHistory.findFormat(formats, getValueFormat());
-return new VersionedSerializer<>(this, history, VersionedSerializer.Prefix.OPTIONAL_INDEX, index -> {
-Set<String> readdedFields = history.findReaddedFields(index);
-return readdedFields.isEmpty() ? this::read : reader -> (T) MessageStructure.clearFields(read(reader), readdedFields);
-});
-}
+    @Override
+    @SuppressWarnings("unchecked") // A message's builder returns the message's own class.
+    public Serializer<T> withFormatHistory(List<String> formats) {
+        FormatHistory history = FormatHistory.findFormat(formats, getValueFormat());
+        return new VersionedSerializer<>(this, history, VersionedSerializer.Prefix.OPTIONAL_INDEX, index -> {
+            Set<String> readdedFields = history.findReaddedFields(index);
+            return readdedFields.isEmpty()
+                    ? this::read
+                    : reader -> (T) MessageStructure.clearFields(read(reader), readdedFields);
+        });
+    }
 
     @Override
     public boolean isImmutable() {

@@ -1,16 +1,17 @@
 package io.keylane.protobuf;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.keylane.api.serialization.FormatEvolution;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
-import com.google.protobuf.DynamicMessage;
-import com.google.protobuf.Descriptors.FileDescriptor;
+
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DynamicMessage;
+import io.keylane.api.serialization.FormatEvolution;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProtobufEvolutionTest {
     private static final String FIELDS = "1 payer INT32,2 payee INT32";
@@ -20,10 +21,15 @@ class ProtobufEvolutionTest {
         var message = DescriptorProto.newBuilder().setName("Payment");
         for (String field : fields.split(",", -1)) {
             String[] words = field.split(" ", -1);
-            message.addFieldBuilder().setNumber(Integer.parseInt(words[0])).setName(words[1]).setType(FieldDescriptorProto.Type.valueOf("TYPE_" + words[2]));
+            message.addFieldBuilder()
+                    .setNumber(Integer.parseInt(words[0]))
+                    .setName(words[1])
+                    .setType(FieldDescriptorProto.Type.valueOf("TYPE_" + words[2]));
         }
-        var file = FileDescriptor.buildFrom(FileDescriptorProto.newBuilder().addMessageType(message).build(), new FileDescriptor[0]);
-        return ProtobufFormat.forMessage(DynamicMessage.getDefaultInstance(file.getMessageTypes().get(0)));
+        var file = FileDescriptor.buildFrom(
+                FileDescriptorProto.newBuilder().addMessageType(message).build(), new FileDescriptor[0]);
+        return ProtobufFormat.forMessage(
+                DynamicMessage.getDefaultInstance(file.getMessageTypes().get(0)));
     }
 
     @ParameterizedTest
@@ -45,10 +51,12 @@ class ProtobufEvolutionTest {
     @Test
     void readsRemovedAndReaddedFieldAsAbsent() throws Exception {
         var format = createFormat(FIELDS);
-        var readded = format.withFormatHistory(List.of(format.getValueFormat(), createFormat("1 payer INT32").getValueFormat(), format.getValueFormat()));
+        var readded = format.withFormatHistory(List.of(
+                format.getValueFormat(), createFormat("1 payer INT32").getValueFormat(), format.getValueFormat()));
         byte[] stored = {0x08, 1, 0x10, 2};
 
         assertThat(readded.fromBytes(stored).toByteArray()).containsExactly(0x08, 1);
-        assertThat(readded.fromBytes(readded.toBytes(format.fromBytes(stored))).toByteArray()).isEqualTo(stored);
+        assertThat(readded.fromBytes(readded.toBytes(format.fromBytes(stored))).toByteArray())
+                .isEqualTo(stored);
     }
 }

@@ -1,7 +1,7 @@
 package io.keylane.testing;
 
-import io.keylane.engine.keyed.RedactedException;
 import io.keylane.engine.keyed.OperatorException;
+import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.Failure;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +42,11 @@ final class JobErrors {
             location += " at partition=%d, offset=%d".formatted(failure.partition(), failure.offset());
         }
         // A test may show the exception's message, which the failure omits.
-Throwable cause = lastException != null && failure.message().equals(RedactedException.describeException(lastException)) ? lastException : null;
-recordError("The job failed%s: %s".formatted(location, cause == null ? failure.message() : cause), cause);
+        Throwable cause =
+                lastException != null && failure.message().equals(RedactedException.describeException(lastException))
+                        ? lastException
+                        : null;
+        recordError("The job failed%s: %s".formatted(location, cause == null ? failure.message() : cause), cause);
     }
 
     void resetTimerCount() {

@@ -59,7 +59,7 @@ final class MemoryConnectors {
             throw new IllegalArgumentException(
                     "sourceName='%s' is none of the job's sources %s".formatted(name, sourceNames));
         }
-        return sources.computeIfAbsent(name, unused -> new MemorySource(partitionCount, errors));
+        return sources.computeIfAbsent(name, unused -> new MemorySource(name, partitionCount, errors));
     }
 
     List<MemorySource> getSources() {

@@ -13,12 +13,14 @@ import java.util.stream.IntStream;
 final class MemorySource implements Source<Object> {
     private record Watermark(long timeMillis) {}
 
+    private final String name;
     private final List<List<Object>> partitions = new ArrayList<>();
     private final List<Runnable> wakeUps = new ArrayList<>();
     private final JobErrors errors;
     private boolean hasEnded;
 
-    MemorySource(int partitionCount, JobErrors errors) {
+    MemorySource(String name, int partitionCount, JobErrors errors) {
+        this.name = name;
         this.errors = errors;
         for (int partition = 0; partition < partitionCount; partition++) {
             partitions.add(new ArrayList<>());
@@ -55,7 +57,7 @@ final class MemorySource implements Source<Object> {
     @Override
     public List<PartitionOffset> discoverPartitions() {
         return IntStream.range(0, partitions.size())
-                .mapToObj(partition -> new PartitionOffset(partition, "memory", 0))
+                .mapToObj(partition -> new PartitionOffset(partition, name, 0))
                 .toList();
     }
 

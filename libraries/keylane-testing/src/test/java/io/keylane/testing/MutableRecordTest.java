@@ -1,25 +1,27 @@
 package io.keylane.testing;
 
-import java.util.ArrayList;
-import io.keylane.api.function.Callback;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keylane.api.DataStream;
-import java.time.Duration;
-import java.util.function.Function;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
-import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.KeyedStream;
-import java.util.List;
-import io.keylane.api.state.ReducingState;
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.StateReader;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.ReducingState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
-import io.keylane.api.function.StateReader;
-import org.junit.jupiter.api.Test;
 import io.keylane.api.window.WindowResult;
 import io.keylane.api.window.Windows;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
 /** Code that changes an object affects no other branch, window or state. */
 class MutableRecordTest {
     record Tagged(List<String> tags) {
@@ -39,14 +41,18 @@ class MutableRecordTest {
 
         @Override
         public void defineGraph(JobGraph graph, List<String> arguments) {
-            definition.apply(graph.readFrom("input", Placeholders.createSource(Tagged.class)).withEventTime(record -> 0, Duration.ZERO))
-                .map(record -> String.join("", record.tags())).writeTo(Placeholders.createSink());
+            definition
+                    .apply(graph.readFrom("input", Placeholders.createSource(Tagged.class))
+                            .withEventTime(record -> 0, Duration.ZERO))
+                    .map(record -> String.join("", record.tags()))
+                    .writeTo(Placeholders.createSink());
         }
     }
 
     private static List<String> runJob(Function<DataStream<Tagged>, DataStream<Tagged>> definition) {
         JobHarness harness = JobHarness.builder(new TaggingJob(definition)).start();
-        harness.addRecords("input", new Tagged(new ArrayList<>()).addTag("1"), new Tagged(new ArrayList<>()).addTag("2"));
+        harness.addRecords(
+                "input", new Tagged(new ArrayList<>()).addTag("1"), new Tagged(new ArrayList<>()).addTag("2"));
         harness.endInput();
         return harness.getOutput(String.class);
     }
@@ -57,14 +63,21 @@ class MutableRecordTest {
 
     @Test
     void isolatesBranches() {
-        assertThat(runJob(input -> input.map(record -> record.addTag("a")).union(input.map(record -> record.addTag("b"))).union(input)))
-            .containsExactlyInAnyOrder("1", "1a", "1b", "2", "2a", "2b");
+        assertThat(runJob(input -> input.map(record -> record.addTag("a"))
+                        .union(input.map(record -> record.addTag("b")))
+                        .union(input)))
+                .containsExactlyInAnyOrder("1", "1a", "1b", "2", "2a", "2b");
     }
 
     @Test
     void isolatesOverlappingWindows() {
-        assertThat(runJob(input -> assignKey(input).window(Windows.createSliding(Duration.ofMillis(20), Duration.ofMillis(10)), record -> 0)
-            .reduce("windows", (stored, added) -> added.addTag(stored.tags().get(0))).map(WindowResult::value))).containsExactly("21", "21");
+        assertThat(runJob(input -> assignKey(input)
+                        .window(Windows.createSliding(Duration.ofMillis(20), Duration.ofMillis(10)), record -> 0)
+                        .reduce(
+                                "windows",
+                                (stored, added) -> added.addTag(stored.tags().get(0)))
+                        .map(WindowResult::value)))
+                .containsExactly("21", "21");
     }
 
     @Test
@@ -87,6 +100,8 @@ class MutableRecordTest {
             }
         };
 
-        assertThat(runJob(input -> assignKey(input).process("function", function).map(record -> record.addTag("a")))).containsExactly("1a", "1a");
+        assertThat(runJob(
+                        input -> assignKey(input).process("function", function).map(record -> record.addTag("a"))))
+                .containsExactly("1a", "1a");
     }
 }

@@ -1,14 +1,15 @@
 package io.keylane.testing;
 
-import io.keylane.api.function.AsyncCallException;
-import io.keylane.engine.keyed.OperatorException;
-import java.io.PrintWriter;
-import io.keylane.engine.keyed.RedactedException;
-import io.keylane.api.serialization.Serializers;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.function.AsyncCallException;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.engine.keyed.OperatorException;
+import io.keylane.engine.keyed.RedactedException;
+import java.io.PrintWriter;
 import java.io.StringWriter;
 import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.Test;
 
 /** It is outside the engine's packages, whose own messages are not hidden. */
 class RedactedExceptionTest {
@@ -21,12 +22,19 @@ class RedactedExceptionTest {
         StringWriter log = new StringWriter();
         RedactedException.redactException(located).printStackTrace(new PrintWriter(log));
 
-        assertThat(log.toString()).doesNotContain("4111").contains("NumberFormatException", "RedactedExceptionTest.java");
-        assertThat(OperatorException.describeFailure(located).message()).doesNotContain("4111").startsWith("java.lang.IllegalStateException: ").contains("RedactedExceptionTest.java");
+        assertThat(log.toString())
+                .doesNotContain("4111")
+                .contains("NumberFormatException", "RedactedExceptionTest.java");
+        assertThat(OperatorException.describeFailure(located).message())
+                .doesNotContain("4111")
+                .startsWith("java.lang.IllegalStateException: ")
+                .contains("RedactedExceptionTest.java");
     }
 
     @Test
     void keepsMessagesOfKeylane() {
-        assertThat(RedactedException.describeException(Assertions.catchThrowable(() -> Serializers.STRING.fromBytes(new byte[] {-1})))).endsWith("the bytes are not valid UTF-8");
+        assertThat(RedactedException.describeException(
+                        Assertions.catchThrowable(() -> Serializers.STRING.fromBytes(new byte[] {-1}))))
+                .endsWith("the bytes are not valid UTF-8");
     }
 }

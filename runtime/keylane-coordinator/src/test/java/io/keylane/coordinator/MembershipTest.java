@@ -121,7 +121,8 @@ final class MembershipTest {
         for (ScriptedWorker worker : successors) {
             worker.graphFingerprint = "other";
             worker.taskCount = 5;
-            worker.schemas = List.of(ScriptedWorker.createSchema("added", "long"), StateSchema.confirmRemoval("operator"));
+            worker.schemas =
+                    List.of(ScriptedWorker.createSchema("added", "long"), StateSchema.confirmRemoval("operator"));
         }
         cluster.runUntilState(JobState.RUNNING, 2);
         assertThat(cluster.getJob().attempt().getTaskCount()).isEqualTo(10);

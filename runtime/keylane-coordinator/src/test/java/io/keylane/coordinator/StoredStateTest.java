@@ -54,7 +54,8 @@ final class StoredStateTest {
     @Test
     void forgetsVersionThatCompletedNoCheckpoint() {
         for (ScriptedWorker worker : cluster.startWorkers()) {
-            worker.schemas = List.of(ScriptedWorker.createSchema("added", "long"), StateSchema.confirmRemoval("operator"));
+            worker.schemas =
+                    List.of(ScriptedWorker.createSchema("added", "long"), StateSchema.confirmRemoval("operator"));
             worker.isAcknowledging = false;
         }
         cluster.runUntilState(JobState.STARTING, 2);
@@ -63,7 +64,8 @@ final class StoredStateTest {
                 .containsExactly("count");
 
         cluster.startWorkers()
-                .forEach(worker -> worker.schemas = List.of(ScriptedWorker.createSchema("added", "string"), StateSchema.confirmRemoval("operator")));
+                .forEach(worker -> worker.schemas = List.of(
+                        ScriptedWorker.createSchema("added", "string"), StateSchema.confirmRemoval("operator")));
         cluster.runUntilState(JobState.RUNNING, 3);
     }
 

@@ -1,13 +1,13 @@
 package io.keylane.node;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.stream.Stream;
 
 /** Creates files and directories that only their owner can access. */
 public final class PrivateFiles {
@@ -23,7 +23,6 @@ public final class PrivateFiles {
             }
         }
     }
-
 
     /** Creates {@code directory} and its missing parents with mode 0700. An existing directory keeps its mode. */
     public static void createDirectory(Path directory) throws IOException {

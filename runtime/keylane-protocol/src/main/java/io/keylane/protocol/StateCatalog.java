@@ -1,15 +1,14 @@
 package io.keylane.protocol;
 
-import java.util.Collections;
-import java.util.function.Function;
-import io.keylane.api.state.State;
-import io.keylane.protocol.format.StorageKeys;
 import io.keylane.api.serialization.FormatEvolution;
 import io.keylane.api.serialization.Serializer;
+import io.keylane.api.state.State;
+import io.keylane.protocol.format.StorageKeys;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,8 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
     public StateCatalog(List<StateSchema> schemas) {
         this(
                 schemas,
-                schemas.stream().map(schema -> List.of(schema.valueFormat())).toList(), StorageKeys.LAYOUT_VERSION);
+                schemas.stream().map(schema -> List.of(schema.valueFormat())).toList(),
+                StorageKeys.LAYOUT_VERSION);
     }
 
     /** Returns the id of a state, or of the operator's timers if {@code state} is empty. */
@@ -51,9 +51,10 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
     /** Returns why a job with {@code declaredSchemas} cannot read the stored state, or null if it can. */
     public @Nullable String findConflict(List<StateSchema> declaredSchemas) {
         if (layoutVersion > StorageKeys.LAYOUT_VERSION) {
-return "The state has layoutVersion=%d, but this release reads only up to %d".formatted(layoutVersion, StorageKeys.LAYOUT_VERSION);
-}
-for (StateSchema declared : selectStates(declaredSchemas)) {
+            return "The state has layoutVersion=%d, but this release reads only up to %d"
+                    .formatted(layoutVersion, StorageKeys.LAYOUT_VERSION);
+        }
+        for (StateSchema declared : selectStates(declaredSchemas)) {
             int stateId = findStateId(schemas, declared.operator(), declared.state());
             String conflict = stateId < 0 ? null : findConflict(stateId, declared);
             if (conflict != null) {
@@ -68,64 +69,73 @@ for (StateSchema declared : selectStates(declaredSchemas)) {
     }
 
     /** Like {@link #findConflict(List)}, but also refuses to run a job that abandons state without a confirmation. */
-public @Nullable String findUpgradeConflict(List<StateSchema> declaredSchemas) {
-    String conflict = findConflict(declaredSchemas);
-    if (conflict != null) {
-        return conflict;
-    }
-    List<StateSchema> states = selectStates(declaredSchemas);
-    boolean addsState = states.stream().anyMatch(state -> findStateId(schemas, state.operator(), state.state()) < 0);
-    List<String> names = schemas.stream()
-        .filter(stored -> !stored.isRemoved() && findStateId(states, stored.operator(), stored.state()) < 0)
-        // Without a full history, the state may have been removed long ago.
-        .filter(stored -> stored.hasFullHistory() || addsState)
-        .map(stored -> findStateId(states, stored.operator(), "") < 0 ? stored.operator() : stored.operator() + "/" + stored.state())
-        .filter(name -> !declaredSchemas.contains(StateSchema.confirmRemoval(name)))
-        .distinct().toList();
-    return names.isEmpty() ? null : ("The job no longer declares %s, whose entries and timers it would lose. A renamed state or operator starts"
-        + " empty. Keep the name, or confirm the removal with worker.confirmed-removals=%s").formatted(names, String.join(",", names));
-}
-
-/** Returns this catalog with the new states and formats of {@code declaredSchemas}, which must not conflict. */
-public StateCatalog withSchemas(List<StateSchema> declaredSchemas) {
-    List<StateSchema> newSchemas = new ArrayList<>(schemas);
-    newSchemas.replaceAll(StateSchema::markRemoved);
-    List<List<String>> newFormats = new ArrayList<>(valueFormats);
-    for (StateSchema declared : selectStates(declaredSchemas)) {
-        int stateId = findStateId(schemas, declared.operator(), declared.state());
-        if (stateId < 0) {
-            newSchemas.add(declared);
-            newFormats.add(List.of(declared.valueFormat()));
-        } else {
-            newSchemas.set(stateId, declared);
-            newFormats.set(stateId, extendHistory(stateId, declared.valueFormat()));
+    public @Nullable String findUpgradeConflict(List<StateSchema> declaredSchemas) {
+        String conflict = findConflict(declaredSchemas);
+        if (conflict != null) {
+            return conflict;
         }
+        List<StateSchema> states = selectStates(declaredSchemas);
+        boolean addsState =
+                states.stream().anyMatch(state -> findStateId(schemas, state.operator(), state.state()) < 0);
+        List<String> names = schemas.stream()
+                .filter(stored -> !stored.isRemoved() && findStateId(states, stored.operator(), stored.state()) < 0)
+                // Without a full history, the state may have been removed long ago.
+                .filter(stored -> stored.hasFullHistory() || addsState)
+                .map(stored -> findStateId(states, stored.operator(), "") < 0
+                        ? stored.operator()
+                        : stored.operator() + "/" + stored.state())
+                .filter(name -> !declaredSchemas.contains(StateSchema.confirmRemoval(name)))
+                .distinct()
+                .toList();
+        return names.isEmpty()
+                ? null
+                : ("The job no longer declares %s, whose entries and timers it would lose. A renamed state or operator starts"
+                                + " empty. Keep the name, or confirm the removal with worker.confirmed-removals=%s")
+                        .formatted(names, String.join(",", names));
     }
-    return new StateCatalog(List.copyOf(newSchemas), List.copyOf(newFormats), StorageKeys.LAYOUT_VERSION);
-}
 
-private List<String> extendHistory(int stateId, String declaredFormat) {
-    StateSchema stored = schemas.get(stateId);
-    List<String> formats = new ArrayList<>(valueFormats.get(stateId));
-    if (!stored.hasFullHistory() && formats.size() > 1) {
-        formats.addAll(Collections.nCopies(2, stored.valueFormat()));
+    /** Returns this catalog with the new states and formats of {@code declaredSchemas}, which must not conflict. */
+    public StateCatalog withSchemas(List<StateSchema> declaredSchemas) {
+        List<StateSchema> newSchemas = new ArrayList<>(schemas);
+        newSchemas.replaceAll(StateSchema::markRemoved);
+        List<List<String>> newFormats = new ArrayList<>(valueFormats);
+        for (StateSchema declared : selectStates(declaredSchemas)) {
+            int stateId = findStateId(schemas, declared.operator(), declared.state());
+            if (stateId < 0) {
+                newSchemas.add(declared);
+                newFormats.add(List.of(declared.valueFormat()));
+            } else {
+                newSchemas.set(stateId, declared);
+                newFormats.set(stateId, extendHistory(stateId, declared.valueFormat()));
+            }
+        }
+        return new StateCatalog(List.copyOf(newSchemas), List.copyOf(newFormats), StorageKeys.LAYOUT_VERSION);
     }
-    if (!declaredFormat.equals(stored.valueFormat())) {
-        formats.add(declaredFormat);
+
+    private List<String> extendHistory(int stateId, String declaredFormat) {
+        StateSchema stored = schemas.get(stateId);
+        List<String> formats = new ArrayList<>(valueFormats.get(stateId));
+        if (!stored.hasFullHistory() && formats.size() > 1) {
+            formats.addAll(Collections.nCopies(2, stored.valueFormat()));
+        }
+        if (!declaredFormat.equals(stored.valueFormat())) {
+            formats.add(declaredFormat);
+        }
+        return List.copyOf(formats);
     }
-    return List.copyOf(formats);
-}
 
-private static List<StateSchema> selectStates(List<StateSchema> declaredSchemas) {
-    return declaredSchemas.stream().filter(schema -> !schema.isRemoved()).toList();
-}
+    private static List<StateSchema> selectStates(List<StateSchema> declaredSchemas) {
+        return declaredSchemas.stream().filter(schema -> !schema.isRemoved()).toList();
+    }
 
-private static boolean hasSameFormat(StateSchema stored, StateSchema declared, Function<StateSchema, String> format) {
-    return format.apply(stored).equals(format.apply(declared))
-        || (!stored.hasFullHistory() && FormatEvolution.equalsWithoutSubtypes(format.apply(stored), format.apply(declared)));
-}
+    private static boolean hasSameFormat(
+            StateSchema stored, StateSchema declared, Function<StateSchema, String> format) {
+        return format.apply(stored).equals(format.apply(declared))
+                || (!stored.hasFullHistory()
+                        && FormatEvolution.equalsWithoutSubtypes(format.apply(stored), format.apply(declared)));
+    }
 
-private @Nullable String findConflict(int stateId, StateSchema declared) {
+    private @Nullable String findConflict(int stateId, StateSchema declared) {
         StateSchema stored = schemas.get(stateId);
         if (stored.kind() != declared.kind()) {
             return describeChange("kind", stored.kind(), declared.kind());
@@ -134,8 +144,9 @@ private @Nullable String findConflict(int stateId, StateSchema declared) {
         } else if (!hasSameFormat(stored, declared, StateSchema::mapKeyFormat)) {
             return describeChange("mapKeyFormat", stored.mapKeyFormat(), declared.mapKeyFormat());
         } else if (stored.hasFullHistory() && stored.ttlMillis() != declared.ttlMillis()) {
-return describeChange("ttl", describeTtl(stored), describeTtl(declared)) + ". Export and import the state to apply that to its entries";
-}
+            return describeChange("ttl", describeTtl(stored), describeTtl(declared))
+                    + ". Export and import the state to apply that to its entries";
+        }
         return valueFormats.get(stateId).stream()
                 .map(format -> FormatEvolution.findConflict(format, declared.valueFormat()))
                 .filter(Objects::nonNull)
@@ -144,10 +155,10 @@ return describeChange("ttl", describeTtl(stored), describeTtl(declared)) + ". Ex
     }
 
     private static String describeTtl(StateSchema schema) {
-return schema.ttlMillis() == State.NO_EXPIRY ? "none" : schema.ttlMillis() + " ms";
-}
+        return schema.ttlMillis() == State.NO_EXPIRY ? "none" : schema.ttlMillis() + " ms";
+    }
 
-private static String describeChange(String property, Object stored, Object declared) {
+    private static String describeChange(String property, Object stored, Object declared) {
         return "it is stored with %1$s='%2$s', but declared with %1$s='%3$s'".formatted(property, stored, declared);
     }
 

@@ -20,11 +20,19 @@ import java.util.List;
  *     confirmation that the source, operator or state named by {@code operator} may be missing
  */
 public record StateSchema(
-        String operator, String state, Kind kind, String keyFormat, String mapKeyFormat, String valueFormat, long ttlMillis, boolean isRemoved) {
-/** Creates the schema of timers, or of a state without a time to live. */
-public StateSchema(String operator, String state, Kind kind, String keyFormat, String mapKeyFormat, String valueFormat) {
-this(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, State.NO_EXPIRY, false);
-}
+        String operator,
+        String state,
+        Kind kind,
+        String keyFormat,
+        String mapKeyFormat,
+        String valueFormat,
+        long ttlMillis,
+        boolean isRemoved) {
+    /** Creates the schema of timers, or of a state without a time to live. */
+    public StateSchema(
+            String operator, String state, Kind kind, String keyFormat, String mapKeyFormat, String valueFormat) {
+        this(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, State.NO_EXPIRY, false);
+    }
 
     /** The ordinals are stored. */
     public enum Kind {
@@ -52,26 +60,28 @@ this(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, State.NO_EXPIR
                         selectKind(state),
                         keyFormat,
                         mapKeyFormat,
-                        state.getValueSerializer().getValueFormat(), state.getTtlMillis(), false));
+                        state.getValueSerializer().getValueFormat(),
+                        state.getTtlMillis(),
+                        false));
             }
         }
         graph.getConfirmedRemovals().forEach(name -> schemas.add(confirmRemoval(name)));
-return schemas;
+        return schemas;
     }
 
-/** Returns the declaration for {@link JobGraph#confirmRemoval}. */
-public static StateSchema confirmRemoval(String name) {
-return new StateSchema(name, "", Kind.TIMERS, "", "", "").markRemoved();
-}
+    /** Returns the declaration for {@link JobGraph#confirmRemoval}. */
+    public static StateSchema confirmRemoval(String name) {
+        return new StateSchema(name, "", Kind.TIMERS, "", "", "").markRemoved();
+    }
 
-StateSchema markRemoved() {
-return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, true);
-}
+    StateSchema markRemoved() {
+        return new StateSchema(operator, state, kind, keyFormat, mapKeyFormat, valueFormat, ttlMillis, true);
+    }
 
-/** Returns whether the release that stored this schema recorded TTLs, removals and the order of formats. */
-boolean hasFullHistory() {
-return ttlMillis != 0;
-}
+    /** Returns whether the release that stored this schema recorded TTLs, removals and the order of formats. */
+    boolean hasFullHistory() {
+        return ttlMillis != 0;
+    }
 
     private static Kind selectKind(State<?> state) {
         if (state instanceof ListState) {

@@ -1,6 +1,5 @@
 package io.keylane.storage;
 
-import java.io.UncheckedIOException;
 import io.keylane.node.Quarantine;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.storage.runtime.StoreProvider;
@@ -9,6 +8,7 @@ import io.keylane.store.StateStores;
 import io.keylane.store.disk.FileStoreDisk;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.Logger;
@@ -47,12 +47,12 @@ record DirectoryStoreProvider(Path directory, long cacheBytes, long hashSeed, Me
         LOGGER.error("Moved the corrupt store to {}. Delete it when no shard is under-replicated", target);
     }
 
-@Override
-public void deleteQuarantinedData() {
-try {
-Quarantine.deleteDirectories(directory.resolveSibling(""));
-} catch (IOException exception) {
-throw new UncheckedIOException(exception);
-}
-}
+    @Override
+    public void deleteQuarantinedData() {
+        try {
+            Quarantine.deleteDirectories(directory.resolveSibling(""));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
 }

@@ -99,7 +99,9 @@ final class StorageService {
                     senderName,
                     new PurgeResponse(
                             request.purgeId(),
-                            jobs.values().stream().allMatch(job -> job.purges.areShardsLive()) ? getOrCreateJob(request.jobId()).purges.advancePurge(request) : "the repair of its shards"));
+                            jobs.values().stream().allMatch(job -> job.purges.areShardsLive())
+                                    ? getOrCreateJob(request.jobId()).purges.advancePurge(request)
+                                    : "the repair of its shards"));
         }
     }
 

@@ -1,11 +1,10 @@
 package io.keylane.worker;
 
-import java.util.Arrays;
-import io.keylane.api.JobGraph;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.keylane.api.JobGraph;
 import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.exchange.ExchangeSettings;
 import io.keylane.engine.output.PublisherSettings;
@@ -17,6 +16,7 @@ import io.keylane.node.config.Configuration;
 import io.keylane.node.config.Setting;
 import io.keylane.node.config.SettingParsers;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -38,12 +38,20 @@ public final class WorkerConfiguration {
             "[]",
             "The job's arguments, as a JSON array of strings.",
             WorkerConfiguration::parseArguments);
-    public static final Setting<List<String>> CONFIRMED_REMOVALS = new Setting<>("worker.confirmed-removals", "",
-"The sources, operators and OPERATOR/STATE names that this version of the job may lack, separated by commas.",
-text -> Arrays.stream(text.split(",", -1)).map(String::strip).filter(name -> !name.isEmpty()).toList());
-public static final Setting<Boolean> SHOW_EXCEPTION_MESSAGES = new Setting<>("worker.show-exception-messages", "false",
-"Whether logs and status show the messages of the job's exceptions, which may quote records.", SettingParsers::parseBoolean);
-public static final Setting<Integer> TASKS = new Setting<>(
+    public static final Setting<List<String>> CONFIRMED_REMOVALS = new Setting<>(
+            "worker.confirmed-removals",
+            "",
+            "The sources, operators and OPERATOR/STATE names that this version of the job may lack, separated by commas.",
+            text -> Arrays.stream(text.split(",", -1))
+                    .map(String::strip)
+                    .filter(name -> !name.isEmpty())
+                    .toList());
+    public static final Setting<Boolean> SHOW_EXCEPTION_MESSAGES = new Setting<>(
+            "worker.show-exception-messages",
+            "false",
+            "Whether logs and status show the messages of the job's exceptions, which may quote records.",
+            SettingParsers::parseBoolean);
+    public static final Setting<Integer> TASKS = new Setting<>(
             "worker.tasks",
             "auto",
             "The number of task threads. With auto, three quarters of the available cores, and at most 24.",
@@ -114,7 +122,10 @@ public static final Setting<Integer> TASKS = new Setting<>(
     static final List<Setting<?>> ALL = List.of(
             JOB,
             JOB_NAME,
-            JOB_ARGUMENTS, CONFIRMED_REMOVALS, SHOW_EXCEPTION_MESSAGES, TASKS,
+            JOB_ARGUMENTS,
+            CONFIRMED_REMOVALS,
+            SHOW_EXCEPTION_MESSAGES,
+            TASKS,
             WARM_UP,
             STATE_CACHE,
             PENDING_RECORD_BUFFER,
@@ -135,11 +146,11 @@ public static final Setting<Integer> TASKS = new Setting<>(
     }
 
     public static JobGraph confirmRemovals(Configuration configuration, JobGraph graph) {
-configuration.get(CONFIRMED_REMOVALS).forEach(graph::confirmRemoval);
-return graph;
-}
+        configuration.get(CONFIRMED_REMOVALS).forEach(graph::confirmRemoval);
+        return graph;
+    }
 
-static WorkerSettings createWorkerSettings(Configuration configuration) {
+    static WorkerSettings createWorkerSettings(Configuration configuration) {
         long cacheBytes = configuration.get(STATE_CACHE);
         int taskCount = configuration.get(TASKS);
         if (cacheBytes / taskCount < MIN_TASK_CACHE_BYTES) {

@@ -1,9 +1,9 @@
 package io.keylane.worker;
 
-import io.keylane.engine.keyed.RedactedException;
 import io.keylane.api.Job;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.ConnectorUnavailableException;
+import io.keylane.engine.keyed.RedactedException;
 import io.keylane.engine.worker.PreparedJob;
 import io.keylane.engine.worker.Worker;
 import io.keylane.engine.worker.WorkerSettings;
@@ -43,8 +43,8 @@ public final class WorkerRole implements NodeRole {
         WorkerSettings settings = WorkerConfiguration.createWorkerSettings(context.getConfiguration());
         PreparedJob job = prepareJob(context.getConfiguration());
         job.graphs().forEach(graph -> WorkerConfiguration.confirmRemovals(context.getConfiguration(), graph));
-RedactedException.setShowsMessages(context.getConfiguration().get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES));
-EventLoop mainLoop = context.getEnvironment().getMainLoop();
+        RedactedException.setShowsMessages(context.getConfiguration().get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES));
+        EventLoop mainLoop = context.getEnvironment().getMainLoop();
         Worker worker = CompletableFuture.supplyAsync(() -> startWorker(context, job, settings), mainLoop)
                 .join();
         context.addReadinessCheck(

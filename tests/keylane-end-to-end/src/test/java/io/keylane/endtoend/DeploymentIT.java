@@ -68,19 +68,23 @@ class DeploymentIT {
                         "{\"operator\":\"counter\",\"key\":42,\"state\":\"count\",\"value\":100}");
         Keylane.runCommand("state", "get", target, classPath, "counter", "text").requireFailure("format='long'");
         decommissionNode(target);
-Keylane.runCommand("cluster", "stop", target).requireSuccess();
+        Keylane.runCommand("cluster", "stop", target).requireSuccess();
         assertThat(Keylane.runCommand("status", target).output()).contains("STOPPED");
     }
 
     private void decommissionNode(List<?> target) throws IOException {
-startNode("storage", 3, target);
-Keylane.waitUntil("the node joins", () -> Keylane.runCommand("cluster", "show", target).output().contains("storage-3"));
-assertThat(StoredStateIT.findFilesWithText(directory.resolve("storage-0"), "pending")).isNotEmpty();
-Keylane.runCommand("cluster", "decommission", target, "storage-0").requireSuccess();
-assertThat(StoredStateIT.findFilesWithText(directory.resolve("storage-0"), "pending")).isEmpty();
-}
+        startNode("storage", 3, target);
+        Keylane.waitUntil(
+                "the node joins",
+                () -> Keylane.runCommand("cluster", "show", target).output().contains("storage-3"));
+        assertThat(StoredStateIT.findFilesWithText(directory.resolve("storage-0"), "pending"))
+                .isNotEmpty();
+        Keylane.runCommand("cluster", "decommission", target, "storage-0").requireSuccess();
+        assertThat(StoredStateIT.findFilesWithText(directory.resolve("storage-0"), "pending"))
+                .isEmpty();
+    }
 
-private void startNode(String role, int index, List<?> options) throws IOException {
+    private void startNode(String role, int index, List<?> options) throws IOException {
         String name = role + "-" + index;
         int port = basePort + 2 * nodes.size();
         nodes.add(Keylane.prepareCommand(

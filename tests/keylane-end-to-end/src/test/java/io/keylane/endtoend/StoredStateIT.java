@@ -68,7 +68,8 @@ class StoredStateIT extends AccountClusterFixture {
                         .requireSuccess()
                         .output())
                 .contains((exported.size() - 1) + " entries");
-        Keylane.waitUntil("the replaced job's log is deleted", () -> findFiles(directory, file -> file.getFileName().toString().startsWith("job-1-"))
+        Keylane.waitUntil("the replaced job's log is deleted", () -> findFiles(
+                        directory, file -> file.getFileName().toString().startsWith("job-1-"))
                 .isEmpty());
     }
 
@@ -80,20 +81,25 @@ class StoredStateIT extends AccountClusterFixture {
                 .anyMatch(file -> file.toString().endsWith(".log"));
 
         runCommand("state erase", "misspelt", KEY).requireFailure("misspelt", AccountJob.OPERATOR);
-        runCommand("state erase", AccountJob.OPERATOR, KEY + "\r").requireFailure("matched nothing", "KEY 1 (has outer whitespace");
-Files.writeString(Files.createDirectories(directory.resolve("storage-0/corrupt-1/store")).resolve("data"), KEY);
-Path savepoint = directory.resolveSibling("savepoint");
-runCommand("savepoint create", savepoint).requireSuccess();
-Path keysFile = Files.writeString(directory.resolveSibling("keys.txt"), "\uFEFF" + KEY + "\r\n\r\n");
-runCommand("state erase", AccountJob.OPERATOR, "--keys-file", keysFile, "--savepoint", savepoint).requireSuccess();
+        runCommand("state erase", AccountJob.OPERATOR, KEY + "\r")
+                .requireFailure("matched nothing", "KEY 1 (has outer whitespace");
+        Files.writeString(
+                Files.createDirectories(directory.resolve("storage-0/corrupt-1/store"))
+                        .resolve("data"),
+                KEY);
+        Path savepoint = directory.resolveSibling("savepoint");
+        runCommand("savepoint create", savepoint).requireSuccess();
+        Path keysFile = Files.writeString(directory.resolveSibling("keys.txt"), "\uFEFF" + KEY + "\r\n\r\n");
+        runCommand("state erase", AccountJob.OPERATOR, "--keys-file", keysFile, "--savepoint", savepoint)
+                .requireSuccess();
 
         assertThat(findFilesWithText(directory, KEY)).isEmpty();
         assertThat(exportEntries()).isEqualTo(otherEntries);
         Keylane.waitUntil(
                 "the job continues",
                 () -> cluster.createClient(null).getStatus().jobState() == JobState.RUNNING);
-runCommand("savepoint restore", "--replace", savepoint).requireSuccess();
-assertThat(exportEntries()).isEqualTo(otherEntries);
+        runCommand("savepoint restore", "--replace", savepoint).requireSuccess();
+        assertThat(exportEntries()).isEqualTo(otherEntries);
     }
 
     private void waitForOffset(long offset) {
@@ -118,11 +124,11 @@ assertThat(exportEntries()).isEqualTo(otherEntries);
     }
 
     static List<Path> findFilesWithText(Path directory, String text) {
-return findFiles(directory, file -> containsText(file, text));
-}
+        return findFiles(directory, file -> containsText(file, text));
+    }
 
-/** Files may be deleted during the search. */
-private static List<Path> findFiles(Path directory, Predicate<Path> condition) {
+    /** Files may be deleted during the search. */
+    private static List<Path> findFiles(Path directory, Predicate<Path> condition) {
         List<Path> found = new ArrayList<>();
         for (Deque<File> pending = new ArrayDeque<>(List.of(directory.toFile())); !pending.isEmpty(); ) {
             File file = pending.pop();

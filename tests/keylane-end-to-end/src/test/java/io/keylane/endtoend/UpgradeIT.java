@@ -49,8 +49,10 @@ class UpgradeIT extends AccountClusterFixture {
         assertThat(getStatus().attempt()).isEqualTo(attempt);
         assertThat(cluster.readManifest().findLiveNodes()).isEqualTo(nodes);
 
-        runCommand("cluster upgrade", "--class-path", extended).requireFailure("counter/last-index", "--confirm-removal");
-runCommand("cluster upgrade", "--class-path", extended, "--confirm-removal", "counter/last-index").requireSuccess();
+        runCommand("cluster upgrade", "--class-path", extended)
+                .requireFailure("counter/last-index", "--confirm-removal");
+        runCommand("cluster upgrade", "--class-path", extended, "--confirm-removal", "counter/last-index")
+                .requireSuccess();
         waitForEachKey();
         assertThat(runCommand("state get", "counter", 0).parseJson().path("entries"))
                 .extracting(entry -> entry.path("state").asText() + " is_removed="

@@ -178,6 +178,8 @@ interface Conversion {
     }
 
     static IllegalArgumentException createConflict(String path, String description) {
-        return new IllegalArgumentException((path.isEmpty() ? "the value " : "field='" + path.replace(Layout.SUBTYPE_PREFIX, "") + "' ") + description);
+        return new IllegalArgumentException(
+                (path.isEmpty() ? "the value " : "field='" + path.replace(Layout.SUBTYPE_PREFIX, "") + "' ")
+                        + description);
     }
 }

@@ -1,21 +1,21 @@
 package io.keylane.api.serialization;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.lang.reflect.Constructor;
 import java.util.HashSet;
 import java.util.List;
-import java.lang.reflect.Modifier;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.lang.reflect.RecordComponent;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.UUID;
-import java.lang.reflect.Field;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How {@link ObjectCopier} treats one class.
@@ -23,13 +23,30 @@ import java.lang.reflect.Field;
  * @param constructor a record's canonical one, or one that runs no code of the class; null for arrays and JDK classes
  */
 record CopyPlan(boolean isShared, @Nullable Constructor<?> constructor, List<Field> fields) {
-    private static final Set<Class<?>> IMMUTABLE_CLASSES = Set.of(String.class, Boolean.class, Character.class, Byte.class, Short.class,
-        Integer.class, Long.class, Float.class, Double.class, BigDecimal.class, BigInteger.class, UUID.class);
+    private static final Set<Class<?>> IMMUTABLE_CLASSES = Set.of(
+            String.class,
+            Boolean.class,
+            Character.class,
+            Byte.class,
+            Short.class,
+            Integer.class,
+            Long.class,
+            Float.class,
+            Double.class,
+            BigDecimal.class,
+            BigInteger.class,
+            UUID.class);
 
     /** The subclasses of these are shared, although they have mutable fields such as caches. */
-    private static final Set<String> SHARED_SUPERCLASSES = Set.of("java.lang.Enum", "java.lang.Throwable", "org.apache.avro.Schema",
-        "com.google.protobuf.AbstractMessageLite", "com.google.protobuf.ByteString", "com.google.protobuf.Descriptors$GenericDescriptor",
-        "com.fasterxml.jackson.databind.node.JsonNodeFactory", "com.fasterxml.jackson.databind.node.ValueNode");
+    private static final Set<String> SHARED_SUPERCLASSES = Set.of(
+            "java.lang.Enum",
+            "java.lang.Throwable",
+            "org.apache.avro.Schema",
+            "com.google.protobuf.AbstractMessageLite",
+            "com.google.protobuf.ByteString",
+            "com.google.protobuf.Descriptors$GenericDescriptor",
+            "com.fasterxml.jackson.databind.node.JsonNodeFactory",
+            "com.fasterxml.jackson.databind.node.ValueNode");
 
     static CopyPlan analyzeClass(Class<?> type) {
         if (type.isHidden() || isImmutable(type, new HashSet<>())) {
@@ -37,7 +54,9 @@ record CopyPlan(boolean isShared, @Nullable Constructor<?> constructor, List<Fie
         }
         List<Field> fields = listFields(type);
         try {
-            return fields == null ? new CopyPlan(false, null, List.of()) : new CopyPlan(false, findConstructor(type, fields), fields);
+            return fields == null
+                    ? new CopyPlan(false, null, List.of())
+                    : new CopyPlan(false, findConstructor(type, fields), fields);
         } catch (ReflectiveOperationException exception) {
             throw new IllegalArgumentException("Cannot copy an object of class=" + type.getName(), exception);
         }
@@ -48,13 +67,20 @@ record CopyPlan(boolean isShared, @Nullable Constructor<?> constructor, List<Fie
             return true;
         }
         List<Field> fields = listFields(type);
-        return fields != null && fields.stream().allMatch(field -> Modifier.isFinal(field.getModifiers())
-            && (isKnownImmutable(field.getType()) || (Modifier.isFinal(field.getType().getModifiers()) && isImmutable(field.getType(), visitedTypes))));
+        return fields != null
+                && fields.stream()
+                        .allMatch(field -> Modifier.isFinal(field.getModifiers())
+                                && (isKnownImmutable(field.getType())
+                                        || (Modifier.isFinal(field.getType().getModifiers())
+                                                && isImmutable(field.getType(), visitedTypes))));
     }
 
     private static boolean isKnownImmutable(Class<?> type) {
-        return type.isPrimitive() || IMMUTABLE_CLASSES.contains(type) || type.getName().startsWith("java.time.")
-            || Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass).anyMatch(owner -> SHARED_SUPERCLASSES.contains(owner.getName()));
+        return type.isPrimitive()
+                || IMMUTABLE_CLASSES.contains(type)
+                || type.getName().startsWith("java.time.")
+                || Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+                        .anyMatch(owner -> SHARED_SUPERCLASSES.contains(owner.getName()));
     }
 
     /** Returns the instance fields, or null if some are inaccessible. Those of a record are in their order. */
@@ -64,25 +90,33 @@ record CopyPlan(boolean isShared, @Nullable Constructor<?> constructor, List<Fie
         }
         List<Field> fields = new ArrayList<>();
         // The fields of AbstractList and AbstractMap hold no data.
-        for (Class<?> owner = type; owner != null && !owner.getName().matches("java\\.util\\.Abstract\\w+"); owner = owner.getSuperclass()) {
-            Arrays.stream(owner.getDeclaredFields()).filter(field -> !Modifier.isStatic(field.getModifiers())).forEach(fields::add);
+        for (Class<?> owner = type;
+                owner != null && !owner.getName().matches("java\\.util\\.Abstract\\w+");
+                owner = owner.getSuperclass()) {
+            Arrays.stream(owner.getDeclaredFields())
+                    .filter(field -> !Modifier.isStatic(field.getModifiers()))
+                    .forEach(fields::add);
         }
         if (type.isRecord()) {
-            List<String> names = Arrays.stream(type.getRecordComponents()).map(RecordComponent::getName).toList();
+            List<String> names = Arrays.stream(type.getRecordComponents())
+                    .map(RecordComponent::getName)
+                    .toList();
             fields.sort(Comparator.comparingInt(field -> names.indexOf(field.getName())));
         }
         return fields.stream().allMatch(Field::trySetAccessible) ? fields : null;
     }
 
-    private static Constructor<?> findConstructor(Class<?> type, List<Field> fields) throws ReflectiveOperationException {
+    private static Constructor<?> findConstructor(Class<?> type, List<Field> fields)
+            throws ReflectiveOperationException {
         if (type.isRecord()) {
-            Constructor<?> canonical = type.getDeclaredConstructor(fields.stream().map(Field::getType).toArray(Class<?>[]::new));
+            Constructor<?> canonical = type.getDeclaredConstructor(
+                    fields.stream().map(Field::getType).toArray(Class<?>[]::new));
             canonical.setAccessible(true);
             return canonical;
         }
         // The module jdk.unsupported exports this class for copying libraries. A direct call gives a compiler warning.
         Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
         return (Constructor<?>) factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
-            .invoke(factory.getMethod("getReflectionFactory").invoke(null), type, Object.class.getConstructor());
+                .invoke(factory.getMethod("getReflectionFactory").invoke(null), type, Object.class.getConstructor());
     }
 }

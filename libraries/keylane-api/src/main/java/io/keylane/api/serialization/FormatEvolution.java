@@ -1,8 +1,8 @@
 package io.keylane.api.serialization;
 
-import java.util.stream.Collectors;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,8 @@ public final class FormatEvolution {
             ResolvingFormat declared = ResolvingFormat.parseFormat(declaredFormat);
             if (stored != null && declared != null && stored.encoding().equals(declared.encoding())) {
                 declared.checkReadable(stored);
-            } else if (declared == null || !declared.encoding().equals(storedFormat)) { compileConversion(storedFormat, declaredFormat, Set.of());
+            } else if (declared == null || !declared.encoding().equals(storedFormat)) {
+                compileConversion(storedFormat, declaredFormat, Set.of());
             }
             return null;
         } catch (IllegalArgumentException exception) {
@@ -36,23 +37,25 @@ public final class FormatEvolution {
      */
     public static @Nullable String findRenamedField(String previousFormat, String declaredFormat) {
         ResolvingFormat resolving = ResolvingFormat.parseFormat(declaredFormat);
-if (resolving != null && resolving.detail().equals(ResolvingFormat.NUMBERED_FIELDS)) {
-return null;
-}
-Layout previous = parseStructure(previousFormat);
+        if (resolving != null && resolving.detail().equals(ResolvingFormat.NUMBERED_FIELDS)) {
+            return null;
+        }
+        Layout previous = parseStructure(previousFormat);
         Layout declared = parseStructure(declaredFormat);
         return previous == null || declared == null ? null : findRenamedField(previous, declared, "");
     }
 
     /** Returns whether {@code storedFormat} is {@code declaredFormat} as release 0.1.0 named it, without subtypes. */
-public static boolean equalsWithoutSubtypes(String storedFormat, String declaredFormat) {
-ResolvingFormat stored = ResolvingFormat.parseFormat(storedFormat);
-ResolvingFormat declared = ResolvingFormat.parseFormat(declaredFormat);
-return stored != null && declared != null && stored.encoding().equals(declared.encoding())
- && stored.parseStructure().equals(declared.parseStructure().withoutSubtypes());
-}
+    public static boolean equalsWithoutSubtypes(String storedFormat, String declaredFormat) {
+        ResolvingFormat stored = ResolvingFormat.parseFormat(storedFormat);
+        ResolvingFormat declared = ResolvingFormat.parseFormat(declaredFormat);
+        return stored != null
+                && declared != null
+                && stored.encoding().equals(declared.encoding())
+                && stored.parseStructure().equals(declared.parseStructure().withoutSubtypes());
+    }
 
-static @Nullable Layout parseStructure(String format) {
+    static @Nullable Layout parseStructure(String format) {
         ResolvingFormat resolving = ResolvingFormat.parseFormat(format);
         return resolving == null ? Layout.parseRecordFormat(format) : resolving.parseStructure();
     }
@@ -75,36 +78,45 @@ static @Nullable Layout parseStructure(String format) {
                     return nested;
                 }
             } else {
-    String newName = findAddedField(previous, declared, child);
-    if (newName != null) {
-        return ("field='%s' seems to be renamed to '%s', which would lose its values. Keep its name, or remove it"
-                                + " in one version and add the new field in the next")
-                        .formatted((prefix + name).replace(Layout.SUBTYPE_PREFIX, ""), newName);
-    }
-}
-}
-return null;
-}
-
-/** Returns the name of a field of {@code type} that {@code declared} has and {@code previous} lacks, or null. */
-private static @Nullable String findAddedField(Layout previous, Layout declared, Layout type) {
-    for (int index = 0; index < declared.names().size(); index++) {
-        String name = declared.names().get(index);
-        if (!previous.names().contains(name) && !name.startsWith(Layout.SUBTYPE_PREFIX)
-            && getNonNullKind(type).equals(getNonNullKind(declared.children().get(index)))) {
-            return name;
+                String newName = findAddedField(previous, declared, child);
+                if (newName != null) {
+                    return ("field='%s' seems to be renamed to '%s', which would lose its values. Keep its name, or remove it"
+                                    + " in one version and add the new field in the next")
+                            .formatted((prefix + name).replace(Layout.SUBTYPE_PREFIX, ""), newName);
+                }
+            }
         }
+        return null;
     }
-    return null;
-}
 
-/** Gives a primitive and its box one name, and so an Avro type and its union with null. */
-private static String getNonNullKind(Layout type) {
-    if (type.kind().equals("UNION")) {
-        return type.children().stream().map(FormatEvolution::getNonNullKind).filter(kind -> !kind.equals("null")).collect(Collectors.joining(","));
+    /** Returns the name of a field of {@code type} that {@code declared} has and {@code previous} lacks, or null. */
+    private static @Nullable String findAddedField(Layout previous, Layout declared, Layout type) {
+        for (int index = 0; index < declared.names().size(); index++) {
+            String name = declared.names().get(index);
+            if (!previous.names().contains(name)
+                    && !name.startsWith(Layout.SUBTYPE_PREFIX)
+                    && getNonNullKind(type)
+                            .equals(getNonNullKind(declared.children().get(index)))) {
+                return name;
+            }
+        }
+        return null;
     }
-    return type.kind().toLowerCase(Locale.ROOT).replace("?", "").replace("integer", "int").replace("character", "char");
-}
+
+    /** Gives a primitive and its box one name, and so an Avro type and its union with null. */
+    private static String getNonNullKind(Layout type) {
+        if (type.kind().equals("UNION")) {
+            return type.children().stream()
+                    .map(FormatEvolution::getNonNullKind)
+                    .filter(kind -> !kind.equals("null"))
+                    .collect(Collectors.joining(","));
+        }
+        return type.kind()
+                .toLowerCase(Locale.ROOT)
+                .replace("?", "")
+                .replace("integer", "int")
+                .replace("character", "char");
+    }
 
     static Conversion compileConversion(String storedFormat, String declaredFormat, Set<String> absentFields) {
         Layout stored = Layout.parseRecordFormat(storedFormat);

@@ -1,10 +1,11 @@
 package io.keylane.api.serialization;
 
-import java.util.function.Function;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
 /**
  * The formats with which successive versions of a job wrote one state. A stored value has the index of its format.
  *

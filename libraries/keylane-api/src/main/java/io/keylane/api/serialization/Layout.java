@@ -1,10 +1,10 @@
 package io.keylane.api.serialization;
 
-import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param children the types of a record's components, or the type arguments
  */
 public record Layout(String kind, boolean isNullable, List<String> names, List<Layout> children) {
-/** Starts the name of a record's field that describes one of its subtypes. Stored values may have any subtype. */
-public static final String SUBTYPE_PREFIX = "%=";
-
+    /** Starts the name of a record's field that describes one of its subtypes. Stored values may have any subtype. */
+    public static final String SUBTYPE_PREFIX = "%=";
 
     private static final Set<String> PRIMITIVES =
             Set.of("boolean", "byte", "short", "char", "int", "long", "float", "double");
@@ -40,38 +39,45 @@ public static final String SUBTYPE_PREFIX = "%=";
     }
 
     /** Returns the dotted names of all fields at any depth, each after {@code prefix}. */
-Set<String> listFieldPaths(String prefix) {
-    Set<String> paths = new HashSet<>();
-    for (int index = 0; index < children.size(); index++) {
-        String childPrefix = prefix;
-        if (!names.isEmpty()) {
-            paths.add(prefix + names.get(index));
-            childPrefix += names.get(index) + ".";
+    Set<String> listFieldPaths(String prefix) {
+        Set<String> paths = new HashSet<>();
+        for (int index = 0; index < children.size(); index++) {
+            String childPrefix = prefix;
+            if (!names.isEmpty()) {
+                paths.add(prefix + names.get(index));
+                childPrefix += names.get(index) + ".";
+            }
+            paths.addAll(children.get(index).listFieldPaths(childPrefix));
         }
-        paths.addAll(children.get(index).listFieldPaths(childPrefix));
+        return paths;
     }
-    return paths;
-}
 
-Layout withoutSubtypes() {
-    return new Layout(kind, isNullable,
-        names.stream().filter(name -> !name.startsWith(SUBTYPE_PREFIX)).toList(),
-        IntStream.range(0, children.size())
-            .filter(index -> names.isEmpty() || !names.get(index).startsWith(SUBTYPE_PREFIX))
-            .mapToObj(index -> children.get(index).withoutSubtypes())
-            .toList());
-}
+    Layout withoutSubtypes() {
+        return new Layout(
+                kind,
+                isNullable,
+                names.stream().filter(name -> !name.startsWith(SUBTYPE_PREFIX)).toList(),
+                IntStream.range(0, children.size())
+                        .filter(index -> names.isEmpty() || !names.get(index).startsWith(SUBTYPE_PREFIX))
+                        .mapToObj(index -> children.get(index).withoutSubtypes())
+                        .toList());
+    }
 
-/** Returns this layout with the fields at {@code paths} renamed, so that they match no declared field. */
-Layout withHiddenFields(Set<String> paths, String prefix) {
-    return new Layout(kind, isNullable,
-        names.stream().map(name -> paths.contains(prefix + name) ? "-" + name : name).toList(),
-        IntStream.range(0, children.size())
-            .mapToObj(index -> children.get(index).withHiddenFields(paths, names.isEmpty() ? prefix : prefix + names.get(index) + "."))
-            .toList());
-}
+    /** Returns this layout with the fields at {@code paths} renamed, so that they match no declared field. */
+    Layout withHiddenFields(Set<String> paths, String prefix) {
+        return new Layout(
+                kind,
+                isNullable,
+                names.stream()
+                        .map(name -> paths.contains(prefix + name) ? "-" + name : name)
+                        .toList(),
+                IntStream.range(0, children.size())
+                        .mapToObj(index -> children.get(index)
+                                .withHiddenFields(paths, names.isEmpty() ? prefix : prefix + names.get(index) + "."))
+                        .toList());
+    }
 
-boolean isPrimitive() {
+    boolean isPrimitive() {
         return PRIMITIVES.contains(kind);
     }
 

@@ -1,12 +1,13 @@
 package io.keylane.api.serialization;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.BitSet;
+import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
+import java.util.AbstractMap;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,22 +17,19 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.lang.reflect.Modifier;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.lang.reflect.Field;
-import java.lang.reflect.Array;
-import java.lang.reflect.Constructor;
-import java.util.AbstractMap;
 import java.util.PriorityQueue;
-import java.math.BigInteger;
-import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes deep copies of records that have no serializer, so that a function which changes one affects no other code.
@@ -61,7 +59,8 @@ public final class ObjectCopier {
         try {
             return isShared(value.getClass()) ? value : (T) Objects.requireNonNull(new ObjectCopier().copyValue(value));
         } catch (ReflectiveOperationException exception) {
-            throw new IllegalArgumentException("Cannot copy an object of class=" + value.getClass().getName(), exception);
+            throw new IllegalArgumentException(
+                    "Cannot copy an object of class=" + value.getClass().getName(), exception);
         }
     }
 
@@ -76,7 +75,9 @@ public final class ObjectCopier {
     private Object createCopy(Object value, CopyPlan plan) throws ReflectiveOperationException {
         Constructor<?> constructor = plan.constructor();
         if (constructor != null) {
-            return value instanceof Record ? copyRecord(value, constructor, plan.fields()) : copyFields(value, constructor, plan.fields());
+            return value instanceof Record
+                    ? copyRecord(value, constructor, plan.fields())
+                    : copyFields(value, constructor, plan.fields());
         } else if (value.getClass().isArray()) {
             return copyArray(value);
         } else if (value instanceof Collection<?> collection) {
@@ -87,7 +88,8 @@ public final class ObjectCopier {
         return copyJdkValue(value);
     }
 
-    private Object copyRecord(Object record, Constructor<?> constructor, List<Field> fields) throws ReflectiveOperationException {
+    private Object copyRecord(Object record, Constructor<?> constructor, List<Field> fields)
+            throws ReflectiveOperationException {
         @Nullable Object[] components = new Object[fields.size()];
         for (int index = 0; index < components.length; index++) {
             components[index] = fields.get(index).get(record);
@@ -95,7 +97,8 @@ public final class ObjectCopier {
         return replaceWithCopies(components) ? constructor.newInstance(components) : record;
     }
 
-    private Object copyFields(Object value, Constructor<?> constructor, List<Field> fields) throws ReflectiveOperationException {
+    private Object copyFields(Object value, Constructor<?> constructor, List<Field> fields)
+            throws ReflectiveOperationException {
         Object copy = registerCopy(value, constructor.newInstance());
         for (Field field : fields) {
             field.set(copy, copyValue(field.get(value)));
@@ -169,12 +172,15 @@ public final class ObjectCopier {
         return original instanceof Set ? new LinkedHashSet<>() : new ArrayList<>();
     }
 
+    @SuppressWarnings("UnnecessaryStringBuilder") // The copy needs the class of its original.
     private Object copyJdkValue(Object value) throws ReflectiveOperationException {
         if (value instanceof Optional<?> optional) {
             return Optional.ofNullable(copyValue(optional.orElse(null)));
         } else if (value instanceof Map.Entry<?, ?> entry) {
             var copy = new AbstractMap.SimpleEntry<>(copyValue(entry.getKey()), copyValue(entry.getValue()));
-            return entry instanceof AbstractMap.SimpleImmutableEntry ? new AbstractMap.SimpleImmutableEntry<>(copy) : copy;
+            return entry instanceof AbstractMap.SimpleImmutableEntry
+                    ? new AbstractMap.SimpleImmutableEntry<>(copy)
+                    : copy;
         } else if (value instanceof AtomicReference<?> reference) {
             return new AtomicReference<>(copyValue(reference.get()));
         } else if (value instanceof AtomicLong number) {
@@ -186,7 +192,10 @@ public final class ObjectCopier {
         } else if (value instanceof StringBuilder text) {
             return new StringBuilder(text);
         } else if (value instanceof ByteBuffer buffer) {
-            return ByteBuffer.allocate(buffer.remaining()).order(buffer.order()).put(buffer.duplicate()).flip();
+            return ByteBuffer.allocate(buffer.remaining())
+                    .order(buffer.order())
+                    .put(buffer.duplicate())
+                    .flip();
         } else if (value instanceof Date || value instanceof Calendar || value instanceof BitSet) {
             return value.getClass().getMethod("clone").invoke(value);
         }

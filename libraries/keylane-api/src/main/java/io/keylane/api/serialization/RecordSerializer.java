@@ -72,12 +72,15 @@ final class RecordSerializer<T> implements Serializer<T> {
         }
         int firstHeader = firstLayout.names().size();
         FormatHistory history = FormatHistory.findFormat(formats, getFormat());
-Map<Integer, Conversion> conversions = new HashMap<>();
-for (int index = 0; index < formats.size(); index++) {
-conversions.put(firstHeader + index, FormatEvolution.compileConversion(formats.get(index), getFormat(), history.findReaddedFields(index)));
-}
-return new RecordSerializer<>(recordClass, codec, firstHeader + history.declaredIndex(), conversions);
-}
+        Map<Integer, Conversion> conversions = new HashMap<>();
+        for (int index = 0; index < formats.size(); index++) {
+            conversions.put(
+                    firstHeader + index,
+                    FormatEvolution.compileConversion(
+                            formats.get(index), getFormat(), history.findReaddedFields(index)));
+        }
+        return new RecordSerializer<>(recordClass, codec, firstHeader + history.declaredIndex(), conversions);
+    }
 
     @Override
     public Class<T> getValueClass() {

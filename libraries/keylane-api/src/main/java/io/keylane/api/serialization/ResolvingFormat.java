@@ -23,12 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record ResolvingFormat(String encoding, String structure, String detail) {
     /** The detail of a format whose stored fields are numbered, so that they may be renamed. */
-public static final String NUMBERED_FIELDS = "numbered";
+    public static final String NUMBERED_FIELDS = "numbered";
 
-/** The Protocol Buffers types that read the bytes of a narrower type unchanged. */
-private static final Map<String, String> WIDER_KINDS = Map.of("int32", "int64", "uint32", "uint64", "sint32", "sint64");
+    /** The Protocol Buffers types that read the bytes of a narrower type unchanged. */
+    private static final Map<String, String> WIDER_KINDS =
+            Map.of("int32", "int64", "uint32", "uint64", "sint32", "sint64");
 
-private static final String PREFIX = "resolving:";
+    private static final String PREFIX = "resolving:";
     private static final Pattern RESERVED_CHARACTER = Pattern.compile("[(),:<>!% ]");
 
     /** Returns null unless {@code format} is a result of {@link #toFormat}. */
@@ -46,12 +47,12 @@ private static final String PREFIX = "resolving:";
     }
 
     /** Returns whether any record in {@code format} has a field with {@code name}. */
-public static boolean hasField(String format, String name) {
-String field = escapeName(name) + ":";
-return format.contains("(" + field) || format.contains("," + field);
-}
+    public static boolean hasField(String format, String name) {
+        String field = escapeName(name) + ":";
+        return format.contains("(" + field) || format.contains("," + field);
+    }
 
-/** Returns the result for {@link Serializer#getFormat}. */
+    /** Returns the result for {@link Serializer#getFormat}. */
     public String toFormat() {
         return PREFIX + encoding + " " + structure + (detail.isEmpty() ? "" : " " + detail);
     }
@@ -67,8 +68,8 @@ return format.contains("(" + field) || format.contains("," + field);
 
     private static void checkType(Layout stored, Layout declared, String path) {
         if (!declared.kind().equals(WIDER_KINDS.get(stored.kind()))) {
-Conversion.checkKind(stored, declared, path);
-}
+            Conversion.checkKind(stored, declared, path);
+        }
         if (stored.kind().equals("record")) {
             checkFields(stored, declared, path.isEmpty() ? "" : path + ".");
         } else if (stored.kind().equals("enum")) {
@@ -89,11 +90,11 @@ Conversion.checkKind(stored, declared, path);
     }
 
     private static void checkFields(Layout stored, Layout declared, String prefix) {
-for (String name : stored.names()) {
-if (name.startsWith(Layout.SUBTYPE_PREFIX) && !declared.names().contains(name)) {
-throw Conversion.createConflict(prefix + name, "is a subtype of stored values, but is not declared");
-}
-}
+        for (String name : stored.names()) {
+            if (name.startsWith(Layout.SUBTYPE_PREFIX) && !declared.names().contains(name)) {
+                throw Conversion.createConflict(prefix + name, "is a subtype of stored values, but is not declared");
+            }
+        }
         for (int index = 0; index < declared.names().size(); index++) {
             String name = declared.names().get(index);
             Layout field = declared.children().get(index);

@@ -13,10 +13,10 @@ public interface Serializer<T> {
     /** Names the byte format. A job that cannot read its stored state's formats is refused at start. */
     String getFormat();
 
-/** Names the format of state values, which may describe more than that of keys. Its changes form the history. */
-default String getValueFormat() {
-return getFormat();
-}
+    /** Names the format of state values, which may describe more than that of keys. Its changes form the history. */
+    default String getValueFormat() {
+        return getFormat();
+    }
 
     /**
      * Returns the serializer for a state whose values may have any of {@code formats}. The engine calls it; only record

@@ -1,7 +1,8 @@
 package io.keylane.api.serialization;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -9,11 +10,7 @@ import java.util.function.Function;
 public final class Serializers {
     /** UTF-8 without a length. */
     public static final Serializer<String> STRING = new ScalarSerializer<>(
-            "string",
-            String.class,
-            true,
-            (value, writer) -> writer.writeUtf8(value),
-            Serializers::readValidUtf8);
+            "string", String.class, true, (value, writer) -> writer.writeUtf8(value), Serializers::readValidUtf8);
 
     public static final Serializer<Long> LONG = new ScalarSerializer<>(
             "long", Long.class, true, (value, writer) -> writer.writeLong(value), ByteReader::readLong);
@@ -59,19 +56,19 @@ public final class Serializers {
     }
 
     /** Replacing malformed bytes would make different keys equal. */
-private static String readValidUtf8(ByteReader reader) {
-int start = reader.getPosition();
-String text = reader.readUtf8(reader.getRemainingBytes());
-if (text.indexOf('\uFFFD') >= 0) {
-byte[] encoded = text.getBytes(UTF_8);
-if (!Arrays.equals(encoded, 0, encoded.length, reader.getArray(), start, reader.getPosition())) {
-throw new MalformedBytesException("the bytes are not valid UTF-8");
-}
-}
-return text;
-}
+    private static String readValidUtf8(ByteReader reader) {
+        int start = reader.getPosition();
+        String text = reader.readUtf8(reader.getRemainingBytes());
+        if (text.indexOf('\uFFFD') >= 0) {
+            byte[] encoded = text.getBytes(UTF_8);
+            if (!Arrays.equals(encoded, 0, encoded.length, reader.getArray(), start, reader.getPosition())) {
+                throw new MalformedBytesException("the bytes are not valid UTF-8");
+            }
+        }
+        return text;
+    }
 
-private record ScalarSerializer<T>(
+    private record ScalarSerializer<T>(
             String format,
             Class<T> valueClass,
             boolean isImmutable,

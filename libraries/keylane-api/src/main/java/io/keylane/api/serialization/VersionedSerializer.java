@@ -1,9 +1,10 @@
 package io.keylane.api.serialization;
 
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.List;
+
 /** Prefixes each stored value with its index in a {@link FormatHistory}, for formats whose bytes do not identify it. */
 public final class VersionedSerializer<T> implements Serializer<T> {
     /** The encoding of the index. */
@@ -20,11 +21,17 @@ public final class VersionedSerializer<T> implements Serializer<T> {
     private final List<Function<ByteReader, T>> decoders;
 
     /** {@code decoderFactory} returns the function that reads the values of an index. */
-    public VersionedSerializer(Serializer<T> declared, FormatHistory history, Prefix prefix, IntFunction<Function<ByteReader, T>> decoderFactory) {
+    public VersionedSerializer(
+            Serializer<T> declared,
+            FormatHistory history,
+            Prefix prefix,
+            IntFunction<Function<ByteReader, T>> decoderFactory) {
         this.declared = declared;
         this.declaredIndex = history.declaredIndex();
         this.prefix = prefix;
-        this.decoders = IntStream.range(0, history.formats().size()).mapToObj(decoderFactory).toList();
+        this.decoders = IntStream.range(0, history.formats().size())
+                .mapToObj(decoderFactory)
+                .toList();
     }
 
     @Override
@@ -42,7 +49,8 @@ public final class VersionedSerializer<T> implements Serializer<T> {
     public T read(ByteReader reader) {
         int index = readIndex(reader);
         if (index >= decoders.size()) {
-            throw new MalformedBytesException("Found format index=%d, expected less than %d".formatted(index, decoders.size()));
+            throw new MalformedBytesException(
+                    "Found format index=%d, expected less than %d".formatted(index, decoders.size()));
         }
         return decoders.get(index).apply(reader);
     }

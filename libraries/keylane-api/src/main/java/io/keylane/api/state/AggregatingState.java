@@ -14,15 +14,15 @@ import java.util.function.ToLongFunction;
 public sealed class AggregatingState<I, A, R> extends State<A> permits ReducingState {
     private final Fold<I, A, R> fold;
 
-    AggregatingState(
-            String name, Fold<I, A, R> fold, Serializer<A> serializer, TimeToLive<A> timeToLive) {
+    AggregatingState(String name, Fold<I, A, R> fold, Serializer<A> serializer, TimeToLive<A> timeToLive) {
         super(name, serializer, timeToLive);
         this.fold = fold;
     }
 
     public static <I, A, R> AggregatingState<I, A, R> declare(
             String name, AggregateFunction<I, A, R> function, Serializer<A> accumulatorSerializer) {
-        return new AggregatingState<>(name, Fold.fromAggregate(function), accumulatorSerializer, TimeToLive.createUnlimited());
+        return new AggregatingState<>(
+                name, Fold.fromAggregate(function), accumulatorSerializer, TimeToLive.createUnlimited());
     }
 
     /** Returns a declaration whose accumulator expires once the watermark reaches its event time plus {@code ttl} - 1 ms. */

@@ -2,7 +2,6 @@ package io.keylane.api.state;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.Serializer;
-import java.util.function.ToLongFunction;
 
 /**
  * A state with any number of entries per key, each stored on its own. It is read in pages, in the unsigned order of the

@@ -1,12 +1,12 @@
 package io.keylane.api.state;
 
 import io.keylane.api.serialization.ObjectCopier;
-import java.util.function.UnaryOperator;
 import io.keylane.api.serialization.Serializer;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The common form of a reducer and an {@link AggregateFunction}, in which a null accumulator is empty. */
@@ -25,7 +25,7 @@ public final class Fold<I, A, R> {
     }
 
     /** {@code function} receives copies, because one value may be added to several windows or states. */
-public static <I, A, R> Fold<I, A, R> fromAggregate(AggregateFunction<I, A, R> function) {
+    public static <I, A, R> Fold<I, A, R> fromAggregate(AggregateFunction<I, A, R> function) {
         return new Fold<>(
                 value -> function.add(ObjectCopier.copyIfMutable(value), function.createAccumulator()),
                 (accumulator, value) -> function.add(ObjectCopier.copyIfMutable(value), accumulator),
@@ -35,8 +35,11 @@ public static <I, A, R> Fold<I, A, R> fromAggregate(AggregateFunction<I, A, R> f
 
     /** {@code serializer} copies each value, because {@code reducer} may change its arguments. */
     public static <V> Fold<V, V, V> fromReducer(BinaryOperator<V> reducer, Serializer<V> serializer) {
-        UnaryOperator<V> copier = value -> serializer.isImmutable() ? value : serializer.fromBytes(serializer.toBytes(value));
-return new Fold<>(copier, (accumulator, value) -> reducer.apply(accumulator, copier.apply(value)),
+        UnaryOperator<V> copier =
+                value -> serializer.isImmutable() ? value : serializer.fromBytes(serializer.toBytes(value));
+        return new Fold<>(
+                copier,
+                (accumulator, value) -> reducer.apply(accumulator, copier.apply(value)),
                 reducer,
                 value -> value);
     }

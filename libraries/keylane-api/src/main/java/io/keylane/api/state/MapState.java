@@ -11,10 +11,7 @@ public final class MapState<M, V> extends CollectionState<V, Map.Entry<M, V>> {
     private final Serializer<M> keySerializer;
 
     private MapState(
-            String name,
-            Serializer<M> keySerializer,
-            Serializer<V> valueSerializer,
-            TimeToLive<V> timeToLive) {
+            String name, Serializer<M> keySerializer, Serializer<V> valueSerializer, TimeToLive<V> timeToLive) {
         super(name, valueSerializer, timeToLive);
         this.keySerializer = keySerializer;
     }

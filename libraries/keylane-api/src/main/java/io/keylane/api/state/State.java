@@ -1,8 +1,6 @@
 package io.keylane.api.state;
 
 import io.keylane.api.serialization.Serializer;
-import java.time.Duration;
-import java.util.function.ToLongFunction;
 
 /** Declares one state of a keyed operator. Instances are immutable and hold no data. */
 public abstract sealed class State<V> permits ValueState, CollectionState, AggregatingState {
@@ -36,7 +34,7 @@ public abstract sealed class State<V> permits ValueState, CollectionState, Aggre
     }
 
     /** Returns the time to live, or {@link #NO_EXPIRY}. */
-public final long getTtlMillis() {
-return timeToLive.millis();
-}
+    public final long getTtlMillis() {
+        return timeToLive.millis();
+    }
 }

@@ -2,6 +2,7 @@ package io.keylane.api.state;
 
 import java.time.Duration;
 import java.util.function.ToLongFunction;
+
 /** When the values of a state expire. {@code millis} is {@link State#NO_EXPIRY} if they never do. */
 record TimeToLive<V>(long millis, ToLongFunction<? super V> expiryFunction) {
     static <V> TimeToLive<V> createUnlimited() {
@@ -15,7 +16,9 @@ record TimeToLive<V>(long millis, ToLongFunction<? super V> expiryFunction) {
         }
         return new TimeToLive<>(ttl.toMillis(), value -> {
             long eventTime = eventTimeMillis.applyAsLong(value);
-            return eventTime > State.NO_EXPIRY - lastValidOffsetMillis ? State.NO_EXPIRY : eventTime + lastValidOffsetMillis;
+            return eventTime > State.NO_EXPIRY - lastValidOffsetMillis
+                    ? State.NO_EXPIRY
+                    : eventTime + lastValidOffsetMillis;
         });
     }
 }

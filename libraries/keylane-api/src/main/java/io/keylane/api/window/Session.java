@@ -40,10 +40,10 @@ record Session<S>(Window window, S summary, long earlierEndMillis) {
             return summarySerializer.getFormat();
         }
 
-@Override
-public String getValueFormat() {
-return summarySerializer.getValueFormat();
-}
+        @Override
+        public String getValueFormat() {
+            return summarySerializer.getValueFormat();
+        }
 
         @Override
         public Serializer<Session<S>> withFormatHistory(List<String> formats) {

@@ -1,11 +1,11 @@
 package io.keylane.api.window;
 
-import io.keylane.api.serialization.ObjectCopier;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
+import io.keylane.api.serialization.ObjectCopier;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
@@ -150,7 +150,11 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
         windows.forEach(open -> results.add(contents.requestContents(open.summary(), context)));
         context.continueWith(next -> {
             for (int index = 0; index < windows.size(); index++) {
-                function.processWindow(ObjectCopier.copyIfMutable(key), windows.get(index).window(), results.get(index).get(), next);
+                function.processWindow(
+                        ObjectCopier.copyIfMutable(key),
+                        windows.get(index).window(),
+                        results.get(index).get(),
+                        next);
             }
         });
     }

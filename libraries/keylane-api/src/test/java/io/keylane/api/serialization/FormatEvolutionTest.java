@@ -116,30 +116,37 @@ class FormatEvolutionTest {
                 .startsWith("field='b' seems to be renamed to 'total'");
         assertThat(FormatEvolution.findRenamedField(getFormat(Lefts.class), getFormat(RenamedItems.class)))
                 .startsWith("field='items.b' seems to be renamed to 'total'");
-        assertThat(FormatEvolution.findRenamedField(getFormat(Left.class), getFormat(Right.class))).startsWith("field='a' seems to be renamed to 'c'");
+        assertThat(FormatEvolution.findRenamedField(getFormat(Left.class), getFormat(Right.class)))
+                .startsWith("field='a' seems to be renamed to 'c'");
         assertThat(FormatEvolution.findRenamedField(getFormat(Left.class), getFormat(Required.class)))
                 .isNull();
-        assertThat(FormatEvolution.findRenamedField(getFormat(First.class), getFormat(Second.class))).startsWith("field='isOpen' seems to be renamed to 'isNew'");
+        assertThat(FormatEvolution.findRenamedField(getFormat(First.class), getFormat(Second.class)))
+                .startsWith("field='isOpen' seems to be renamed to 'isNew'");
     }
 
     @Test
-void readsRemovedAndReaddedFieldAsDefaultAtAnyDepth() {
-record OnlyA(long a) {}
-record Reduced(List<OnlyA> items) {}
-String full = getFormat(Lefts.class);
-String reduced = getFormat(Reduced.class);
-Lefts value = new Lefts(List.of(new Left(1, 500)));
-byte[] stored = Serializers.forRecord(Lefts.class).toBytes(value);
-Serializer<Lefts> readded = bindSerializer(Lefts.class, List.of(full, reduced, full));
+    void readsRemovedAndReaddedFieldAsDefaultAtAnyDepth() {
+        record OnlyA(long a) {}
+        record Reduced(List<OnlyA> items) {}
+        String full = getFormat(Lefts.class);
+        String reduced = getFormat(Reduced.class);
+        Lefts value = new Lefts(List.of(new Left(1, 500)));
+        byte[] stored = Serializers.forRecord(Lefts.class).toBytes(value);
+        Serializer<Lefts> readded = bindSerializer(Lefts.class, List.of(full, reduced, full));
 
-assertThat(readded.fromBytes(stored).items()).containsExactly(new Left(1, 0));
-assertThat(readded.fromBytes(readded.toBytes(value))).isEqualTo(value);
-// Release 0.1.0 may have written the first format again after a rollback.
-assertThat(bindSerializer(Lefts.class, List.of(full, reduced, full, full)).fromBytes(stored)).isEqualTo(value);
-assertThat(bindSerializer(Lefts.class, List.of(full, reduced, reduced, full)).fromBytes(stored).items()).containsExactly(new Left(1, 0));
-}
+        assertThat(readded.fromBytes(stored).items()).containsExactly(new Left(1, 0));
+        assertThat(readded.fromBytes(readded.toBytes(value))).isEqualTo(value);
+        // Release 0.1.0 may have written the first format again after a rollback.
+        assertThat(bindSerializer(Lefts.class, List.of(full, reduced, full, full))
+                        .fromBytes(stored))
+                .isEqualTo(value);
+        assertThat(bindSerializer(Lefts.class, List.of(full, reduced, reduced, full))
+                        .fromBytes(stored)
+                        .items())
+                .containsExactly(new Left(1, 0));
+    }
 
-@Test
+    @Test
     void namesFieldOfEachIncompatibleChange() {
         String required = Serializers.forStrictRecord(Required.class).getFormat();
         String optional = Serializers.forStrictRecord(Optional.class).getFormat();

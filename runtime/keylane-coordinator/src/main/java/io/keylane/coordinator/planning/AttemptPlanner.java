@@ -1,10 +1,10 @@
 package io.keylane.coordinator.planning;
 
-import io.keylane.protocol.StateSchema;
 import io.keylane.coordinator.state.Attempt;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
@@ -38,30 +38,35 @@ public final class AttemptPlanner {
                                     position.offset(),
                                     position.identity());
                     return new Failure(true, message, found.source(), found.partition(), position.offset());
-} else if (!stored.containsKey(found.source())) {
-Failure rename = findRenamedSource(job, worker, found);
-if (rename != null) {
-return rename;
-}
-} } }
+                } else if (!stored.containsKey(found.source())) {
+                    Failure rename = findRenamedSource(job, worker, found);
+                    if (rename != null) {
+                        return rename;
+                    }
+                }
+            }
+        }
         return null;
     }
 
     /** Refuses a new source that would read the input of a missing one again. */
-private static @Nullable Failure findRenamedSource(JobRecord job, WorkerRegistration worker, SourcePosition added) {
-for (SourcePosition stored : job.recoveryPoint().positions()) {
-if (stored.identity().equals(added.identity())
-  && worker.startPositions().stream().noneMatch(position -> position.source().equals(stored.source()))
-  && !worker.schemas().contains(StateSchema.confirmRemoval(stored.source()))) {
-String message = ("source='%1$s' seems to be renamed to '%2$s', which would lose its offsets. Keep the name, or"
-  + " confirm the removal with worker.confirmed-removals=%1$s").formatted(stored.source(), added.source());
-return new Failure(true, message, added.source(), added.partition(), stored.offset());
-}
-}
-return null;
-}
+    private static @Nullable Failure findRenamedSource(JobRecord job, WorkerRegistration worker, SourcePosition added) {
+        for (SourcePosition stored : job.recoveryPoint().positions()) {
+            if (stored.identity().equals(added.identity())
+                    && worker.startPositions().stream()
+                            .noneMatch(position -> position.source().equals(stored.source()))
+                    && !worker.schemas().contains(StateSchema.confirmRemoval(stored.source()))) {
+                String message =
+                        ("source='%1$s' seems to be renamed to '%2$s', which would lose its offsets. Keep the name, or"
+                                        + " confirm the removal with worker.confirmed-removals=%1$s")
+                                .formatted(stored.source(), added.source());
+                return new Failure(true, message, added.source(), added.partition(), stored.offset());
+            }
+        }
+        return null;
+    }
 
-/** Requires at least one worker, and at most as many tasks as key groups. */
+    /** Requires at least one worker, and at most as many tasks as key groups. */
     public static Attempt planAttempt(JobRecord job, List<WorkerRegistration> workers, LoadHistory load) {
         List<AssignedWorker> assignedWorkers = new ArrayList<>();
         int taskCount = 0;

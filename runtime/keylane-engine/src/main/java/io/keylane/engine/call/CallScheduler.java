@@ -162,7 +162,10 @@ public final class CallScheduler {
                     future.cancel(true);
                 } catch (RuntimeException exception) {
                     // A minimal CompletionStage refuses cancellation. Its result is ignored in any case.
-                    LOG.debug("Cannot cancel call '{}': {}", declaration.name(), exception.getClass().getName());
+                    LOG.debug(
+                            "Cannot cancel call '{}': {}",
+                            declaration.name(),
+                            exception.getClass().getName());
                 }
             }
         }

@@ -29,11 +29,11 @@ public final class DiskPurge implements MessageHandler {
     private final CompletableFuture<Boolean> purged = new CompletableFuture<>();
     private PurgeRequest request;
 
-    public DiskPurge(Environment environment, int jobId, List<String> nodeNames, CheckpointId checkpoint, int[] shards) {
+    public DiskPurge(
+            Environment environment, int jobId, List<String> nodeNames, CheckpointId checkpoint, int[] shards) {
         this.environment = environment;
         this.nodeNames = nodeNames;
-        this.request =
-                new PurgeRequest(environment.createRandom().nextLong(), jobId, checkpoint, shards);
+        this.request = new PurgeRequest(environment.createRandom().nextLong(), jobId, checkpoint, shards);
     }
 
     /** Becomes the handler of the transport, which must know the nodes. */

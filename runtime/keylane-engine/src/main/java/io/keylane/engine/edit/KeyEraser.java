@@ -35,7 +35,7 @@ public final class KeyEraser {
     private final StateEditor editor;
     private final Set<ByteBuffer> keys = new HashSet<>();
     private final Set<ByteBuffer> unmatchedKeys = new HashSet<>();
-private final Set<Integer> stateIds = new TreeSet<>();
+    private final Set<Integer> stateIds = new TreeSet<>();
     private final Set<Integer> shards = new TreeSet<>();
     private final ArrayDeque<ShardRange> unreadRanges = new ArrayDeque<>();
     private final CompletableFuture<Erasure> result = new CompletableFuture<>();
@@ -52,7 +52,7 @@ private final Set<Integer> stateIds = new TreeSet<>();
         for (byte[] key : erasedKeys) {
             int shard = KeyGroups.getKeyGroup(key, grant.placement().getShardCount());
             keys.add(ByteBuffer.wrap(key));
-unmatchedKeys.add(ByteBuffer.wrap(key));
+            unmatchedKeys.add(ByteBuffer.wrap(key));
             stateIds.forEach(stateId -> unreadRanges.add(ShardRange.ofState(shard, stateId, key)));
             if (shards.add(shard)) {
                 unreadRanges.addAll(ShardRange.listTimerRanges(shard));
@@ -78,7 +78,8 @@ unmatchedKeys.add(ByteBuffer.wrap(key));
         if (openRangeCount == 0) {
             int[] shardArray = shards.stream().mapToInt(Integer::intValue).toArray();
             var unused = editor.writeEpoch(deletions.takeEntries(), "")
-                    .thenAccept(checkpoint -> result.complete(new Erasure(checkpoint, entryCount, shardArray, unmatchedKeys)));
+                    .thenAccept(checkpoint ->
+                            result.complete(new Erasure(checkpoint, entryCount, shardArray, unmatchedKeys)));
         }
     }
 
@@ -93,7 +94,7 @@ unmatchedKeys.add(ByteBuffer.wrap(key));
                 Entries.writeKey(writer, storageKey, 0, storageKey.length);
                 Entries.writeAbsentCell(writer);
                 entryCount++;
-unmatchedKeys.remove(ByteBuffer.wrap(decoded.key()));
+                unmatchedKeys.remove(ByteBuffer.wrap(decoded.key()));
             }
         }
         if (deletions.getByteCount() > MAX_EPOCH_BYTES) {

@@ -31,6 +31,10 @@ public final class OperatorException extends RuntimeException {
     private static Failure createFailure(Throwable cause, String operator, int partition, long offset) {
         boolean isFatal = cause instanceof ConnectorException;
         return new Failure(
-                isFatal, isFatal ? String.valueOf(cause.getMessage()) : RedactedException.describeException(cause), operator, partition, offset);
+                isFatal,
+                isFatal ? String.valueOf(cause.getMessage()) : RedactedException.describeException(cause),
+                operator,
+                partition,
+                offset);
     }
 }

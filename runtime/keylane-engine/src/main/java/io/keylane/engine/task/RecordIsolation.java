@@ -1,12 +1,13 @@
 package io.keylane.engine.task;
 
-import java.util.function.Consumer;
-import io.keylane.api.graph.GraphNode;
 import io.keylane.api.JobGraph;
-import org.jspecify.annotations.Nullable;
+import io.keylane.api.graph.GraphNode;
+import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ObjectCopier;
 import java.util.Objects;
-import io.keylane.api.graph.Operation;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Gives a function its own copy of a mutable record wherever other code could see its changes. */
 final class RecordIsolation implements Consumer<Object> {
     private final Consumer<Object> consumer;
@@ -25,13 +26,19 @@ final class RecordIsolation implements Consumer<Object> {
 
     /** Only a source gives up its records. A function may store what it has emitted, or emit it again. */
     private static boolean isInputShared(JobGraph graph, GraphNode node) {
-        return node.inputs().stream().anyMatch(input -> input.node().operation() instanceof Operation.FlatMap
-            || input.node().operation() instanceof Operation.Process || countConsumers(graph, input) > 1 || isInputShared(graph, input.node()));
+        return node.inputs().stream()
+                .anyMatch(input -> input.node().operation() instanceof Operation.FlatMap
+                        || input.node().operation() instanceof Operation.Process
+                        || countConsumers(graph, input) > 1
+                        || isInputShared(graph, input.node()));
     }
 
     private static long countConsumers(JobGraph graph, GraphNode.Edge edge) {
-        return graph.getNodes().stream().flatMap(node -> node.inputs().stream())
-            .filter(input -> input.node().index() == edge.node().index() && Objects.equals(input.sideOutput(), edge.sideOutput())).count();
+        return graph.getNodes().stream()
+                .flatMap(node -> node.inputs().stream())
+                .filter(input -> input.node().index() == edge.node().index()
+                        && Objects.equals(input.sideOutput(), edge.sideOutput()))
+                .count();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.keylane.engine.task;
 
-import io.keylane.engine.keyed.RedactedException;
 import io.keylane.api.JobGraph;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.graph.Operation;
@@ -17,6 +16,7 @@ import io.keylane.engine.keyed.KeyMonitor;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.keyed.RedactedException;
 import io.keylane.engine.keyed.TimerDispatcher;
 import io.keylane.engine.routing.ExchangeInput;
 import io.keylane.engine.routing.PrefetchWindow;

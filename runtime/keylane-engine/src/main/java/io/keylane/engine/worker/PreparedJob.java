@@ -100,9 +100,17 @@ public record PreparedJob(
             }
             description.append(describeOperation(node.operation())).append('\n');
         }
-        for (StateSchema schema : describeSchemas().stream().filter(declared -> !declared.isRemoved()).toList()) {
+        for (StateSchema schema : describeSchemas().stream()
+                .filter(declared -> !declared.isRemoved())
+                .toList()) {
             description.append(String.join(
-                    "\n", schema.operator(), schema.state(), schema.mapKeyFormat(), schema.valueFormat(), Long.toString(schema.ttlMillis()), ""));
+                    "\n",
+                    schema.operator(),
+                    schema.state(),
+                    schema.mapKeyFormat(),
+                    schema.valueFormat(),
+                    Long.toString(schema.ttlMillis()),
+                    ""));
         }
         for (String argument : sharedArguments) {
             description.append(argument.length()).append(' ').append(argument);

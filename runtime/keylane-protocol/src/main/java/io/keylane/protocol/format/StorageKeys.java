@@ -18,9 +18,9 @@ import java.util.Arrays;
  */
 public final class StorageKeys {
     /** Covers these keys, the cells of {@link Entries} and the hash of {@link KeyGroups}. A job's catalog stores it. */
-public static final int LAYOUT_VERSION = 1;
+    public static final int LAYOUT_VERSION = 1;
 
-private static final int TIMER_PREFIX = 0;
+    private static final int TIMER_PREFIX = 0;
 
     /** No state has the id that this prefix stands for, so the engine uses that state's keys for its own entries. */
     private static final int RESERVED_PREFIX = Integer.MAX_VALUE;

@@ -39,11 +39,13 @@ public final class JobPurges {
     }
 
     /** Returns whether no shard of this job could still need the node's quarantined data, which a purge deletes. */
-public boolean areShardsLive() {
-return job.getShards().stream().filter(ShardReplica::isOwned).allMatch(shard -> shard.state == ShardReplica.State.LIVE);
-}
+    public boolean areShardsLive() {
+        return job.getShards().stream()
+                .filter(ShardReplica::isOwned)
+                .allMatch(shard -> shard.state == ShardReplica.State.LIVE);
+    }
 
-/** Advances a purge, and returns what it waits for, or an empty string once it is complete. */
+    /** Advances a purge, and returns what it waits for, or an empty string once it is complete. */
     public String advancePurge(PurgeRequest request) {
         Purge purge = purges.get(request.purgeId());
         if (purge == null) {
@@ -88,7 +90,7 @@ return job.getShards().stream().filter(ShardReplica::isOwned).allMatch(shard -> 
         // The apply loop first finishes the deletion of shards that have moved away.
         context.runTask(context.getApplyLoop(), () -> {
             context.getStoreProvider().deleteQuarantinedData();
-var unused = (request.shards().length == 0
+            var unused = (request.shards().length == 0
                             ? context.getStore().overwriteFreeSpace()
                             : context.getStore().purgeShards(storeShards))
                     .thenAccept(storeResult::complete);

@@ -41,7 +41,7 @@ public final class StorageContext {
     private final EventLoop copyLoop;
     private final Set<ShardSnapshot> openSnapshots = Collections.synchronizedSet(new LinkedHashSet<>());
     private volatile @Nullable StateStore store;
-private volatile @Nullable StoreProvider storeProvider;
+    private volatile @Nullable StoreProvider storeProvider;
     private volatile boolean isClosed;
 
     /** {@code failureHandler} runs on the main loop when a task fails with a store or I/O error. */
@@ -81,12 +81,12 @@ private volatile @Nullable StoreProvider storeProvider;
     /** Called once, by a task. */
     public void openStore(StoreProvider provider) {
         storeProvider = provider;
-store = provider.openStore();
+        store = provider.openStore();
     }
 
-public StoreProvider getStoreProvider() {
-return Objects.requireNonNull(storeProvider, "The store is not open");
-}
+    public StoreProvider getStoreProvider() {
+        return Objects.requireNonNull(storeProvider, "The store is not open");
+    }
 
     public StateStore getStore() {
         return Objects.requireNonNull(store, "The store is not open");

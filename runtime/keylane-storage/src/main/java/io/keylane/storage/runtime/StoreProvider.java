@@ -16,6 +16,6 @@ public interface StoreProvider {
     /** Removes the closed store, which cannot be opened, so that the next one is empty and has space to be rebuilt. */
     void quarantineStore() throws IOException;
 
-/** Deletes all data that the node has quarantined, since it may hold erased entries. */
-default void deleteQuarantinedData() {}
+    /** Deletes all data that the node has quarantined, since it may hold erased entries. */
+    default void deleteQuarantinedData() {}
 }

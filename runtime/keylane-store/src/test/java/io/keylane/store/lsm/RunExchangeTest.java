@@ -141,14 +141,14 @@ class RunExchangeTest {
     }
 
     @Test
-void endsPurgeOfShardWithoutRuns() {
-consumer.store().applySegment(0, createPosition(1), new byte[0]);
-CompletableFuture<Boolean> purge = consumer.store().purgeShards(List.of(0L));
-waitUntil(purge::isDone);
-assertThat(purge.join()).isTrue();
-}
+    void endsPurgeOfShardWithoutRuns() {
+        consumer.store().applySegment(0, createPosition(1), new byte[0]);
+        CompletableFuture<Boolean> purge = consumer.store().purgeShards(List.of(0L));
+        waitUntil(purge::isDone);
+        assertThat(purge.join()).isTrue();
+    }
 
-@Test
+    @Test
     void endsPurgeOnlyAfterCopyInProgress() {
         applyAndSeal(100);
         waitUntil(() -> producer.getMeter("memtable.bytes") == 0);

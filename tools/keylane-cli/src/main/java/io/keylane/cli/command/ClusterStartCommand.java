@@ -1,6 +1,5 @@
 package io.keylane.cli.command;
 
-import io.keylane.worker.WorkerConfiguration;
 import io.keylane.api.JobGraph;
 import io.keylane.cli.local.ClusterManifest;
 import io.keylane.cli.local.ClusterSpec;
@@ -10,6 +9,7 @@ import io.keylane.cli.process.Installation;
 import io.keylane.cli.process.Jobs;
 import io.keylane.cli.process.Role;
 import io.keylane.node.StartupException;
+import io.keylane.worker.WorkerConfiguration;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,7 +105,7 @@ final class ClusterStartCommand implements Runnable {
         cluster.createMaintenance().startWithState(spec, () -> {
             String name = cluster.getJobName(cluster.findWorker(null));
             WorkerConfiguration.confirmRemovals(cluster.loadConfiguration(), graph);
-var loads = new StateLoads(cluster.createClient(name), name, graph, false, repeatsOutput);
+            var loads = new StateLoads(cluster.createClient(name), name, graph, false, repeatsOutput);
             if (restored != null) {
                 loads.restoreSavepoint(restored);
             } else {

@@ -87,7 +87,8 @@ final class ClusterTarget {
         if (cluster != null) {
             classPath.addAll(cluster.readManifest().jobClassPath());
         }
-        return WorkerConfiguration.confirmRemovals(configuration, Jobs.buildGraph(name, configuration.get(WorkerConfiguration.JOB_ARGUMENTS), classPath));
+        return WorkerConfiguration.confirmRemovals(
+                configuration, Jobs.buildGraph(name, configuration.get(WorkerConfiguration.JOB_ARGUMENTS), classPath));
     }
 
     Configuration loadConfiguration() {

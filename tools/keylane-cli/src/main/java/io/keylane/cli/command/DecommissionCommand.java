@@ -1,12 +1,12 @@
 package io.keylane.cli.command;
 
-import java.util.concurrent.Callable;
-import java.io.IOException;
-import io.keylane.cli.transfer.NodeWiper;
 import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.admin.ShardMoveMonitor;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.process.Role;
+import io.keylane.cli.transfer.NodeWiper;
+import java.io.IOException;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,11 +38,15 @@ final class DecommissionCommand implements Callable<Integer> {
         if (cluster == null || cluster.readManifest().findNode(nodeName).role() != Role.WORKER) {
             client.decommissionNode(nodeName, true);
             new ShardMoveMonitor(client, System.err::println).waitUntilEmpty(nodeName);
-if (client.describeCluster().findNode(nodeName).filter(node -> node.isAlive()).isPresent()) {
-NodeWiper.wipeNode(client, nodeName);
-} else if (cluster == null) {
-System.out.printf("%s is not running, so its files still hold state that no erasure will reach.%n", nodeName);
-}
+            if (client.describeCluster()
+                    .findNode(nodeName)
+                    .filter(node -> node.isAlive())
+                    .isPresent()) {
+                NodeWiper.wipeNode(client, nodeName);
+            } else if (cluster == null) {
+                System.out.printf(
+                        "%s is not running, so its files still hold state that no erasure will reach.%n", nodeName);
+            }
         }
         if (cluster == null) {
             System.out.printf("%s holds no shards. Stop its process and delete its data directory.%n", nodeName);
@@ -50,6 +54,6 @@ System.out.printf("%s is not running, so its files still hold state that no eras
             cluster.createResizer().removeNode(nodeName);
             System.out.printf("%s has left the cluster.%n", nodeName);
         }
-return 0;
+        return 0;
     }
 }

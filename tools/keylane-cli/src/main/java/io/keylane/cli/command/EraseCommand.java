@@ -1,20 +1,20 @@
 package io.keylane.cli.command;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import java.time.Duration;
-import java.io.IOException;
 import io.keylane.api.JobGraph;
 import io.keylane.cli.transfer.KeyArgument;
+import io.keylane.cli.transfer.StateEraser;
+import io.keylane.node.StartupException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import picocli.CommandLine.Mixin;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import io.keylane.node.StartupException;
-import io.keylane.cli.transfer.StateEraser;
-import picocli.CommandLine.Command;
 
 @Command(name = "erase", description = "Deletes all state and timers of keys, also from the storage nodes' files.")
 final class EraseCommand implements Callable<Integer> {
@@ -24,10 +24,17 @@ final class EraseCommand implements Callable<Integer> {
     @Mixin
     ClassPathOption classPath;
 
-    @Option(names = "--timeout", paramLabel = "SECONDS", description = "The wait for the storage nodes' files. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            description = "The wait for the storage nodes' files. Default: ${DEFAULT-VALUE}.")
     int timeoutSeconds = 3600;
 
-    @Option(names = "--keys-file", paramLabel = "FILE", description = "Has one key per line; - is standard input. Other users can see arguments, but not these keys.")
+    @Option(
+            names = "--keys-file",
+            paramLabel = "FILE",
+            description =
+                    "Has one key per line; - is standard input. Other users can see arguments, but not these keys.")
     @Nullable
     Path keysFile;
 
@@ -50,7 +57,9 @@ final class EraseCommand implements Callable<Integer> {
             throw new StartupException("Expected at least one key, as KEY or in --keys-file");
         }
         JobGraph graph = target.loadJob(classPath.classPaths);
-        target.runOperation(client -> new StateEraser(client, target.getJobName(), graph, Duration.ofSeconds(timeoutSeconds)).eraseKeys(operator, keys, savepoints, System.out::println));
+        target.runOperation(
+                client -> new StateEraser(client, target.getJobName(), graph, Duration.ofSeconds(timeoutSeconds))
+                        .eraseKeys(operator, keys, savepoints, System.out::println));
         System.out.println("No storage node's files hold the erased entries any more.");
         System.out.println("Earlier exports still do, and so do savepoints that were not given with --savepoint.");
         return 0;

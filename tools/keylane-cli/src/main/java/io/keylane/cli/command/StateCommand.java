@@ -2,7 +2,6 @@ package io.keylane.cli.command;
 
 import io.keylane.api.JobGraph;
 import io.keylane.cli.state.StateExporter;
-import io.keylane.cli.transfer.StateEraser;
 import io.keylane.cli.transfer.WatermarkEditor;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.node.StartupException;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.DateTimeException;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -21,9 +19,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-
 @Command(name = "state", description = "Reads, imports and changes committed state.", subcommands = EraseCommand.class)
-
 public final class StateCommand {
     /** Unlike {@code System.out}, it reports a closed pipe or a full disk. */
     private static final OutputStream STANDARD_OUTPUT = new FileOutputStream(FileDescriptor.out);
@@ -89,8 +85,6 @@ public final class StateCommand {
                 client.discardImport() ? "The import is discarded." : "The job has no unfinished import."));
     }
 
-
-
     private static Instant parseTime(String time) {
         try {
             return Instant.ofEpochMilli(
@@ -104,5 +98,4 @@ public final class StateCommand {
                     exception);
         }
     }
-
 }

@@ -1,6 +1,5 @@
 package io.keylane.cli.command;
 
-import picocli.CommandLine.Option;
 import io.keylane.api.JobGraph;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.process.Jobs;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -26,10 +26,14 @@ final class UpgradeCommand implements Runnable {
     @Mixin
     ClassPathOption classPath;
 
-    @Option(names = "--confirm-removal", paramLabel = "NAME", split = ",", description = "A source, operator or OPERATOR/STATE that the new version may lack.")
-List<String> removals = new ArrayList<>();
+    @Option(
+            names = "--confirm-removal",
+            paramLabel = "NAME",
+            split = ",",
+            description = "A source, operator or OPERATOR/STATE that the new version may lack.")
+    List<String> removals = new ArrayList<>();
 
-@Parameters(paramLabel = "JOB_ARGUMENT", description = "Default: the current ones.")
+    @Parameters(paramLabel = "JOB_ARGUMENT", description = "Default: the current ones.")
     List<String> jobArguments = new ArrayList<>();
 
     @Override
@@ -37,7 +41,8 @@ List<String> removals = new ArrayList<>();
         LocalCluster cluster = target.findLocalCluster();
         if (cluster != null) {
             String jobName = cluster.getJobName(cluster.findWorker(target.jobName));
-            cluster.createMaintenance().upgradeJob(jobName, Jobs.resolveClassPath(classPath.classPaths), jobArguments, removals);
+            cluster.createMaintenance()
+                    .upgradeJob(jobName, Jobs.resolveClassPath(classPath.classPaths), jobArguments, removals);
             System.out.printf("Job %s is running the new version.%n", jobName);
         } else if (jobArguments.isEmpty() && removals.isEmpty()) {
             JobGraph graph = target.loadJob(classPath.classPaths);
@@ -46,7 +51,8 @@ List<String> removals = new ArrayList<>();
                     "The new version of job %s can read its state. Run \"cluster stop\", then restart all its workers with it.%n",
                     target.getJobName());
         } else {
-            throw new StartupException("With --config, the job's arguments come from worker.job-arguments, and its removals from worker.confirmed-removals");
+            throw new StartupException(
+                    "With --config, the job's arguments come from worker.job-arguments, and its removals from worker.confirmed-removals");
         }
     }
 }

@@ -73,12 +73,14 @@ public final class ClusterMaintenance {
                 Objects.requireNonNull(directory
                         .runLocked(() -> directory.readSettings(
                                 cluster.findWorker(jobName).name()))
-                        .get(ARGUMENTS_SETTING)), "");
+                        .get(ARGUMENTS_SETTING)),
+                "");
         Version next = new Version(
                 classPath.isEmpty() ? previous.classPath() : classPath,
                 arguments.isEmpty()
                         ? previous.arguments()
-                        : AdminJson.MAPPER.valueToTree(arguments).toString(), String.join(",", removals));
+                        : AdminJson.MAPPER.valueToTree(arguments).toString(),
+                String.join(",", removals));
         ClusterClient client = cluster.createClient(jobName);
         // All jobs of a local cluster share its class path.
         for (LocalNode worker : cluster.readManifest().findNodes(Role.WORKER)) {
@@ -92,7 +94,7 @@ public final class ClusterMaintenance {
                     next.classPath());
             if (worker.equals(cluster.findWorker(jobName))) {
                 removals.forEach(graph::confirmRemoval);
-StateFormat.checkUpgrade(graph, PinnedScan.readCatalog(client));
+                StateFormat.checkUpgrade(graph, PinnedScan.readCatalog(client));
             }
         }
         if (client.getStatus().jobState() == JobState.RUNNING) {
@@ -116,7 +118,8 @@ StateFormat.checkUpgrade(graph, PinnedScan.readCatalog(client));
         directory.runLocked(() -> {
             for (LocalNode worker : listWorkers(jobName)) {
                 directory.updateSetting(worker.name(), ARGUMENTS_SETTING, version.arguments());
-directory.updateSetting(worker.name(), WorkerConfiguration.CONFIRMED_REMOVALS.name(), version.removals());
+                directory.updateSetting(
+                        worker.name(), WorkerConfiguration.CONFIRMED_REMOVALS.name(), version.removals());
             }
             ClusterManifest manifest = directory.readManifest();
             directory.writeManifest(new ClusterManifest(

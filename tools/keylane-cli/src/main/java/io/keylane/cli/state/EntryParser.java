@@ -24,12 +24,12 @@ public final class EntryParser {
     private final Map<String, Map<String, StateFormat>> formatsByOperator = new LinkedHashMap<>();
     private final long[] keyGroupWatermarks;
     private final boolean isExported;
-private final ByteWriter keyWriter = new ByteWriter();
+    private final ByteWriter keyWriter = new ByteWriter();
     private final ByteWriter valueWriter = new ByteWriter();
 
     /** If {@code isExported}, each expiry came from the TTL of the exported job, so the declared TTL replaces it. */
-public EntryParser(List<StateFormat> formats, long[] keyGroupWatermarks, boolean isExported) {
-this.isExported = isExported;
+    public EntryParser(List<StateFormat> formats, long[] keyGroupWatermarks, boolean isExported) {
+        this.isExported = isExported;
         this.keyGroupWatermarks = keyGroupWatermarks;
         formats.forEach(format -> formatsByOperator
                 .computeIfAbsent(format.schema().operator(), operator -> new LinkedHashMap<>())
@@ -124,8 +124,8 @@ this.isExported = isExported;
         json.getSerializer().write(value, valueWriter);
         checkSize(Field.VALUE, valueWriter.getSize(), Limits.MAX_VALUE_BYTES);
         long declaredExpiry = ((State<V>) state).computeExpiry(value);
-long lineExpiry = line.hasField(Field.EXPIRY) ? line.readLong(Field.EXPIRY) : declaredExpiry;
-return isExported ? declaredExpiry : lineExpiry;
+        long lineExpiry = line.hasField(Field.EXPIRY) ? line.readLong(Field.EXPIRY) : declaredExpiry;
+        return isExported ? declaredExpiry : lineExpiry;
     }
 
     private static <K> byte[] serializeKey(JsonLine line, Field field, ValueJson<K> json) {

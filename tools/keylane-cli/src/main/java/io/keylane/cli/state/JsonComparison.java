@@ -1,12 +1,13 @@
 package io.keylane.cli.state;
 
-import io.keylane.api.serialization.ResolvingFormat;
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.keylane.api.serialization.ResolvingFormat;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** Finds a part of an imported JSON value that its serializer dropped or changed, whatever library that uses. */
 final class JsonComparison {
     private final String format;
@@ -17,15 +18,19 @@ final class JsonComparison {
     }
 
     /** Returns the path and cause, without data, or null. {@code stored} is the JSON of the serialized {@code input}. */
-    @Nullable String findChange(JsonNode input, JsonNode stored, String path) {
+    @Nullable
+    String findChange(JsonNode input, JsonNode stored, String path) {
         if (input.isNull()) {
             return stored.isValueNode() && !stored.isNull() ? path + " must not be null" : null;
         } else if (input.getNodeType() != stored.getNodeType()) {
             return "%s is a JSON %s, but must be a JSON %s".formatted(path, describeType(input), describeType(stored));
         } else if (input.isNumber()) {
             // Each language prints a double with other final digits.
-            boolean isEqual = input.isIntegralNumber() || stored.isIntegralNumber() || input.decimalValue().precision() > 17
-                    ? input.decimalValue().compareTo(stored.decimalValue()) == 0 : input.doubleValue() == stored.doubleValue();
+            boolean isEqual = (input.isIntegralNumber()
+                            || stored.isIntegralNumber()
+                            || input.decimalValue().precision() > 17)
+                    ? input.decimalValue().compareTo(stored.decimalValue()) == 0
+                    : input.doubleValue() == stored.doubleValue();
             return isEqual ? null : path + " is a number that its type cannot hold";
         }
         return input.isArray() ? findChangedElement(input, stored, path) : findChangedField(input, stored, path);
@@ -54,7 +59,8 @@ final class JsonComparison {
         Set<JsonNode> storedElements = stored.valueStream().collect(Collectors.toSet());
         for (int index = 0; index < input.size(); index++) {
             JsonNode element = input.get(index);
-            String change = storedElements.contains(element) ? null : findChange(element, stored.path(index), path + "[]");
+            String change =
+                    storedElements.contains(element) ? null : findChange(element, stored.path(index), path + "[]");
             if (change != null && stored.valueStream().allMatch(other -> findChange(element, other, path) != null)) {
                 return change;
             }

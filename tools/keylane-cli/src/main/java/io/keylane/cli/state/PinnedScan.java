@@ -1,8 +1,8 @@
 package io.keylane.cli.state;
 
-import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.admin.ClusterUnavailableException;
+import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.StateCatalog;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,11 +38,12 @@ public final class PinnedScan {
     /** Returns the catalog of the stored state. */
     public static StateCatalog readCatalog(ClusterClient client) {
         return describeCheckpoint(client).catalog();
-}
+    }
 
-/** Returns the next checkpoint, or the last one of a job that completes none. It is no longer pinned. */
-public static PinnedCheckpoint describeCheckpoint(ClusterClient client) {
-try (var pin = new CheckpointPin(client)) { return pin.getCheckpoint();
+    /** Returns the next checkpoint, or the last one of a job that completes none. It is no longer pinned. */
+    public static PinnedCheckpoint describeCheckpoint(ClusterClient client) {
+        try (var pin = new CheckpointPin(client)) {
+            return pin.getCheckpoint();
         }
     }
 }

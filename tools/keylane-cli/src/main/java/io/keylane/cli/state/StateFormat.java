@@ -42,15 +42,15 @@ public record StateFormat(
     }
 
     /** Refuses a version of the job that the coordinators would refuse. */
-public static void checkUpgrade(JobGraph graph, StateCatalog stored) {
-listFormats(graph, stored);
-String conflict = stored.findUpgradeConflict(StateSchema.describeGraph(graph));
-if (conflict != null) {
-throw new StartupException(conflict + " (with --dir, the option --confirm-removal)");
-}
-}
+    public static void checkUpgrade(JobGraph graph, StateCatalog stored) {
+        listFormats(graph, stored);
+        String conflict = stored.findUpgradeConflict(StateSchema.describeGraph(graph));
+        if (conflict != null) {
+            throw new StartupException(conflict + " (with --dir, the option --confirm-removal)");
+        }
+    }
 
-/** Returns the formats of one operator, its timers first. */
+    /** Returns the formats of one operator, its timers first. */
     public static List<StateFormat> selectOperator(List<StateFormat> formats, String operator) {
         List<StateFormat> selected = formats.stream()
                 .filter(format -> format.schema.operator().equals(operator))
@@ -76,8 +76,7 @@ throw new StartupException(conflict + " (with --dir, the option --confirm-remova
                     if (state.getName().equals(schema.state())) {
                         ValueJson<?> mapKey =
                                 state instanceof MapState<?, ?> map ? new ValueJson<>(map.getKeySerializer()) : BYTES;
-                        ValueJson<?> value =
-                                ValueJson.forState(catalog, stateId, state.getValueSerializer());
+                        ValueJson<?> value = ValueJson.forState(catalog, stateId, state.getValueSerializer());
                         return new StateFormat(stateId, schema, true, state, key, mapKey, value);
                     }
                 }

@@ -1,10 +1,5 @@
 package io.keylane.cli.state;
 
-import java.util.Arrays;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import java.util.List;
-import io.keylane.api.serialization.MalformedBytesException;
-import io.keylane.protocol.StateCatalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
@@ -18,15 +13,20 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.keylane.api.Limits;
 import io.keylane.api.serialization.JsonMapping;
+import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.StateCatalog;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,7 @@ public final class ValueJson<T> {
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
             .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-.addModule(CompositeMapKeys.createModule())
+            .addModule(CompositeMapKeys.createModule())
             .build();
 
     private final Serializer<T> serializer;
@@ -59,27 +59,30 @@ public final class ValueJson<T> {
     private final @Nullable ObjectReader reader;
 
     /** Base64 has the bytes of this serializer, which do not depend on the state's format history. */
-private final Serializer<T> portable;
+    private final Serializer<T> portable;
 
-private final JsonComparison comparison;
+    private final JsonComparison comparison;
 
-public ValueJson(Serializer<T> serializer) {
-this(serializer, serializer, serializer);
-}
+    public ValueJson(Serializer<T> serializer) {
+        this(serializer, serializer, serializer);
+    }
 
-@SuppressWarnings("unchecked") // A serializer maps its own values.
-private ValueJson(Serializer<T> declared, Serializer<T> serializer, Serializer<T> portable) {
-this.serializer = serializer;
-this.portable = portable;
-this.mapping = declared instanceof JsonMapping<?> ? (JsonMapping<T>) declared : null;
-Class<T> valueClass = declared.getValueClass();
-this.reader = valueClass == null ? null : MAPPER.readerFor(valueClass);
-this.comparison = new JsonComparison(declared.getFormat());
-}
+    @SuppressWarnings("unchecked") // A serializer maps its own values.
+    private ValueJson(Serializer<T> declared, Serializer<T> serializer, Serializer<T> portable) {
+        this.serializer = serializer;
+        this.portable = portable;
+        this.mapping = declared instanceof JsonMapping<?> ? (JsonMapping<T>) declared : null;
+        Class<T> valueClass = declared.getValueClass();
+        this.reader = valueClass == null ? null : MAPPER.readerFor(valueClass);
+        this.comparison = new JsonComparison(declared.getFormat());
+    }
 
-static <V> ValueJson<V> forState(StateCatalog catalog, int stateId, Serializer<V> declared) {
-return new ValueJson<>(declared, catalog.bindSerializer(stateId, declared), declared.withFormatHistory(List.of(declared.getValueFormat())));
-}
+    static <V> ValueJson<V> forState(StateCatalog catalog, int stateId, Serializer<V> declared) {
+        return new ValueJson<>(
+                declared,
+                catalog.bindSerializer(stateId, declared),
+                declared.withFormatHistory(List.of(declared.getValueFormat())));
+    }
 
     public Serializer<T> getSerializer() {
         return serializer;
@@ -103,8 +106,8 @@ return new ValueJson<>(declared, catalog.bindSerializer(stateId, declared), decl
      */
     public T parseValue(String name, byte[] json, int offset, int length) {
         T value;
-String change;
-try {
+        String change;
+        try {
             if (mapping != null) {
                 value = mapping.fromJson(new String(json, offset, length, UTF_8));
             } else if (reader != null) {
@@ -112,27 +115,29 @@ try {
             } else {
                 value = portable.fromBytes(MAPPER.readValue(json, offset, length, byte[].class));
             }
-        change = value == null ? null : findChange(name, Arrays.copyOfRange(json, offset, offset + length), value);
-} catch (IOException | RuntimeException exception) {
+            change = value == null ? null : findChange(name, Arrays.copyOfRange(json, offset, offset + length), value);
+        } catch (IOException | RuntimeException exception) {
             throw new IllegalArgumentException(describeMismatch(name, exception), exception);
         }
         if (value == null) {
             throw new IllegalArgumentException(name + " must not be null");
         } else if (change != null) {
-throw new IllegalArgumentException(change);
-}
+            throw new IllegalArgumentException(change);
+        }
         return value;
     }
 
     private @Nullable String findChange(String name, byte[] input, T value) throws IOException {
-if (mapping == null && reader == null) {
-return null;
-}
-byte[] stored = mapping != null ? mapping.toJson(value).getBytes(UTF_8) : MAPPER.writeValueAsBytes(value);
-return Arrays.equals(input, stored) ? null : comparison.findChange(MAPPER.readTree(input), MAPPER.readTree(stored), name);
-}
+        if (mapping == null && reader == null) {
+            return null;
+        }
+        byte[] stored = mapping != null ? mapping.toJson(value).getBytes(UTF_8) : MAPPER.writeValueAsBytes(value);
+        return Arrays.equals(input, stored)
+                ? null
+                : comparison.findChange(MAPPER.readTree(input), MAPPER.readTree(stored), name);
+    }
 
-/** Returns the bytes of a key from the command line: a string as it is, and any other type as JSON. */
+    /** Returns the bytes of a key from the command line: a string as it is, and any other type as JSON. */
     public byte[] serializeArgument(String text) {
         if (serializer.getFormat().equals(Serializers.STRING.getFormat())) {
             return Serializers.STRING.toBytes(text);
@@ -148,9 +153,9 @@ return Arrays.equals(input, stored) ? null : comparison.findChange(MAPPER.readTr
     /** The messages of parsers quote their input, which is state data. */
     private String describeMismatch(String name, Exception exception) {
         if (mapping != null && exception instanceof MalformedBytesException) {
-return name + ": " + exception.getMessage();
-}
-StringBuilder path = new StringBuilder(name);
+            return name + ": " + exception.getMessage();
+        }
+        StringBuilder path = new StringBuilder(name);
         if (exception instanceof JsonMappingException mismatch) {
             for (JsonMappingException.Reference step : mismatch.getPath()) {
                 boolean isElement = step.getFieldName() == null || step.getFrom() instanceof Map;

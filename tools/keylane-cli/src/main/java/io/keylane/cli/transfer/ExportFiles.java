@@ -62,7 +62,7 @@ public final class ExportFiles implements ImportSource {
         header = findHeader(files);
 
         isExtended = header.isExtendedBy(graph);
-        
+
         catalog = StateCatalog.EMPTY.withSchemas(StateSchema.describeGraph(graph));
 
         formats = StateFormat.listFormats(graph, catalog);
@@ -154,7 +154,8 @@ public final class ExportFiles implements ImportSource {
             if (chunk == null) {
                 break;
             }
-            pendingChunks.addLast(parsers.submit(() -> parseChunk(chunk, new EntryParser(formats, chunkWatermarks, header.checkpoint() != null))));
+            pendingChunks.addLast(parsers.submit(
+                    () -> parseChunk(chunk, new EntryParser(formats, chunkWatermarks, header.checkpoint() != null))));
         }
         return !pendingChunks.isEmpty();
     }

@@ -1,18 +1,21 @@
 package io.keylane.cli.transfer;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.keylane.api.serialization.MalformedBytesException;
-import java.nio.file.Path;
 import io.keylane.api.serialization.Serializers;
-import io.keylane.node.StartupException;
 import io.keylane.cli.state.ValueJson;
+import io.keylane.node.StartupException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** A key as the user gave it. Messages name its {@code location}, never its {@code text}, which may be a card number. */
 public record KeyArgument(String location, String text) {
     public static List<KeyArgument> fromCommandLine(List<String> texts) {
-        return IntStream.range(0, texts.size()).mapToObj(index -> new KeyArgument("KEY " + (index + 1), texts.get(index))).toList();
+        return IntStream.range(0, texts.size())
+                .mapToObj(index -> new KeyArgument("KEY " + (index + 1), texts.get(index)))
+                .toList();
     }
 
     /** Reads one key per line of UTF-8, from standard input if {@code file} is {@code -}. Blank lines are skipped. */
@@ -21,13 +24,16 @@ public record KeyArgument(String location, String text) {
         String name = isStandardInput ? "standard input" : file.toString();
         String content;
         try {
-            content = Serializers.STRING.fromBytes(isStandardInput ? System.in.readAllBytes() : Files.readAllBytes(file));
+            content =
+                    Serializers.STRING.fromBytes(isStandardInput ? System.in.readAllBytes() : Files.readAllBytes(file));
         } catch (MalformedBytesException exception) {
             throw new StartupException("%s must be text in UTF-8".formatted(name), exception);
         }
         List<String> lines = content.replaceFirst("^\uFEFF", "").lines().toList();
-        return IntStream.range(0, lines.size()).filter(index -> !lines.get(index).isBlank())
-            .mapToObj(index -> new KeyArgument(name + ":" + (index + 1), lines.get(index))).toList();
+        return IntStream.range(0, lines.size())
+                .filter(index -> !lines.get(index).isBlank())
+                .mapToObj(index -> new KeyArgument(name + ":" + (index + 1), lines.get(index)))
+                .toList();
     }
 
     byte[] serializeKey(ValueJson<?> format) {

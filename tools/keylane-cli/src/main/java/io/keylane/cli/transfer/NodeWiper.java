@@ -1,17 +1,17 @@
 package io.keylane.cli.transfer;
 
-import io.keylane.cli.admin.ClusterClient;
-import io.keylane.coordinator.admin.ClusterResponse;
-import io.keylane.protocol.PinnedCheckpoint;
-import io.keylane.cli.state.PinnedScan;
-import io.keylane.protocol.CheckpointId;
 import io.keylane.cli.admin.ClusterAccess;
-import io.keylane.engine.edit.DiskPurge;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import io.keylane.protocol.NodeEndpoint;
+import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.process.ProgressReporter;
+import io.keylane.cli.state.PinnedScan;
+import io.keylane.coordinator.admin.ClusterResponse;
+import io.keylane.engine.edit.DiskPurge;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.PinnedCheckpoint;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
 /** Removes the entries that remain in a decommissioned node's log and free space. A later erasure cannot reach them. */
 public final class NodeWiper {
     private static final Duration TIMEOUT = Duration.ofHours(1);
@@ -19,27 +19,37 @@ public final class NodeWiper {
     private NodeWiper() {}
 
     /** The node must be running, and hold no shard. */
-public static void wipeNode(ClusterClient client, String nodeName) throws IOException {
-for (ClusterResponse.JobSummary job : client.describeCluster().jobs()) {
-ClusterClient jobClient = new ClusterClient(client.getAccess(), job.name());
-if (jobClient.getStatus().lastCheckpoint() != null) {
-// A node that knows this checkpoint also knows that its shards have moved.
-PinnedCheckpoint checkpoint = PinnedScan.describeCheckpoint(jobClient);
-for (NodeEndpoint node : checkpoint.placement().nodes()) {
-if (node.name().equals(nodeName)) {
-wipeJob(client.getAccess(), node, checkpoint);
-}
-}
-}
-}
-}
+    public static void wipeNode(ClusterClient client, String nodeName) throws IOException {
+        for (ClusterResponse.JobSummary job : client.describeCluster().jobs()) {
+            ClusterClient jobClient = new ClusterClient(client.getAccess(), job.name());
+            if (jobClient.getStatus().lastCheckpoint() != null) {
+                // A node that knows this checkpoint also knows that its shards have moved.
+                PinnedCheckpoint checkpoint = PinnedScan.describeCheckpoint(jobClient);
+                for (NodeEndpoint node : checkpoint.placement().nodes()) {
+                    if (node.name().equals(nodeName)) {
+                        wipeJob(client.getAccess(), node, checkpoint);
+                    }
+                }
+            }
+        }
+    }
 
-private static void wipeJob(ClusterAccess access, NodeEndpoint node, PinnedCheckpoint checkpoint) throws IOException {
+    private static void wipeJob(ClusterAccess access, NodeEndpoint node, PinnedCheckpoint checkpoint)
+            throws IOException {
         try (ToolSession session = new ToolSession(access)) {
             // Naming any shard makes the node delete its log.
-            var purge = new DiskPurge(session.getEnvironment(), checkpoint.jobId(), List.of(node.name()), checkpoint.checkpoint(), new int[] {0});
+            var purge = new DiskPurge(
+                    session.getEnvironment(),
+                    checkpoint.jobId(),
+                    List.of(node.name()),
+                    checkpoint.checkpoint(),
+                    new int[] {0});
             session.getEnvironment().getTransport().registerEndpoint(node);
-            session.awaitStep(session.submitStep(purge::startPurge), TIMEOUT, purge::getWaitReason, new ProgressReporter("Wiping"));
+            session.awaitStep(
+                    session.submitStep(purge::startPurge),
+                    TIMEOUT,
+                    purge::getWaitReason,
+                    new ProgressReporter("Wiping"));
         }
     }
 }

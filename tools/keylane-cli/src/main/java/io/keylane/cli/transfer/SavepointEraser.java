@@ -1,26 +1,27 @@
 package io.keylane.cli.transfer;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
+import io.keylane.api.JobGraph;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
-import java.util.stream.Collectors;
-import java.util.Comparator;
+import io.keylane.cli.state.StateFormat;
+import io.keylane.node.PrivateFiles;
 import io.keylane.protocol.format.EntryCursor;
-import java.nio.file.Files;
-import java.util.HashSet;
-import java.io.IOException;
-import io.keylane.api.JobGraph;
 import io.keylane.protocol.format.KeyGroups;
+import io.keylane.protocol.format.StorageKeys;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import io.keylane.node.PrivateFiles;
 import java.util.Set;
-import java.nio.file.StandardCopyOption;
-import io.keylane.cli.state.StateFormat;
-import io.keylane.protocol.format.StorageKeys;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /**
  * Removes keys from a savepoint. It writes the changed shard files and then a manifest to a subdirectory, and moves them
  * in that order. After an interruption, {@link #finishErasure} completes the moves.
@@ -42,7 +43,8 @@ final class SavepointEraser {
         Path pending = directory.resolve(PENDING_DIRECTORY);
         if (Files.exists(pending.resolve(SavepointManifest.FILE_NAME))) {
             try (Stream<Path> files = Files.list(pending)) {
-                for (Path file : files.sorted(Comparator.comparing(path -> path.endsWith(SavepointManifest.FILE_NAME))).toList()) {
+                for (Path file : files.sorted(Comparator.comparing(path -> path.endsWith(SavepointManifest.FILE_NAME)))
+                        .toList()) {
                     Files.move(file, directory.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
                     PrivateFiles.forcePath(directory);
                 }
@@ -57,10 +59,14 @@ final class SavepointEraser {
         PrivateFiles.deleteRecursively(pending);
         PrivateFiles.createDirectory(pending);
         long[] fileBytes = manifest.shardFileBytes();
-        Map<Integer, Set<ByteBuffer>> keysByShard = keys.stream().collect(Collectors.groupingBy(key -> KeyGroups.getKeyGroup(key, fileBytes.length), Collectors.mapping(ByteBuffer::wrap, Collectors.toSet())));
+        Map<Integer, Set<ByteBuffer>> keysByShard = keys.stream()
+                .collect(Collectors.groupingBy(
+                        key -> KeyGroups.getKeyGroup(key, fileBytes.length),
+                        Collectors.mapping(ByteBuffer::wrap, Collectors.toSet())));
         Set<ByteBuffer> matchedKeys = new HashSet<>();
         for (var shard : keysByShard.entrySet()) {
-            try (ShardFile input = ShardFile.openFile(directory, shard.getKey(), manifest); ShardFile output = input.createReplacement(pending)) {
+            try (ShardFile input = ShardFile.openFile(directory, shard.getKey(), manifest);
+                    ShardFile output = input.createReplacement(pending)) {
                 while (input.getOffset() < fileBytes[shard.getKey()]) {
                     output.appendBlock(removeEntries(input.readBlock(), operator, shard.getValue(), matchedKeys));
                 }
@@ -81,7 +87,13 @@ final class SavepointEraser {
             cursor.readEntry(reader);
             byte[] storageKey = Arrays.copyOfRange(block, cursor.getKeyOffset(), cursor.getCellOffset());
             StorageKeys.DecodedKey key = StorageKeys.isInternal(storageKey) ? null : StorageKeys.decodeKey(storageKey);
-            if (key != null && keys.contains(ByteBuffer.wrap(key.key())) && manifest.catalog().schemas().get(key.stateId()).operator().equals(operator)) {
+            if (key != null
+                    && keys.contains(ByteBuffer.wrap(key.key()))
+                    && manifest.catalog()
+                            .schemas()
+                            .get(key.stateId())
+                            .operator()
+                            .equals(operator)) {
                 matchedKeys.add(ByteBuffer.wrap(key.key()));
             } else {
                 kept.writeBytes(block, start, reader.getPosition() - start);

@@ -44,7 +44,7 @@ public record SavepointManifest(
 
     public static SavepointManifest readManifest(Path directory) throws IOException {
         SavepointEraser.finishErasure(directory);
-Path file = directory.resolve(FILE_NAME);
+        Path file = directory.resolve(FILE_NAME);
         if (!Files.isRegularFile(file)) {
             throw new StartupException("%s is not a complete savepoint: it has no %s".formatted(directory, FILE_NAME));
         }

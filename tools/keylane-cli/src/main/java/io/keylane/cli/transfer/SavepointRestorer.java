@@ -26,7 +26,7 @@ public final class SavepointRestorer {
             if (conflict != null) {
                 throw new StartupException("The job cannot read the savepoint: " + conflict);
             }
-            
+
             OutputGuard guard = repeatsOutput ? OutputGuard.NONE : OutputGuard.continueOutput(client, graph, manifest);
             new StateImporter(client, jobName, graph, source, replacesJob, guard.withExistingOutput(graph))
                     .importState();

@@ -65,11 +65,12 @@ final class ShardFile implements Closeable {
     }
 
     /** Creates the file of the same shard and savepoint in another directory. */
-ShardFile createReplacement(Path directory) throws IOException {
-return new ShardFile(directory, shard, savepointId, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
-}
+    ShardFile createReplacement(Path directory) throws IOException {
+        return new ShardFile(
+                directory, shard, savepointId, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
+    }
 
-static Path getPath(Path directory, int shard) {
+    static Path getPath(Path directory, int shard) {
         return directory.resolve(String.format(Locale.ROOT, "shard-%05d.bin", shard));
     }
 

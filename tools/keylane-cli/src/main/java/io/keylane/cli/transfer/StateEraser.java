@@ -1,13 +1,5 @@
 package io.keylane.cli.transfer;
 
-import java.nio.ByteBuffer;
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.Set;
 import io.keylane.api.JobGraph;
 import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.admin.ClusterUnavailableException;
@@ -25,14 +17,22 @@ import io.keylane.node.StartupException;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.message.EditMessage.EditGrant;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Erases keys from a job's state, and then from the storage nodes' disks. */
 public final class StateEraser {
     private static final int MAX_ATTEMPT_COUNT = 3;
-private static final int MAX_REPORTED_KEY_COUNT = 20;
+    private static final int MAX_REPORTED_KEY_COUNT = 20;
 
     /** The job completes no checkpoint while the command waits for its attempt. */
     private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
@@ -53,40 +53,56 @@ private static final int MAX_REPORTED_KEY_COUNT = 20;
     }
 
     /** Erases the keys from the job and from {@code savepoints}. Fails afterwards if a key had no entry in any of them. */
-public void eraseKeys(String operator, List<KeyArgument> arguments, List<Path> savepoints, Consumer<String> output) throws IOException {
+    public void eraseKeys(String operator, List<KeyArgument> arguments, List<Path> savepoints, Consumer<String> output)
+            throws IOException {
         // A wrong argument must not interrupt the job.
         StateCatalog catalog = PinnedScan.readCatalog(client);
         ValueJson<?> keyFormat = StateFormat.selectOperator(StateFormat.listFormats(graph, catalog), operator)
                 .get(0)
                 .key();
-        List<byte[]> keys = arguments.stream().map(argument -> argument.serializeKey(keyFormat)).toList();
-Map<Path, SavepointEraser> savepointErasers = new LinkedHashMap<>();
-for (Path savepoint : savepoints) {
-savepointErasers.put(savepoint.toRealPath(), new SavepointEraser(savepoint, graph));
-}
-Set<ByteBuffer> unmatchedKeys = keys.stream().map(ByteBuffer::wrap).collect(Collectors.toCollection(HashSet::new));
-eraseFromJob(operator, keys, erasure -> {
-unmatchedKeys.retainAll(erasure.unmatchedKeys());
-output.accept("Erased %d entries at checkpoint %s.".formatted(erasure.entryCount(), erasure.checkpoint()));
-});
-for (var savepoint : savepointErasers.entrySet()) {
-Set<ByteBuffer> matchedKeys = savepoint.getValue().eraseKeys(operator, keys);
-unmatchedKeys.removeAll(matchedKeys);
-output.accept("Erased %d keys from %s.".formatted(matchedKeys.size(), savepoint.getKey()));
-}
-requireNoMismatch(operator, IntStream.range(0, keys.size()).filter(index -> unmatchedKeys.contains(ByteBuffer.wrap(keys.get(index)))).mapToObj(arguments::get).toList());
-}
+        List<byte[]> keys = arguments.stream()
+                .map(argument -> argument.serializeKey(keyFormat))
+                .toList();
+        Map<Path, SavepointEraser> savepointErasers = new LinkedHashMap<>();
+        for (Path savepoint : savepoints) {
+            savepointErasers.put(savepoint.toRealPath(), new SavepointEraser(savepoint, graph));
+        }
+        Set<ByteBuffer> unmatchedKeys =
+                keys.stream().map(ByteBuffer::wrap).collect(Collectors.toCollection(HashSet::new));
+        eraseFromJob(operator, keys, erasure -> {
+            unmatchedKeys.retainAll(erasure.unmatchedKeys());
+            output.accept("Erased %d entries at checkpoint %s.".formatted(erasure.entryCount(), erasure.checkpoint()));
+        });
+        for (var savepoint : savepointErasers.entrySet()) {
+            Set<ByteBuffer> matchedKeys = savepoint.getValue().eraseKeys(operator, keys);
+            unmatchedKeys.removeAll(matchedKeys);
+            output.accept("Erased %d keys from %s.".formatted(matchedKeys.size(), savepoint.getKey()));
+        }
+        requireNoMismatch(
+                operator,
+                IntStream.range(0, keys.size())
+                        .filter(index -> unmatchedKeys.contains(ByteBuffer.wrap(keys.get(index))))
+                        .mapToObj(arguments::get)
+                        .toList());
+    }
 
-private static void requireNoMismatch(String operator, List<KeyArgument> unmatched) {
-if (!unmatched.isEmpty()) {
-String locations = unmatched.stream().limit(MAX_REPORTED_KEY_COUNT).map(KeyArgument::describeMismatch).collect(Collectors.joining(", ", "", unmatched.size() > MAX_REPORTED_KEY_COUNT ? " and more" : ""));
-throw new StartupException(("%d of the keys matched nothing in operator='%s': %s. They are misspelled, or were erased before."
- + " The erasure of all other keys is complete").formatted(unmatched.size(), operator, locations));
-}
-}
+    private static void requireNoMismatch(String operator, List<KeyArgument> unmatched) {
+        if (!unmatched.isEmpty()) {
+            String locations = unmatched.stream()
+                    .limit(MAX_REPORTED_KEY_COUNT)
+                    .map(KeyArgument::describeMismatch)
+                    .collect(
+                            Collectors.joining(", ", "", unmatched.size() > MAX_REPORTED_KEY_COUNT ? " and more" : ""));
+            throw new StartupException(
+                    ("%d of the keys matched nothing in operator='%s': %s. They are misspelled, or were erased before."
+                                    + " The erasure of all other keys is complete")
+                            .formatted(unmatched.size(), operator, locations));
+        }
+    }
 
-/** Calls {@code onCommit} when the job no longer has the keys, and returns when no storage node's file has them. */
-private void eraseFromJob(String operator, List<byte[]> keys, Consumer<KeyEraser.Erasure> onCommit) throws IOException {
+    /** Calls {@code onCommit} when the job no longer has the keys, and returns when no storage node's file has them. */
+    private void eraseFromJob(String operator, List<byte[]> keys, Consumer<KeyEraser.Erasure> onCommit)
+            throws IOException {
         for (int attemptCount = 1; ; attemptCount++) {
             try (ToolSession session = new ToolSession(client.getAccess())) {
                 runErasure(session, operator, keys, onCommit);
@@ -119,7 +135,8 @@ private void eraseFromJob(String operator, List<byte[]> keys, Consumer<KeyEraser
                 .filter(name -> editor.getPlacement().nodes().stream()
                         .anyMatch(node -> node.name().equals(name)))
                 .toList();
-        var purge = new DiskPurge(session.getEnvironment(), grant.jobId(), nodeNames, erasure.checkpoint(), erasure.shards());
+        var purge = new DiskPurge(
+                session.getEnvironment(), grant.jobId(), nodeNames, erasure.checkpoint(), erasure.shards());
         try {
             session.awaitStep(session.submitStep(purge::startPurge), purgeTimeout, purge::getWaitReason, progress);
         } catch (ClusterUnavailableException exception) {

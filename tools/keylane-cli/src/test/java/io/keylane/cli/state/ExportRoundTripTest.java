@@ -1,6 +1,5 @@
 package io.keylane.cli.state;
 
-import io.keylane.json.JsonFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +24,7 @@ import io.keylane.api.state.ReducingState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
 import io.keylane.cli.transfer.ExportFiles;
+import io.keylane.json.JsonFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,7 +59,7 @@ class ExportRoundTripTest {
 
     private record Purchase(Long amount, List<Key> keys) {}
 
-private static class OpaqueSerializer implements Serializer<Boolean> {
+    private static class OpaqueSerializer implements Serializer<Boolean> {
         @Override
         public void write(Boolean value, ByteWriter writer) {
             Serializers.BOOLEAN.write(value, writer);
@@ -111,7 +111,8 @@ private static class OpaqueSerializer implements Serializer<Boolean> {
                     ListState.declare("history", Serializers.STRING),
                     ReducingState.declare("total", Long::sum, Serializers.LONG),
                     ValueState.declare("opaque", new OpaqueSerializer()),
-                    ValueState.declare("mapped", new MappedSerializer()), ValueState.declare("json", JsonFormat.forClass(Purchase.class)));
+                    ValueState.declare("mapped", new MappedSerializer()),
+                    ValueState.declare("json", JsonFormat.forClass(Purchase.class)));
         }
 
         @Override
@@ -171,13 +172,16 @@ private static class OpaqueSerializer implements Serializer<Boolean> {
     }
 
     @ParameterizedTest
-@CsvSource({"true, 1004", "false, 104"})
-void replacesExpiryOnlyInAnExport(boolean isExported, String expectedExpiry) throws IOException {
-writeFile("a", (isExported ? "{'checkpoint':'1-1'," + HEADER.substring(1) : HEADER) + "\n" + LINES.get(1).replace("1004", "104"));
-assertThat(importAndRender()).containsExactly(LINES.get(1).replace("1004", expectedExpiry));
-}
+    @CsvSource({"true, 1004", "false, 104"})
+    void replacesExpiryOnlyInAnExport(boolean isExported, String expectedExpiry) throws IOException {
+        writeFile(
+                "a",
+                (isExported ? "{'checkpoint':'1-1'," + HEADER.substring(1) : HEADER) + "\n"
+                        + LINES.get(1).replace("1004", "104"));
+        assertThat(importAndRender()).containsExactly(LINES.get(1).replace("1004", expectedExpiry));
+    }
 
-@Test
+    @Test
     void acceptsAnyFieldOrderAndDerivesExpiry() throws IOException {
         writeFile(
                 "a",
