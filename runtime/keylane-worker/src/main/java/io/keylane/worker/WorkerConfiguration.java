@@ -54,10 +54,13 @@ public final class WorkerConfiguration {
     public static final Setting<Integer> TASKS = new Setting<>(
             "worker.tasks",
             "auto",
-            "The number of task threads. With auto, three quarters of the available cores, and at most 24.",
-            text -> SettingParsers.createOptionalParser("auto", SettingParsers.createIntParser(1, 1024))
-                    .apply(text)
-                    .orElseGet(WorkerConfiguration::selectTaskCount));
+            "The number of tasks. With auto, three quarters of the available cores, and at most 24.",
+            text -> parseCount(text).orElseGet(WorkerConfiguration::selectTaskCount));
+    public static final Setting<Integer> THREADS = new Setting<>(
+            "worker.threads",
+            "auto",
+            "The most threads that run the tasks. With auto, the available cores. Set it to worker.tasks if the functions of the job block.",
+            text -> parseCount(text).orElseGet(Runtime.getRuntime()::availableProcessors));
     public static final Setting<Duration> WARM_UP = new Setting<>(
             "worker.warm-up",
             "5s",
@@ -98,7 +101,7 @@ public final class WorkerConfiguration {
     public static final Setting<Duration> BATCH_DELAY = new Setting<>(
             "worker.batch-delay",
             DEFAULT_LIMITS.batchDelayNanos() / 1000 + "us",
-            "The shortest time between two batches of a task. A longer one saves CPU and adds latency.",
+            "The shortest time between two reads of a source that had run empty. A longer one saves CPU and adds latency.",
             SettingParsers.createDurationParser("0", "100ms"));
 
     public static final Setting<Duration> PREFETCH_WINDOW = new Setting<>(
@@ -126,6 +129,7 @@ public final class WorkerConfiguration {
             CONFIRMED_REMOVALS,
             SHOW_EXCEPTION_MESSAGES,
             TASKS,
+            THREADS,
             WARM_UP,
             STATE_CACHE,
             PENDING_RECORD_BUFFER,
@@ -174,7 +178,13 @@ public final class WorkerConfiguration {
                         ExchangeSettings.DEFAULT,
                         new PublisherSettings(
                                 PublisherSettings.DEFAULT.maxTransactionBytes(), configuration.get(OUTPUT_BUFFER)))
+                .withMaxThreadCount(configuration.get(THREADS))
                 .withMembership(MembershipSettings.DEFAULT.withWarmUp(configuration.get(WARM_UP)));
+    }
+
+    private static Optional<Integer> parseCount(String text) {
+        return SettingParsers.createOptionalParser("auto", SettingParsers.createIntParser(1, 1024))
+                .apply(text);
     }
 
     /** The other cores serve the main loop, which all tasks share, the connectors' threads and the garbage collector. */

@@ -40,6 +40,7 @@ final class Attempt {
     private final PreparedJob job;
     private final ControlMessage.Assignment assignment;
     private final Runnable onReportChanged;
+    private final List<TaskGroup> groups;
     private final List<TaskHandle> tasks = new ArrayList<>();
     private final Map<Integer, TaskHandle> tasksByIndex = new LinkedHashMap<>();
 
@@ -70,13 +71,16 @@ final class Attempt {
         phases = new PhaseRecorder(environment.getMainLoop()::getNanos);
         WorkerSettings settings = context.settings();
         int exchangeCount = TaskFactory.countExchanges(context.job().graphs().get(0));
+        groups = context.taskLoops().stream()
+                .map(threadLoop -> new TaskGroup(environment.getMainLoop(), threadLoop))
+                .toList();
         for (int taskIndex : assignment.workers().get(workerIndex).tasks()) {
             int localIndex = tasks.size();
+            TaskGroup group = groups.get(context.getThreadIndex(localIndex));
             List<TaskEventRelay> listeners = IntStream.range(0, exchangeCount)
-                    .mapToObj(exchangeIndex ->
-                            new TaskEventRelay(environment.getMainLoop(), this, localIndex, exchangeIndex))
+                    .mapToObj(exchangeIndex -> new TaskEventRelay(group, this, localIndex, exchangeIndex))
                     .toList();
-            var task = new TaskHandle(context, assignment, localIndex, taskIndex, listeners, phases);
+            var task = new TaskHandle(context, group, assignment, localIndex, taskIndex, listeners, phases);
             tasks.add(task);
             tasksByIndex.put(taskIndex, task);
         }
@@ -122,7 +126,8 @@ final class Attempt {
 
     void startTasks() {
         job.setSinkPartitionCounts(assignment.sinkPartitionCounts());
-        tasks.forEach(TaskHandle::start);
+
+        groups.forEach(TaskGroup::start);
     }
 
     /** {@code isNowStopping} comes from the newest directive, which {@code directive} need not be. */

@@ -5,32 +5,34 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Passes actions to a task's loop in order, with few wake-ups. The first action after an idle period wakes the loop. From
- * then on the loop collects actions once per interval, until it finds none. Urgent actions always wake it.
+ * Passes actions from one loop to another in order, with few wake-ups. Urgent actions share one wake-up with all that
+ * the producer's queued work adds. Other actions wait for the producer's {@link EventLoop#executeInBatch next batch}.
  *
- * <p>Thread ownership: the main loop adds actions, and the task's loop runs them.
+ * <p>Thread ownership: the producer's loop, except for {@link #runPendingActions}.
  */
 final class Mailbox {
-    private final EventLoop loop;
-    private final long intervalNanos;
+    private final EventLoop producerLoop;
+    private final EventLoop consumerLoop;
+    private final Runnable onDrained;
     private final Object lock = new Object();
     private List<Runnable> pendingActions = new ArrayList<>();
     private List<Runnable> runningActions = new ArrayList<>();
-
-    /** Whether a poll will run without a further wake-up. The first one is that of {@link #start}. */
-    private boolean isPolling = true;
-
+    private boolean needsWakeUp;
+    private boolean isUrgentWakeUpScheduled;
+    private boolean isBatchWakeUpScheduled;
     private boolean isStarted;
 
-    Mailbox(EventLoop loop, long intervalNanos) {
-        this.loop = loop;
-        this.intervalNanos = intervalNanos;
+    /** {@code onDrained} runs on {@code consumerLoop} after each run of actions. */
+    Mailbox(EventLoop producerLoop, EventLoop consumerLoop, Runnable onDrained) {
+        this.producerLoop = producerLoop;
+        this.consumerLoop = consumerLoop;
+        this.onDrained = onDrained;
     }
 
     /** Releases the actions that were added so far, and later ones. */
     void start() {
         isStarted = true;
-        loop.execute(this::pollActions);
+        wakeConsumer();
     }
 
     boolean isStarted() {
@@ -38,44 +40,46 @@ final class Mailbox {
     }
 
     void addAction(Runnable action, boolean isUrgent) {
-        boolean wasPolling;
         synchronized (lock) {
             pendingActions.add(action);
-            wasPolling = isPolling;
-            isPolling = true;
         }
-        if (!wasPolling) {
-            loop.execute(this::pollActions);
-        } else if (isUrgent && isStarted) {
-            loop.execute(this::runPendingActions);
+        needsWakeUp = true;
+        if (isUrgentWakeUpScheduled) {
+            return;
+        }
+        if (isUrgent) {
+            isUrgentWakeUpScheduled = true;
+            producerLoop.execute(() -> {
+                isUrgentWakeUpScheduled = false;
+                wakeConsumer();
+            });
+        } else if (!isBatchWakeUpScheduled) {
+            isBatchWakeUpScheduled = true;
+            producerLoop.executeInBatch(() -> {
+                isBatchWakeUpScheduled = false;
+                wakeConsumer();
+            });
         }
     }
 
-    /** Must be called on the task's loop, outside the actions of this mailbox. */
+    /** Passes on the added actions now. */
+    void wakeConsumer() {
+        if (isStarted && needsWakeUp) {
+            needsWakeUp = false;
+            consumerLoop.execute(this::runPendingActions);
+        }
+    }
+
+    /** Must be called on the consumer's loop, outside the actions of this mailbox. */
     void runPendingActions() {
-        runActions(false);
-    }
-
-    private void pollActions() {
-        if (runActions(true)) {
-            loop.schedule(intervalNanos, this::pollActions);
-        }
-    }
-
-    /** Returns whether there was an action. If not, a poll ends the polling. */
-    private boolean runActions(boolean isPoll) {
         List<Runnable> actions;
         synchronized (lock) {
-            if (pendingActions.isEmpty()) {
-                isPolling &= !isPoll;
-                return false;
-            }
             actions = pendingActions;
             pendingActions = runningActions;
         }
         actions.forEach(Runnable::run);
         actions.clear();
         runningActions = actions;
-        return true;
+        onDrained.run();
     }
 }

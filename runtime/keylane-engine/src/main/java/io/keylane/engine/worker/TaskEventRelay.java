@@ -5,18 +5,17 @@ import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.engine.task.TaskListener;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.ExchangeMessage;
-import io.keylane.protocol.runtime.EventLoop;
 import java.util.List;
 
 /** Moves the events of one task and exchange from the task's loop to the main loop, until the attempt is closed. */
 final class TaskEventRelay implements TaskListener {
-    private final EventLoop mainLoop;
+    private final TaskGroup group;
     private final Attempt attempt;
     private final int localIndex;
     private final int exchangeIndex;
 
-    TaskEventRelay(EventLoop mainLoop, Attempt attempt, int localIndex, int exchangeIndex) {
-        this.mainLoop = mainLoop;
+    TaskEventRelay(TaskGroup group, Attempt attempt, int localIndex, int exchangeIndex) {
+        this.group = group;
         this.attempt = attempt;
         this.localIndex = localIndex;
         this.exchangeIndex = exchangeIndex;
@@ -61,7 +60,7 @@ final class TaskEventRelay implements TaskListener {
     }
 
     private void executeUnlessClosed(Runnable action) {
-        mainLoop.execute(() -> {
+        group.executeOnMainLoop(() -> {
             if (!attempt.isClosed()) {
                 action.run();
             }

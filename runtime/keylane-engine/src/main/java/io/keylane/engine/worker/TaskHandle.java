@@ -27,7 +27,7 @@ final class TaskHandle {
     private final int slotIndex;
     private final int taskIndex;
     private final EventLoop loop;
-    private final Mailbox mailbox;
+    private final TaskGroup group;
     private final PhaseRecorder phases;
 
     /** Written on the task's loop. Null before the task has started and after it has closed. */
@@ -35,6 +35,7 @@ final class TaskHandle {
 
     TaskHandle(
             WorkerContext context,
+            TaskGroup group,
             ControlMessage.Assignment assignment,
             int slotIndex,
             int taskIndex,
@@ -45,15 +46,9 @@ final class TaskHandle {
         this.assignment = assignment;
         this.slotIndex = slotIndex;
         this.taskIndex = taskIndex;
-        EventLoop slotLoop = context.taskLoops().get(slotIndex);
-        mailbox = new Mailbox(slotLoop, context.settings().deliveryIntervalNanos());
-        loop = new MailboxFirstLoop(slotLoop, mailbox);
-        mailbox.addAction(() -> createTask(listeners), false);
-    }
-
-    /** Starts the task. Earlier calls are delivered afterwards. */
-    void start() {
-        mailbox.start();
+        this.group = group;
+        loop = group.getLoop();
+        group.executeOnThread(() -> createTask(listeners), false);
     }
 
     ExchangeReceiver createReceiver(int exchangeIndex) {
@@ -133,11 +128,11 @@ final class TaskHandle {
     /** Ends the task, and then runs {@code onClosed} on the main loop. */
     void close(Runnable onClosed) {
         EventLoop mainLoop = context.environment().getMainLoop();
-        if (!mailbox.isStarted()) {
+        if (!group.isStarted()) {
             mainLoop.execute(onClosed);
             return;
         }
-        mailbox.addAction(
+        group.executeOnThread(
                 () -> {
                     RunningTask target = running;
                     running = null;
@@ -147,10 +142,11 @@ final class TaskHandle {
                     mainLoop.execute(onClosed);
                 },
                 true);
+        group.flushActions();
     }
 
     private void callTask(Consumer<RunningTask> call, boolean isUrgent) {
-        mailbox.addAction(
+        group.executeOnThread(
                 () -> {
                     RunningTask target = running;
                     if (target != null) {

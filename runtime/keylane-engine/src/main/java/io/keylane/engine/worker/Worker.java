@@ -67,8 +67,8 @@ public final class Worker implements MessageHandler {
             WorkerSettings settings,
             MeterRegistry registry,
             Consumer<String> onRefusal) {
-        List<TimedLoop> taskLoops = IntStream.range(0, job.graphs().size())
-                .mapToObj(slotIndex -> new TimedLoop(environment.createLoop("task-" + slotIndex)))
+        List<TimedLoop> taskLoops = IntStream.range(0, Math.min(job.graphs().size(), settings.maxThreadCount()))
+                .mapToObj(threadIndex -> new TimedLoop(environment.createLoop("task-" + threadIndex)))
                 .toList();
         this.context = new WorkerContext(
                 environment, job, job.graphs().get(0).getDestination(), taskLoops, settings, registry);
@@ -79,7 +79,7 @@ public final class Worker implements MessageHandler {
         registration = new ControlMessage.WorkerRegistration(
                 environment.getEndpoint(),
                 environment.createRandom().nextLong(),
-                taskLoops.size(),
+                job.graphs().size(),
                 job.name(),
                 job.computeFingerprint(),
                 job.hasSink(),

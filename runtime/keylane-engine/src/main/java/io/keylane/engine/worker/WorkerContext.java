@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What all attempts of one worker share.
  *
  * @param destination null for a job without sinks
- * @param taskLoops one per task slot; slot i runs the worker's task i with graph i of {@code job}
+ * @param taskLoops one per task thread
  */
 record WorkerContext(
         Environment environment,
@@ -20,6 +20,11 @@ record WorkerContext(
         List<TimedLoop> taskLoops,
         WorkerSettings settings,
         MeterRegistry registry) {
+    /** Slot i runs the worker's task i with graph i of {@code job}. */
+    int getThreadIndex(int slotIndex) {
+        return slotIndex % taskLoops.size();
+    }
+
     boolean isWarmUp() {
         return environment instanceof WarmUpEnvironment;
     }

@@ -11,7 +11,7 @@ import java.time.Duration;
  *
  * @param taskLimits the budgets of each task
  * @param reportIntervalNanos the time between two heartbeats
- * @param deliveryIntervalNanos the shortest time between two wake-ups of a task for chunks and read responses
+ * @param maxThreadCount the most threads that run tasks
  * @param discoveryIntervalNanos the time between two lookups of the source partitions
  */
 public record WorkerSettings(
@@ -21,14 +21,14 @@ public record WorkerSettings(
         PublisherSettings publisher,
         MembershipSettings membership,
         long reportIntervalNanos,
-        long deliveryIntervalNanos,
+        int maxThreadCount,
         long discoveryIntervalNanos) {
     public static final long DEFAULT_REPORT_INTERVAL_NANOS =
             Duration.ofMillis(100).toNanos();
     public static final long DEFAULT_DISCOVERY_INTERVAL_NANOS =
             Duration.ofSeconds(10).toNanos();
 
-    /** Uses the default intervals. A task is woken at most twice per batch delay. */
+    /** Uses the default intervals, and one thread per task. */
     public WorkerSettings(
             TaskLimits taskLimits, ClientSettings client, ExchangeSettings exchange, PublisherSettings publisher) {
         this(
@@ -38,7 +38,7 @@ public record WorkerSettings(
                 publisher,
                 MembershipSettings.DEFAULT,
                 DEFAULT_REPORT_INTERVAL_NANOS,
-                taskLimits.batchDelayNanos() / 2,
+                Integer.MAX_VALUE,
                 DEFAULT_DISCOVERY_INTERVAL_NANOS);
     }
 
@@ -55,7 +55,19 @@ public record WorkerSettings(
                 publisher,
                 newMembership,
                 reportIntervalNanos,
-                deliveryIntervalNanos,
+                maxThreadCount,
+                discoveryIntervalNanos);
+    }
+
+    public WorkerSettings withMaxThreadCount(int threadCount) {
+        return new WorkerSettings(
+                taskLimits,
+                client,
+                exchange,
+                publisher,
+                membership,
+                reportIntervalNanos,
+                threadCount,
                 discoveryIntervalNanos);
     }
 }

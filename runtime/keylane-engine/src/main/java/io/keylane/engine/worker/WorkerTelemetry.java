@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's own meters, and its periodic load reports and statistics for the leader. Thread ownership: the main loop. */
@@ -54,8 +55,10 @@ final class WorkerTelemetry {
     private void sendLoadReport() {
         Attempt attempt = currentAttempt.get();
         if (attempt != null) {
-            long[] busyNanos = context.taskLoops().stream()
-                    .mapToLong(TimedLoop::getBusyNanos)
+            long[] busyNanos = IntStream.range(0, context.job().graphs().size())
+                    .mapToLong(slot -> context.taskLoops()
+                            .get(context.getThreadIndex(slot))
+                            .getBusyNanos())
                     .toArray();
             link.sendToLeader(new ControlMessage.LoadReport(
                     context.job().name(),

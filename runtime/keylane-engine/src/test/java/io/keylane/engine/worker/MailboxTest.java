@@ -3,51 +3,50 @@ package io.keylane.engine.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.testing.SimulatedCluster;
+import io.keylane.protocol.testing.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MailboxTest {
-    private static final Duration INTERVAL = Duration.ofMillis(10);
-    private static final Duration STEP = Duration.ofMillis(1);
+    private static final Duration STEP = Duration.ofNanos(100_000);
 
     private final SimulatedCluster cluster = new SimulatedCluster(1);
-    private final Mailbox mailbox = new Mailbox(cluster.startNode("worker").createLoop("task"), INTERVAL.toNanos());
-    private final List<Integer> results = new ArrayList<>();
+    private final SimulatedNode node = cluster.startNode("worker");
+    private final List<String> calls = new ArrayList<>();
+    private final Mailbox mailbox =
+            new Mailbox(node.getMainLoop(), node.createLoop("task"), () -> calls.add("drained"));
 
     @Test
     void holdsEvenUrgentActionsUntilStart() {
-        addAction(1, true);
-        assertThat(results).isEmpty();
+        addAction("urgent", true);
+        cluster.runFor(STEP);
+        assertThat(calls).isEmpty();
 
         mailbox.start();
         cluster.runFor(STEP);
-        assertThat(results).containsExactly(1);
+        assertThat(calls).containsExactly("urgent", "drained");
     }
 
     @Test
-    void wakesIdleLoopAtOnceAndBatchesLaterActionsUnlessUrgent() {
+    void holdsActionsForNextBatchUnlessUrgentOneFollows() {
         mailbox.start();
-        cluster.runFor(INTERVAL);
-        addAction(1, false);
-        addAction(2, false);
-        assertThat(results).containsExactly(1);
+        addAction("first", false);
+        cluster.runUntil(() -> !calls.isEmpty(), Duration.ofMillis(2));
+        calls.clear();
 
-        addAction(3, true);
-        addAction(4, false);
-        assertThat(results).containsExactly(1, 2, 3);
+        addAction("batched", false);
+        cluster.runFor(STEP);
+        assertThat(calls).isEmpty();
 
-        cluster.runFor(INTERVAL.multipliedBy(3));
-        assertThat(results).containsExactly(1, 2, 3, 4);
-
-        long idleEventCount = cluster.getEventCount();
-        cluster.runFor(INTERVAL.multipliedBy(100));
-        assertThat(cluster.getEventCount()).isEqualTo(idleEventCount);
+        addAction("urgent", true);
+        addAction("also urgent", true);
+        cluster.runFor(STEP);
+        assertThat(calls).containsExactly("batched", "urgent", "also urgent", "drained");
     }
 
-    private void addAction(int number, boolean isUrgent) {
-        mailbox.addAction(() -> results.add(number), isUrgent);
-        cluster.runFor(STEP);
+    private void addAction(String name, boolean isUrgent) {
+        mailbox.addAction(() -> calls.add(name), isUrgent);
     }
 }

@@ -41,7 +41,7 @@ public final class CommonSettings {
     public static final Setting<Duration> POLL_INTERVAL = new Setting<>(
             "node.poll-interval",
             "2ms",
-            "Under load, a worker or storage node sends and receives at this interval, which saves CPU time; 0ms is at once.",
+            "The shortest time between two batches of storage reads on a connection, and of input for a task. A longer one saves CPU time. Barriers, segments and control messages never wait.",
             SettingParsers.createDurationParser("0ms", "10ms"));
     public static final Setting<List<NodeEndpoint>> COORDINATORS = new Setting<>(
             "cluster.coordinators",

@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop on a Netty thread that also owns sockets: epoll where its library loads, otherwise NIO.
@@ -46,25 +47,20 @@ public final class SocketLoop implements EventLoop, AutoCloseable {
     private final Queue<Runnable> actions = new MpscUnboundedAtomicArrayQueue<>(1024);
     private final AtomicBoolean isDrainPending = new AtomicBoolean();
     private final Runnable drainTask = this::drainActions;
+    private final @Nullable BatchTimer batchTimer;
     private volatile boolean isShutDown;
-    private int transferCount;
 
     /** If an action throws, the loop drops all later ones and calls {@code failureHandler}. */
     public SocketLoop(String name, Consumer<Throwable> failureHandler) {
         this(name, Duration.ZERO, failureHandler);
     }
 
-    /** Under load, sockets and actions of other threads wait for up to {@code pollInterval}, unless that is zero. */
+    /** {@code pollInterval} is the shortest time between two batches. If it is zero, nothing waits for a batch. */
     public SocketLoop(String name, Duration pollInterval, Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
         IoHandlerFactory factory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-        group = new MultiThreadIoEventLoopGroup(
-                1,
-                new DefaultThreadFactory(name, true),
-                pollInterval.isZero()
-                        ? factory
-                        : thread -> new ModeratedIoHandler(
-                                factory.newHandler(thread), pollInterval.toNanos(), () -> transferCount > 0));
+        group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), factory);
+        batchTimer = pollInterval.isZero() ? null : new BatchTimer(this, pollInterval.toNanos());
         executor = group.next();
     }
 
@@ -151,13 +147,21 @@ public final class SocketLoop implements EventLoop, AutoCloseable {
         isShutDown = true;
     }
 
-    /** The loop does not sleep between polls until {@link #endTransfer}. Only its own thread may call either. */
-    public void beginTransfer() {
-        transferCount++;
+    @Override
+    public void executeInBatch(Runnable action) {
+        if (batchTimer == null) {
+            execute(action);
+        } else {
+            batchTimer.addAction(action);
+        }
     }
 
-    public void endTransfer() {
-        transferCount--;
+    /** Keeps further input of {@code channel} from waking the loop before its next batch. Only the loop calls it. */
+    public void pauseUntilNextBatch(Channel channel) {
+        if (batchTimer != null && channel.config().isAutoRead()) {
+            channel.config().setAutoRead(false);
+            batchTimer.addSocketResumption(() -> channel.config().setAutoRead(true));
+        }
     }
 
     public boolean isShutDown() {

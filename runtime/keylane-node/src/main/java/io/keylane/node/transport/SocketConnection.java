@@ -7,6 +7,7 @@ import io.keylane.protocol.channel.Connection;
 import io.keylane.protocol.channel.ConnectionListener;
 import io.keylane.protocol.channel.Payload;
 import io.keylane.protocol.message.MessageCodec;
+import io.keylane.protocol.message.TrafficClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -54,7 +55,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private boolean isInputCut;
     private boolean isOutputCut;
 
-    private boolean isTransferring;
     private boolean isClosed;
 
     SocketConnection(Channel channel, SocketLoop loop, Handshake handshake, Listener listener) {
@@ -98,7 +98,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     void close(Closure closure) {
         if (!isClosed) {
             isClosed = true;
-            updateTransfer();
             if (!loop.isShutDown()) {
                 listener.handleClosed(result, closure);
                 if (packetListener != null) {
@@ -135,12 +134,10 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        updateTransfer();
-    }
-
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        updateTransfer();
+        // Only reads come in many small packets. The rest of a large message is not delayed.
+        if (result != null && result.trafficClass() == TrafficClass.REQUEST && !decoder.hasPartialFrame()) {
+            loop.pauseUntilNextBatch(channel);
+        }
     }
 
     @Override
@@ -158,18 +155,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
                     .formatted(cause.getCause().getClass().getSimpleName()));
         } else {
             closeFromCallback(cause.toString());
-        }
-    }
-
-    /** Tells the loop whether a message is partly received or much is waiting to be sent. */
-    private void updateTransfer() {
-        if (isTransferring != (!isClosed && (decoder.hasPartialFrame() || !channel.isWritable()))) {
-            isTransferring = !isTransferring;
-            if (isTransferring) {
-                loop.beginTransfer();
-            } else {
-                loop.endTransfer();
-            }
         }
     }
 

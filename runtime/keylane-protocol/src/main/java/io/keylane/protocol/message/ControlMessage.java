@@ -92,7 +92,7 @@ public sealed interface ControlMessage extends Message {
      * The work of one worker's tasks. Only differences between two reports of one attempt have a meaning.
      *
      * @param nanos the worker's monotonic clock
-     * @param busyNanos the time in which each task was running, in task order
+     * @param busyNanos the time in which the thread of each task was running, in task order
      * @param recordCounts the keyed records of each of the worker's key groups, in key group order
      */
     record LoadReport(String jobName, long incarnation, int attempt, long nanos, long[] busyNanos, long[] recordCounts)

@@ -16,6 +16,14 @@ public interface EventLoop extends Executor {
     @Override
     void execute(Runnable action);
 
+    /**
+     * Runs {@code action} with the loop's next batch of network input, which is at most {@code node.poll-interval} away.
+     * Only the loop's own actions may call it.
+     */
+    default void executeInBatch(Runnable action) {
+        execute(action);
+    }
+
     ScheduledAction schedule(long delayNanos, Runnable action);
 
     /** Stops after the actions that were submitted with {@link #execute}, without waiting. Later ones are dropped. */

@@ -5,6 +5,8 @@ import java.util.ArrayDeque;
 
 /** A FIFO queue of actions. Each runs after a random delay, during which other loops run. */
 final class SimulatedLoop implements EventLoop {
+    private static final long BATCH_INTERVAL_NANOS = 1_000_000;
+
     private static final class DelayedAction implements ScheduledAction {
         private boolean isCancelled;
 
@@ -38,6 +40,11 @@ final class SimulatedLoop implements EventLoop {
             actions.add(action);
             scheduleWakeUp();
         }
+    }
+
+    @Override
+    public void executeInBatch(Runnable action) {
+        schedule(Math.floorMod(-getNanos(), BATCH_INTERVAL_NANOS), action);
     }
 
     @Override
