@@ -1,6 +1,7 @@
 package io.keylane.api;
 
 import io.keylane.api.connector.Sink;
+import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.FlatMapFunction;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.graph.GraphNode;
@@ -39,6 +40,15 @@ public final class DataStream<T> {
 
     public <R> DataStream<R> flatMap(FlatMapFunction<T, R> function) {
         return addOperation(new Operation.FlatMap<>(function));
+    }
+
+    /**
+     * Turns exceptions into dead letters, which the returned stream emits to {@code tag}. It covers the steps from the
+     * preceding sources or keyed operators to the following sinks or keyed operators: decoding, stateless functions, event
+     * time, key selection and serialization. By default, such an exception fails the job.
+     */
+    public DataStream<T> withDeadLetters(SideOutput<DeadLetter> tag) {
+        return addOperation(new Operation.DeadLetters(tag));
     }
 
     /** Returns the records that the operator which produces this stream emits to {@code tag}. */

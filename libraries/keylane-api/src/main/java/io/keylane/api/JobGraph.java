@@ -86,6 +86,12 @@ public final class JobGraph {
                 .toList();
     }
 
+    public List<String> listSourceNames() {
+        return getOperations(Operation.Read.class).stream()
+                .map(read -> read.name())
+                .toList();
+    }
+
     /** Returns the nodes of the keyed operators with one {@link GraphNode#keyedDepth}, in order. */
     public List<GraphNode> getKeyedOperators(int keyedDepth) {
         return nodes.stream()

@@ -40,7 +40,8 @@ public final class KeyedStream<K, T> {
 
     /**
      * Makes an {@link Exception} from the keyed function discard the writes, timer changes and outputs of its record
-     * or timer, and emit a dead letter to {@code tag}. By default, it restarts the job from the last checkpoint.
+     * or timer, and emit a dead letter to {@code tag}. By default, it restarts the job from the last checkpoint. The
+     * operator also emits the failures of the steps that lead to it, as {@link DataStream#withDeadLetters} does.
      */
     public KeyedStream<K, T> withDeadLetters(SideOutput<DeadLetter> tag) {
         return new KeyedStream<>(input, keySelector, keySerializer, recordSerializer, tag);

@@ -7,10 +7,8 @@ import io.keylane.api.connector.SourceReader;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.json.JsonFormat;
 import io.keylane.json.JsonLinesParser;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -25,14 +23,18 @@ final class JsonLinesReader<T> implements SourceReader<T> {
     private static final int MAX_BATCH_RECORD_COUNT = 1024;
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int MAX_QUEUED_BATCH_COUNT = 16;
-    private static final int UTF8_BYTE_ORDER_MARK_BYTES = 3;
 
-    /** Consecutive records of one file. The end of the file, or a failure, may follow them. */
+    private record MalformedLine(long lineNumber, String text, ConnectorException failure) {}
+
+    /** Consecutive records of one file. The end of the file, a malformed line or a failure, may follow them. */
     private static final class Batch<T> {
         final int partition;
         final List<T> records = new ArrayList<>();
         final long[] lineNumbers = new long[MAX_BATCH_RECORD_COUNT];
         boolean endsPartition;
+
+        @Nullable
+        MalformedLine malformedLine;
 
         @Nullable
         RuntimeException failure;
@@ -81,6 +83,7 @@ final class JsonLinesReader<T> implements SourceReader<T> {
             }
             if (nextIndex == batch.records.size()) {
                 finishBatch(batch, output);
+                recordCount += batch.malformedLine == null || recordCount == maxRecordCount ? 0 : 1;
             }
         }
         return recordCount;
@@ -100,6 +103,10 @@ final class JsonLinesReader<T> implements SourceReader<T> {
     private void finishBatch(Batch<T> batch, SourceOutput<T> output) {
         if (batch.failure != null) {
             throw batch.failure;
+        }
+        MalformedLine line = batch.malformedLine;
+        if (line != null) {
+            output.rejectRecord(batch.partition, line.lineNumber(), line.text(), line.failure());
         }
         if (batch.endsPartition) {
             output.endPartition(batch.partition);
@@ -126,8 +133,8 @@ final class JsonLinesReader<T> implements SourceReader<T> {
     }
 
     private void parseFile(Path file, PartitionOffset start) throws InterruptedException {
-        try (InputStream input = openFile(file);
-                JsonLinesParser<T> parser = format.parseLines(input)) {
+        try (InputStream input = Files.newInputStream(file)) {
+            JsonLinesParser<T> parser = format.parseLines(input);
             FileTime modificationTime = Files.getLastModifiedTime(file);
             Batch<T> batch;
             do {
@@ -141,13 +148,6 @@ final class JsonLinesReader<T> implements SourceReader<T> {
         } catch (IOException exception) {
             throw InputFiles.createReadError(file, exception);
         }
-    }
-
-    /** Jackson recognizes a byte order mark only in input of at least 4 bytes, and an empty file may consist of one. */
-    private static InputStream openFile(Path file) throws IOException {
-        return Files.size(file) == UTF8_BYTE_ORDER_MARK_BYTES
-                ? new SequenceInputStream(Files.newInputStream(file), new ByteArrayInputStream(new byte[] {'\n'}))
-                : Files.newInputStream(file);
     }
 
     private Batch<T> parseBatch(Path file, JsonLinesParser<T> parser, PartitionOffset start) throws IOException {
@@ -164,8 +164,9 @@ final class JsonLinesReader<T> implements SourceReader<T> {
                 batch.records.add(record);
             }
         } catch (MalformedBytesException exception) {
-            throw new ConnectorException(
+            var failure = new ConnectorException(
                     "%s, line %d: %s".formatted(file, parser.getLineNumber(), exception.getMessage()));
+            batch.malformedLine = new MalformedLine(parser.getLineNumber(), parser.getLineText(), failure);
         }
         return batch;
     }

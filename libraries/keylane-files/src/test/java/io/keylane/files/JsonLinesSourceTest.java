@@ -38,6 +38,8 @@ class JsonLinesSourceTest {
     Path directory;
 
     private final List<Long> offsets = new ArrayList<>();
+    private final List<String> malformedLines = new ArrayList<>();
+    private boolean acceptsMalformedLines;
 
     @ParameterizedTest
     @ValueSource(
@@ -78,7 +80,7 @@ class JsonLinesSourceTest {
             {"name":"a"}                             | field 'amount': the value is missing or null
             {"name":"a","amount":1                   | the JSON value is incomplete
             {"name":"a","amount":                    | the JSON value is incomplete
-            {"name":"a                               | field 'name': invalid JSON: Illegal unquoted character
+            {"name":"a                               | the JSON value is incomplete
             name,amount                              | invalid JSON: Unrecognized token
             {"name":"a","amount":1},                 | invalid JSON: Unexpected character (','
             {"amount":1}{"amount":2}                 | another JSON value follows the first
@@ -91,6 +93,17 @@ class JsonLinesSourceTest {
         assertThatThrownBy(() -> readRows(file))
                 .isInstanceOf(ConnectorException.class)
                 .hasMessageStartingWith(file + ", line 3: " + cause);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-32BE"})
+    void continuesAfterMalformedLinesThatTheJobAccepts(String charset) throws Exception {
+        String content = String.join("\r\n", "{\"name\":[", FIRST_LINE, "name,amount", SECOND_LINE, "}");
+        acceptsMalformedLines = true;
+
+        assertThat(readRows(Files.writeString(directory.resolve("rows.jsonl"), content, Charset.forName(charset))))
+                .isEqualTo(ROWS);
+        assertThat(malformedLines).containsExactly("1 {\"name\":[", "3 name,amount", "5 }");
     }
 
     @Test
@@ -180,6 +193,14 @@ class JsonLinesSourceTest {
             assertThat(partition).isEqualTo(endedCount);
             rows.add(row);
             offsets.add(offset);
+        }
+
+        @Override
+        public void rejectRecord(int partition, long offset, Object input, RuntimeException failure) {
+            if (!acceptsMalformedLines) {
+                throw failure;
+            }
+            malformedLines.add(offset + " " + input);
         }
 
         @Override

@@ -51,7 +51,8 @@ final class JsonErrors {
             return refused.getOriginalMessage();
         } else if (String.valueOf(exception.getMessage()).startsWith("Duplicate field")) {
             return "an object has a duplicate field";
-        } else if (exception instanceof JsonEOFException) {
+        } else if (exception instanceof JsonEOFException
+                || String.valueOf(exception.getMessage()).startsWith("Unexpected end-of-input")) {
             return INCOMPLETE_VALUE;
         } else if (exception instanceof InputCoercionException range) {
             return "the number is out of the range of " + range.getTargetType().getSimpleName();

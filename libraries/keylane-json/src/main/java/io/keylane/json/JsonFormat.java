@@ -158,6 +158,6 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     /** Returns a parser for one value per line of {@code input}, which the parser closes. */
     public JsonLinesParser<T> parseLines(InputStream input) throws IOException {
-        return new JsonLinesParser<>(objectReader.without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS), input);
+        return new JsonLinesParser<>(this, input);
     }
 }

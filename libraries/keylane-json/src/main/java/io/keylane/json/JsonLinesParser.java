@@ -1,28 +1,23 @@
 package io.keylane.json;
 
-import com.fasterxml.jackson.core.JsonLocation;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectReader;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.MalformedBytesException;
-import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads one JSON value per line. One Jackson parser reads the whole input, so it handles the encoding, a byte order
- * mark, line endings and blank lines. Not thread-safe.
- */
-public final class JsonLinesParser<T> implements AutoCloseable {
-    private final ObjectReader objectReader;
-    private final JsonParser parser;
+/** Reads one JSON value per line, and can continue after a malformed line. Not thread-safe. */
+public final class JsonLinesParser<T> {
+    private final JsonFormat<T> format;
+    private final LineReader lines;
+    private final ByteReader lineReader = new ByteReader(new byte[0]);
     private long lineNumber;
     private long position;
 
-    JsonLinesParser(ObjectReader objectReader, InputStream input) throws IOException {
-        this.objectReader = objectReader;
-        this.parser = objectReader.createParser(input);
+    JsonLinesParser(JsonFormat<T> format, InputStream input) throws IOException {
+        this.format = format;
+        this.lines = new LineReader(input);
     }
 
     /**
@@ -31,27 +26,18 @@ public final class JsonLinesParser<T> implements AutoCloseable {
      * @throws MalformedBytesException with the cause, if the line at {@link #getLineNumber} is not one valid value
      */
     public @Nullable T readValue(long firstLineNumber) throws IOException {
-        boolean isInsideValue = false;
-        try {
-            while (moveToNextValue()) {
-                isInsideValue = true;
-                if (lineNumber >= firstLineNumber) {
-                    T value = JsonErrors.requireValue(objectReader.readValue(parser));
-                    requireSameLine(parser.currentTokenLocation());
-                    return value;
+        while (lines.readLine()) {
+            ByteWriter line = lines.getLine();
+            position += line.getSize();
+            if (++lineNumber >= firstLineNumber && !lines.isBlank()) {
+                if (line.getSize() > LineReader.MAX_LINE_BYTES) {
+                    throw new MalformedBytesException(
+                            "the line exceeds the limit of %d bytes".formatted(LineReader.MAX_LINE_BYTES));
                 }
-                parser.skipChildren();
-                isInsideValue = false;
+                return parseLine(line);
             }
-            return null;
-        } catch (JsonProcessingException | CharConversionException exception) {
-            if (!isInsideValue) {
-                moveToLine(parser.currentLocation());
-            } else if (!parser.getParsingContext().inRoot()) {
-                requireSameLine(parser.currentLocation());
-            }
-            throw new MalformedBytesException(JsonErrors.describeError(exception));
         }
+        return null;
     }
 
     /** Returns the line of the last value or error. The first line is 1. */
@@ -59,39 +45,24 @@ public final class JsonLinesParser<T> implements AutoCloseable {
         return lineNumber;
     }
 
-    /** Returns approximately the number of bytes before the last value. */
+    /** Returns the text of that line. */
+    public String getLineText() {
+        return lines.decodeLine();
+    }
+
+    /** Returns approximately the number of bytes through that line. */
     public long getPosition() {
         return position;
     }
 
-    @Override
-    public void close() throws IOException {
-        parser.close();
-    }
-
-    private boolean moveToNextValue() throws IOException {
-        if (parser.nextToken() == null) {
-            return false;
-        }
-        JsonLocation start = parser.currentTokenLocation();
-        if (start.getLineNr() == (int) lineNumber) {
-            throw new MalformedBytesException("another JSON value follows the first");
-        }
-        moveToLine(start);
-        position = Math.max(start.getByteOffset(), start.getCharOffset());
-        return true;
-    }
-
-    /** Jackson counts lines in an int, which may overflow. */
-    private void moveToLine(JsonLocation location) {
-        int lineCount = location.getLineNr() - (int) lineNumber;
-        lineNumber += lineCount;
-    }
-
-    private void requireSameLine(JsonLocation location) {
-        if (location.getLineNr() != (int) lineNumber) {
-            throw new MalformedBytesException(
-                    JsonErrors.INCOMPLETE_VALUE + " at the end of the line; JSON Lines has one value per line");
+    private T parseLine(ByteWriter line) {
+        try {
+            return format.read(lineReader.reset(line.getArray(), 0, line.getSize()));
+        } catch (MalformedBytesException exception) {
+            throw String.valueOf(exception.getMessage()).contains(JsonErrors.INCOMPLETE_VALUE)
+                    ? new MalformedBytesException(
+                            JsonErrors.INCOMPLETE_VALUE + " at the end of the line; JSON Lines has one value per line")
+                    : exception;
         }
     }
 }

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface KafkaDecoder<T> {
     /**
-     * Returns null to skip {@code record}. A {@link MalformedBytesException} stops the job. Any other exception restarts
-     * it, because a serde cannot always tell malformed bytes from an unreachable schema registry.
+     * Returns null to skip {@code record}. An exception becomes a dead letter if the job has them, unless its cause is a
+     * network, timeout or authorization error, as from a schema registry. Otherwise a {@link MalformedBytesException} stops
+     * the job, and any other exception restarts it.
      */
     @Nullable
     T decodeRecord(ConsumerRecord<byte[], byte[]> record);

@@ -12,6 +12,8 @@ import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -23,6 +25,9 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
 class KafkaFormatsTest extends BrokerFixture {
+    private final List<Long> rejectedOffsets = new ArrayList<>();
+    private boolean acceptsRejections;
+
     @Test
     void writesAndReadsValuesOfAFormatAndSkipsTombstones() throws Exception {
         publishRecords(KafkaSink.create(cluster, topic, (record, writer) -> writer.writeKey("tombstone")), "");
@@ -74,6 +79,24 @@ class KafkaFormatsTest extends BrokerFixture {
     }
 
     @Test
+    void rejectsUndecodableRecordButNotOneWhoseDecoderCannotReachAService() throws InterruptedException {
+        publishRecords(
+                KafkaSink.create(cluster, topic, text -> text, Serializers.STRING, Serializers.STRING),
+                "1",
+                "12345678");
+        acceptsRejections = true;
+
+        assertThat(readRecords(source.decodeValues(Serdes.Long()), 1)).hasSize(1);
+        assertThatThrownBy(() -> readRecords(
+                        source.decodeRecords(record -> {
+                            throw new UncheckedIOException(new ConnectException("Injected"));
+                        }),
+                        1))
+                .hasRootCauseInstanceOf(ConnectException.class);
+        assertThat(rejectedOffsets).containsExactly(0L);
+    }
+
+    @Test
     void adaptsASerdeForKeysAndState() {
         SerdeFormat<Long> format = SerdeFormat.forSerde("totals", Serdes.Long());
 
@@ -98,12 +121,20 @@ class KafkaFormatsTest extends BrokerFixture {
         }
     }
 
-    private static <T> List<T> readRecords(Source<T> typedSource, int recordCount) throws InterruptedException {
+    private <T> List<T> readRecords(Source<T> typedSource, int recordCount) throws InterruptedException {
         List<T> records = new ArrayList<>();
         SourceOutput<T> output = new SourceOutput<>() {
             @Override
             public void emitRecord(int partition, long offset, T record) {
                 records.add(record);
+            }
+
+            @Override
+            public void rejectRecord(int partition, long offset, Object input, RuntimeException failure) {
+                if (!acceptsRejections) {
+                    throw failure;
+                }
+                rejectedOffsets.add(offset);
             }
 
             @Override

@@ -60,6 +60,14 @@ final class ObjectSnapshot {
                 .forEach(field -> addObject(type.getSimpleName() + "." + field.getName(), readField(field, null)));
     }
 
+    /** Adds the fields that the class of {@code function} declares, without the variables that it captures. */
+    void addInstanceFields(Object function) {
+        excludeObject(function);
+        FIELDS.get(function.getClass()).stream()
+                .filter(field -> !isStatic(field) && !field.isSynthetic())
+                .forEach(field -> addObject("function." + field.getName(), readField(field, function)));
+    }
+
     void addObject(String path, @Nullable Object object) {
         if (object == null || isScalar(object)) {
             entries.add(new Entry(path, String.valueOf(object)));

@@ -3,7 +3,6 @@ package io.keylane.testing;
 import io.keylane.api.function.AsyncCall;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyContext;
-import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -21,20 +20,15 @@ record ObservedCallback<O>(Callback<O> callback, JobErrors errors) implements Ca
     @Override
     @SuppressWarnings("unchecked") // The proxy passes all calls to a context of the same type.
     public void run(KeyContext<O> context) {
-        KeyContext<O> observedContext =
-                Proxies.createProxy(KeyContext.class, context.getClass(), (proxy, method, arguments) -> {
-                    if (method.getName().equals("continueWith")) {
-                        arguments[0] = new ObservedCallback<>(
-                                (Callback<O>) Objects.requireNonNull(arguments[0], "callback"), errors);
-                    } else if (method.getName().equals("callAsync")) {
-                        arguments[0] = createBlockingCall((AsyncCall<?, ?>) arguments[0]);
-                    }
-                    try {
-                        return method.invoke(context, arguments);
-                    } catch (InvocationTargetException exception) {
-                        throw Objects.requireNonNull(exception.getCause());
-                    }
-                });
+        KeyContext<O> observedContext = Proxies.createProxy(KeyContext.class, (proxy, method, arguments) -> {
+            if (method.getName().equals("continueWith")) {
+                arguments[0] =
+                        new ObservedCallback<>((Callback<O>) Objects.requireNonNull(arguments[0], "callback"), errors);
+            } else if (method.getName().equals("callAsync")) {
+                arguments[0] = createBlockingCall((AsyncCall<?, ?>) arguments[0]);
+            }
+            return Proxies.invokeMethod(context, method, arguments);
+        });
         errors.runRecorded(() -> callback.run(observedContext));
     }
 

@@ -1,24 +1,36 @@
 package io.keylane.testing;
 
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Implements the engine's interfaces dynamically, so that the harness need not list their methods. */
 final class Proxies {
+    /** The default methods that the engine overrides. */
+    private static final Set<String> OVERRIDDEN_NAMES =
+            Set.of("getRestoredCleanupWatermark", "isEndOfInput", "isSpeculative", "countRecord");
+
     private Proxies() {}
 
+    /** Default methods that only combine other methods run on the proxy. {@code handler} receives all other calls. */
     static <T> T createProxy(Class<T> type, InvocationHandler handler) {
-        return createProxy(type, type, handler);
+        InvocationHandler dispatcher =
+                (proxy, method, arguments) -> method.isDefault() && !OVERRIDDEN_NAMES.contains(method.getName())
+                        ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                        : handler.invoke(proxy, method, arguments);
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, dispatcher));
     }
 
-    /** Default methods that {@code implementation} does not override run on the proxy. {@code handler} receives the other calls. */
-    static <T> T createProxy(Class<T> type, Class<?> implementation, InvocationHandler handler) {
-        InvocationHandler dispatcher = (proxy, method, arguments) -> method.isDefault()
-                        && implementation
-                                .getMethod(method.getName(), method.getParameterTypes())
-                                .isDefault()
-                ? InvocationHandler.invokeDefault(proxy, method, arguments)
-                : handler.invoke(proxy, method, arguments);
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, dispatcher));
+    /** Throws the method's own exception. */
+    static @Nullable Object invokeMethod(Object target, Method method, Object @Nullable [] arguments) throws Throwable {
+        try {
+            return method.invoke(target, arguments);
+        } catch (InvocationTargetException exception) {
+            throw Objects.requireNonNull(exception.getCause());
+        }
     }
 }

@@ -1,14 +1,17 @@
 package io.keylane.testing;
 
 import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
+import io.keylane.api.serialization.ObjectCopier;
 import io.keylane.api.state.State;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -17,6 +20,9 @@ import java.util.function.Function;
  *
  * <p>A body must change neither its function nor its input. When its callback is about to run, the body runs again, and
  * must then request the same reads and return a callback that has captured equal values.
+ *
+ * <p>If the callbacks of a record or timer change a field of the function, it runs again on the same values, and must have
+ * the same effects.
  */
 final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
     private final String operatorName;
@@ -36,27 +42,33 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
 
     @Override
     public Callback<O> processRecord(K key, I record, StateReader reader) {
-        return runBody("processRecord", record, reader, anyReader -> function.processRecord(key, record, anyReader));
+        return runBody(
+                "processRecord", record, reader, (input, anyReader) -> function.processRecord(key, input, anyReader));
     }
 
     @Override
     public Callback<O> processTimer(K key, Timer timer, StateReader reader) {
         errors.countTimer(operatorName);
-        return runBody("processTimer", timer, reader, anyReader -> function.processTimer(key, timer, anyReader));
+        return runBody(
+                "processTimer", timer, reader, (input, anyReader) -> function.processTimer(key, input, anyReader));
     }
 
-    private Callback<O> runBody(
-            String methodName, Object input, StateReader reader, Function<StateReader, Callback<O>> body) {
+    private <T> Callback<O> runBody(
+            String methodName, T input, StateReader reader, BiFunction<T, StateReader, Callback<O>> method) {
+        Function<StateReader, Callback<O>> body = anyReader -> method.apply(input, anyReader);
+        var repetition = new RepetitionCheck<>(methodName, ObjectCopier.copyIfMutable(input), method);
         ObjectSnapshot before = captureArguments(input);
         ObjectSnapshot arrivalResult = probeBody(body);
         reportDifference(methodName, "it changes", before, captureArguments(input));
         Callback<O> callback = new ObservedCallback<>(
-                errors.callRecorded(
-                        () -> Objects.requireNonNull(body.apply(reader), "The keyed function returned no callback")),
+                repetition.recording.recordCallback(errors.callRecorded(() -> Objects.requireNonNull(
+                        body.apply(repetition.recording.recordReader(reader)),
+                        "The keyed function returned no callback"))),
                 errors);
         return context -> {
             reportDifference(
                     methodName, "a second call with the same arguments differs in", arrivalResult, probeBody(body));
+            repetition.fieldsBefore.addInstanceFields(function);
             callback.run(context);
         };
     }
@@ -110,5 +122,34 @@ final class PurityCheck<K, I, O> implements KeyedFunction<K, I, O> {
     @Override
     public long getOutputDelayMillis() {
         return function.getOutputDelayMillis();
+    }
+
+    private final class RepetitionCheck<T> {
+        final InvocationRecording<O> recording = new InvocationRecording<>(this::repeatIfFieldsChanged);
+        final ObjectSnapshot fieldsBefore = new ObjectSnapshot();
+        private final String methodName;
+        private final T input;
+        private final BiFunction<T, StateReader, Callback<O>> method;
+
+        RepetitionCheck(String methodName, T input, BiFunction<T, StateReader, Callback<O>> method) {
+            this.methodName = methodName;
+            this.input = input;
+            this.method = method;
+        }
+
+        private void repeatIfFieldsChanged(KeyContext<O> context) {
+            ObjectSnapshot fieldsAfter = new ObjectSnapshot();
+            fieldsAfter.addInstanceFields(function);
+            String change = fieldsBefore.findDifference(fieldsAfter);
+            String difference =
+                    change == null ? null : recording.replayCalls(reader -> method.apply(input, reader), context);
+            if (difference != null) {
+                errors.recordError(
+                        ("%s of operator '%s' is not a pure function of its arguments and state: its callback changes %s, and"
+                                        + " a second run %s. Prefetching, warm-up and recovery repeat callbacks, so keep what changes in state")
+                                .formatted(methodName, operatorName, change, difference),
+                        null);
+            }
+        }
     }
 }

@@ -8,14 +8,17 @@ import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.CollectionFuture;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.testing.TestJob.Event;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +47,7 @@ class PurityCheckTest {
 
     @Test
     void reportsABodyThatReadsWhatCallbacksChange() {
-        assertImpure("differs in callback", () -> new BaseFunction() {
+        assertImpure("changes function.lastTimeMillis", () -> new BaseFunction() {
             private long lastTimeMillis;
 
             @Override
@@ -102,6 +105,43 @@ class PurityCheckTest {
         });
 
         assertThat(output).containsExactly("a1", "a2");
+    }
+
+    @Test
+    void reportsACallbackWhoseEffectsDependOnAFieldThatItChanges() {
+        assertThatThrownBy(() -> runFunction(() -> new BaseFunction() {
+                    private final Set<Long> seenTimes = new HashSet<>();
+
+                    @Override
+                    public Callback<Object> processRecord(String key, Event event, StateReader reader) {
+                        return context -> context.continueWith(next -> {
+                            if (seenTimes.add(event.timeMillis())) {
+                                next.emit(event);
+                            }
+                        });
+                    }
+                }))
+                .hasMessageContaining("changes function.seenTimes.size (0, then 1), and a second run omits emit");
+    }
+
+    @Test
+    void acceptsACounterThatAffectsNoResult() {
+        List<Object> output = runFunction(() -> new BaseFunction() {
+            private final AtomicLong callCount = new AtomicLong();
+
+            @Override
+            public Callback<Object> processRecord(String key, Event event, StateReader reader) {
+                CollectionFuture<List<Map.Entry<Long, Long>>> entries = reader.readAll(ENTRIES);
+                return context -> {
+                    StateFuture<Long> first = context.read(ENTRIES, 1L);
+                    context.put(ENTRIES, event.timeMillis(), 7L);
+                    callCount.incrementAndGet();
+                    context.continueWith(next -> next.emit(entries.get().size() + " " + first.getOrDefault(0L)));
+                };
+            }
+        });
+
+        assertThat(output).containsExactly("0 0", "1 7");
     }
 
     private static void assertImpure(String expectedText, Supplier<KeyedFunction<String, Event, Object>> functions) {

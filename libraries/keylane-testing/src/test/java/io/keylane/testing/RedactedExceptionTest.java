@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.api.function.AsyncCallException;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.engine.keyed.OperatorException;
+import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.engine.keyed.RedactedException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -18,7 +19,7 @@ class RedactedExceptionTest {
         Throwable parseError = Assertions.catchThrowable(() -> Integer.valueOf(String.join("", "4111", "x")));
         Throwable failure = new IllegalStateException("card 4111", new AsyncCallException("lookup", parseError));
         failure.addSuppressed(new IllegalArgumentException("4111"));
-        var located = new OperatorException("card", 1, 7, failure);
+        var located = new OperatorException("card", new RecordLocation("input", 1, 7), failure);
         StringWriter log = new StringWriter();
         RedactedException.redactException(located).printStackTrace(new PrintWriter(log));
 

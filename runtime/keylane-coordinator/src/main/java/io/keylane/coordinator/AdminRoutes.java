@@ -63,6 +63,14 @@ final class AdminRoutes {
             return callLeader(leader -> leader.listCheckpoints(query.get("job"), after, limit));
         });
         context.addAdminRoute(
+                "POST",
+                "/skip",
+                query -> awaitResult(callLeader(leader -> leader.skipRecord(
+                        query.get("job"),
+                        query.getOrDefault("source", ""),
+                        parseNumber(query, "partition", Integer::parseInt),
+                        parseNumber(query, "offset", Long::parseLong)))));
+        context.addAdminRoute(
                 "POST", "/stop", query -> awaitResult(callLeader(leader -> leader.stopJob(query.get("job")))));
         context.addAdminRoute(
                 "POST", "/pins", query -> awaitResult(callLeader(leader -> leader.pinCheckpoint(query.get("job")))));

@@ -5,7 +5,9 @@ import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.serialization.Serializers;
+import io.keylane.coordinator.Coordinator;
 import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.leader.Leader;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.testing.SimulatedLog;
 import io.keylane.engine.model.EncodingSink;
@@ -52,6 +54,7 @@ final class CustomJobCluster implements Job {
 
     private final StorageSettings storage;
     private final FakeDestination destination = new FakeDestination();
+    private final List<Coordinator> coordinators = new ArrayList<>();
     private final SimulatedLog log = new SimulatedLog(simulation, COORDINATOR_NAMES);
 
     /** Starts the coordinators and storage nodes. */
@@ -81,7 +84,7 @@ final class CustomJobCluster implements Job {
     void startCoordinators() {
         var settings = new CoordinatorSettings(
                 4, 1, 3, CoordinatorSettings.Checkpoints.DEFAULTS, CoordinatorSettings.Timeouts.DEFAULTS);
-        COORDINATOR_NAMES.forEach(name -> log.startCoordinator(simulation.startNode(name), settings));
+        COORDINATOR_NAMES.forEach(name -> coordinators.add(log.startCoordinator(simulation.startNode(name), settings)));
     }
 
     @Override
@@ -111,6 +114,14 @@ final class CustomJobCluster implements Job {
         PreparedJob job = PreparedJob.prepareJob(this, List.of(arguments), 2);
         node.getMainLoop().execute(new Worker(node, COORDINATORS, job, settings, meters, refusals::add)::start);
         return meters;
+    }
+
+    Leader getLeader() {
+        return coordinators.stream()
+                .filter(Coordinator::isLeader)
+                .findFirst()
+                .orElseThrow()
+                .getLeader();
     }
 
     JobRecord getJobRecord() {

@@ -10,6 +10,7 @@ import io.keylane.cli.command.NewCommand;
 import io.keylane.cli.command.NodeCommand;
 import io.keylane.cli.command.RunCommand;
 import io.keylane.cli.command.SavepointCommand;
+import io.keylane.cli.command.SkipCommand;
 import io.keylane.cli.command.StateCommand;
 import io.keylane.cli.command.StatusCommand;
 import io.keylane.node.StartupException;
@@ -36,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             StatusCommand.class,
             DashboardCommand.class,
             CheckpointsCommand.class,
+            SkipCommand.class,
             StateCommand.class,
             SavepointCommand.class,
             InitCommand.class,

@@ -130,7 +130,7 @@ public class TrackerBenchmark extends EngineBenchmark {
                 new StateSchema("counter", COUNT.getName(), StateSchema.Kind.VALUE, "", "", "")));
         var operation = new Operation.Process<Object, Object, Object>(
                 "counter", record -> record, serializer, serializer, function, function.getStates(), null);
-        return new KeyedOperator(operation, catalog, operatorWatermarks, function);
+        return new KeyedOperator(operation, catalog, operatorWatermarks, List.of("input"), function);
     }
 
     /** Counts each key's records. It emits nothing, and is also the executor's listener. */

@@ -14,6 +14,21 @@ public interface SourceOutput<T> {
     }
 
     /**
+     * Reports a record that cannot be decoded. If the job has dead letters, or a command has skipped the record, the
+     * partition's next offset moves over it. Otherwise this method throws, and {@code failure} fails the job.
+     *
+     * @param input the undecoded record, for the dead letter
+     */
+    default void rejectRecord(int partition, long offset, Object input, RuntimeException failure) {
+        throw failure;
+    }
+
+    /** Returns whether a command has skipped the record. A source need not ask, except to avoid decoding it. */
+    default boolean isSkipped(int partition, long offset) {
+        return false;
+    }
+
+    /**
      * Raises the partition's watermark without a record, for a source that knows that no earlier event time follows.
      * A lower value than the current one has no effect.
      */

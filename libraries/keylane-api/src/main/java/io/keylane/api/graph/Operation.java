@@ -23,6 +23,9 @@ public sealed interface Operation {
     /** Passes on the records of all its inputs. */
     record Union() implements Operation {}
 
+    /** Passes on its input, and emits the failures of the stateless steps around it to {@code tag}. */
+    record DeadLetters(SideOutput<DeadLetter> tag) implements Operation {}
+
     /** {@code idleTimeout} is null if a partition without records holds back the watermark for ever. */
     record EventTime<T>(
             ToLongFunction<? super T> eventTimeMillis,

@@ -3,6 +3,7 @@ package io.keylane.coordinator.admin;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.Measurements;
 import io.keylane.protocol.RecordCount;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys the hot and slow keys, the worst first
  * @param incidents the most recent ones, oldest first
  * @param recordCounts the irregular records since the job was created or imported, through the last checkpoint
+ * @param skippedRecords those that commands have named
  */
 public record StatusResponse(
         String job,
@@ -45,7 +47,8 @@ public record StatusResponse(
         Measurements measurements,
         List<KeyStatus> keys,
         List<Incident> incidents,
-        List<RecordCount> recordCounts) {
+        List<RecordCount> recordCounts,
+        List<SkippedRecord> skippedRecords) {
 
     public StatusResponse withDiagnosis(String newDiagnosis, Measurements newMeasurements, List<KeyStatus> newKeys) {
         return new StatusResponse(
@@ -69,7 +72,8 @@ public record StatusResponse(
                 newMeasurements,
                 newKeys,
                 incidents,
-                recordCounts);
+                recordCounts,
+                skippedRecords);
     }
 
     /** @param taskCount the worker's tasks in the current attempt; 0 if it stands by */

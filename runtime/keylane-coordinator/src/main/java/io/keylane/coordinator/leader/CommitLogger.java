@@ -38,6 +38,11 @@ final class CommitLogger {
                     "The log had lost commits of job='{}'; restored it at checkpoint={} from a storage node's backup",
                     job.name(),
                     job.getCompleted());
+        } else if (change instanceof Change.SkipRecord skip) {
+            LOG.warn(
+                    "A command makes job='{}' skip {}",
+                    job.name(),
+                    skip.record().describeLocation());
         } else if (change instanceof HaltJob) {
             Failure failure = job.lifecycle().failure();
             LOG.warn(

@@ -38,6 +38,7 @@ final class JobController {
     final AttemptScheduler scheduler;
     final PinLeases pins;
     final EditScheduler edits;
+    final SkipRequests skips = new SkipRequests();
     final JobBackups backups;
 
     /** Is completed by the leader, which drops this controller with the job. */
@@ -197,6 +198,7 @@ final class JobController {
         if (intervalAction != null) {
             intervalAction.cancel();
         }
+        skips.failRequests(cause);
         failRequests(cause);
     }
 
@@ -250,6 +252,7 @@ final class JobController {
                         () -> scheduler.planFailure(job, checkpoints),
                         () -> leaderChange == null ? null : new Change.RecordIncident(leaderChange),
                         () -> deletion == null || deletion.isDone() ? null : new Change.DeleteJob(),
+                        () -> edits.hasEditor() ? null : skips.planSkip(job),
                         () -> edits.planEdit(job, checkpoints),
                         () -> edits.isHoldingAttempt(job)
                                 ? null

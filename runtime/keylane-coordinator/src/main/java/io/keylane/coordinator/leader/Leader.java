@@ -15,6 +15,7 @@ import io.keylane.coordinator.state.ImportNames;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.PhaseReport;
@@ -189,6 +190,16 @@ public final class Leader implements MessageHandler {
         CompletableFuture<StopResponse> request = new CompletableFuture<>();
         controllers.requireController(jobName).requestStop(request);
         return request;
+    }
+
+    /** Makes the job skip one source record, and restarts it if it runs or has failed. */
+    public CompletableFuture<SkippedRecord> skipRecord(
+            @Nullable String jobName, String source, int partition, long offset) {
+        JobController controller = controllers.requireController(jobName);
+        CompletableFuture<SkippedRecord> response = controller.skips.addRequest(
+                new SkippedRecord(source, partition, offset, context.environment.getEpochMillis()));
+        controller.update();
+        return response;
     }
 
     /** Deletes a job that has no workers, or its unfinished import, from all nodes. */

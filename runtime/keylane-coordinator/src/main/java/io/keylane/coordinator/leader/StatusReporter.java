@@ -79,6 +79,7 @@ final class StatusReporter {
                     Measurements.NONE,
                     List.of(),
                     List.of(),
+                    List.of(),
                     List.of());
         }
         ShardHealth shards = countUnhealthyShards(job.placement(), nodes);
@@ -107,7 +108,8 @@ final class StatusReporter {
                 Measurements.NONE,
                 List.of(),
                 context.state.getIncidents(job.name()).incidents(),
-                job.recoveryPoint().getRecordCounts());
+                job.recoveryPoint().getRecordCounts(),
+                job.skippedRecords());
     }
 
     private Condition findCondition(

@@ -6,6 +6,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StreamPosition;
@@ -78,6 +79,9 @@ public sealed interface Change {
             long[] keyGroupWatermarks,
             @Nullable EventTimeState eventTime)
             implements Change {}
+
+    /** Ends the attempt, so that none that has read the record completes a checkpoint. Later attempts skip it. */
+    record SkipRecord(SkippedRecord record) implements Change {}
 
     record DeleteJob() implements Change {}
 

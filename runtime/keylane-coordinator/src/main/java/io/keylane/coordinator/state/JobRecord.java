@@ -9,12 +9,14 @@ import io.keylane.coordinator.state.Change.ReleasePin;
 import io.keylane.coordinator.state.Change.StartAttempt;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.Assignment;
 import io.keylane.protocol.message.ControlMessage.Takeover;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The replicated state of one job. Immutable.
@@ -25,6 +27,7 @@ import java.util.List;
  * @param storedCatalog that of the last completed checkpoint; a job version that completes none leaves no trace in it
  * @param editProgress where an unfinished import continues
  * @param decidedEpoch the highest epoch of the attempt that is completed or declined; initially the parent's epoch
+ * @param skippedRecords all that commands have named, also those that the job has passed
  */
 public record JobRecord(
         int jobId,
@@ -39,7 +42,8 @@ public record JobRecord(
         RecoveryPoint recoveryPoint,
         long decidedEpoch,
         Lifecycle lifecycle,
-        List<CheckpointId> pins) {
+        List<CheckpointId> pins,
+        List<SkippedRecord> skippedRecords) {
     /** A job can apply 100 commands per second for 300 years. */
     private static final int REVISION_BITS = 40;
 
@@ -58,6 +62,7 @@ public record JobRecord(
                 RecoveryPoint.createInitial(creation.placement().getShardCount()),
                 0,
                 Lifecycle.INITIAL,
+                List.of(),
                 List.of());
     }
 
@@ -76,6 +81,7 @@ public record JobRecord(
                 recoveryPoint.withImportedInput(finish),
                 decidedEpoch,
                 Lifecycle.INITIAL,
+                List.of(),
                 List.of());
     }
 
@@ -120,7 +126,8 @@ public record JobRecord(
                 placement,
                 takeover,
                 recoveryPoint.getEventTime(),
-                assigned.sinkPartitionCounts());
+                assigned.sinkPartitionCounts(),
+                skippedRecords);
     }
 
     /** Returns whether {@code change} keeps attempts, checkpoints and placements moving forward. */
@@ -163,6 +170,7 @@ public record JobRecord(
         RecoveryPoint newRecoveryPoint = recoveryPoint;
         long newDecidedEpoch = decidedEpoch;
         Lifecycle newLifecycle = lifecycle;
+        List<SkippedRecord> newSkippedRecords = skippedRecords;
         List<CheckpointId> newPins = new ArrayList<>(pins);
         if (change instanceof StartAttempt start) {
             newCatalog = start.catalog();
@@ -197,6 +205,12 @@ public record JobRecord(
             }
         } else if (change instanceof ReleasePin release) {
             newPins.remove(release.checkpoint());
+        } else if (change instanceof Change.SkipRecord skip) {
+            newSkippedRecords = Stream.concat(skippedRecords.stream(), Stream.of(skip.record()))
+                    .toList();
+            newAttempt = attempt.withoutWorkers(attempt.number() + 1);
+            newDecidedEpoch = getCompleted().epoch();
+            newLifecycle = lifecycle.phase() == Lifecycle.Phase.STOPPED ? lifecycle : Lifecycle.INITIAL;
         } else if (change instanceof Change.AddPin) {
             newPins.add(getCompleted());
         } else if (change instanceof Change.StartEdit) {
@@ -222,6 +236,7 @@ public record JobRecord(
                 newRecoveryPoint,
                 newDecidedEpoch,
                 newLifecycle,
-                List.copyOf(newPins));
+                List.copyOf(newPins),
+                newSkippedRecords);
     }
 }

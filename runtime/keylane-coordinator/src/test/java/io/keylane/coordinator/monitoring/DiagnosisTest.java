@@ -56,6 +56,7 @@ class DiagnosisTest {
                 Measurements.NONE,
                 List.of(),
                 List.of(),
+                List.of(),
                 List.of());
         return new Diagnosis(
                         status,

@@ -140,7 +140,7 @@ final class FunctionRunner {
                         operator.operation.name(),
                         key,
                         invocation.input,
-                        invocation.partition,
+                        invocation.getLocation().partition(),
                         invocation.offset,
                         exception));
         return true;

@@ -26,7 +26,9 @@ public final class Invocation {
     /** The record, or the {@code Timer}. */
     final Object input;
 
+    /** See {@link RecordLocation#encodePartition}. */
     final int partition;
+
     final long offset;
     final int senderIndex;
 
@@ -177,13 +179,25 @@ public final class Invocation {
         return Objects.requireNonNull(cursor).isDue(dueTimerKey) || StorageKeys.getTimerTime(dueTimerKey) <= watermark;
     }
 
+    public Epoch getEpoch() {
+        return epoch;
+    }
+
+    public String getOperatorName() {
+        return key.operator.operation.name();
+    }
+
+    public RecordLocation getLocation() {
+        return key.operator.locateRecord(partition, offset);
+    }
+
     void countOutcome(RecordOutcome outcome, RecordCounter counter) {
         if (!isShadow) {
-            counter.countRecord(epoch, outcome, key.operator.operation.name(), partition, offset);
+            counter.countRecord(epoch, outcome, getOperatorName(), getLocation().partition(), offset);
         }
     }
 
     OperatorException locateException(Throwable cause) {
-        return new OperatorException(key.operator.operation.name(), partition, offset, cause);
+        return new OperatorException(getOperatorName(), getLocation(), cause);
     }
 }

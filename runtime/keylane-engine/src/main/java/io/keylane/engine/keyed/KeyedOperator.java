@@ -8,6 +8,7 @@ import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateCatalog;
 import java.util.Arrays;
+import java.util.List;
 
 /** A keyed operation of the graph, bound to its state ids and its downstream operators. */
 public final class KeyedOperator {
@@ -21,6 +22,7 @@ public final class KeyedOperator {
     final long[] restoredWatermarks;
     final long[] restoredCleanupWatermarks;
 
+    private final List<String> sourceNames;
     private final State<?>[] states;
     private final int[] stateIds;
     private final Serializer<?>[] valueSerializers;
@@ -29,9 +31,11 @@ public final class KeyedOperator {
             Operation.Process<Object, Object, Object> operation,
             StateCatalog catalog,
             OperatorWatermarks watermarks,
+            List<String> sourceNames,
             Output<Object> output) {
         this.operation = operation;
         this.output = output;
+        this.sourceNames = sourceNames;
         id = catalog.getStateId(operation.name(), "");
         restoredWatermarks = watermarks.getRestoredWatermarks(operation.name(), EventTimeState.Kind.EFFECTIVE);
         restoredCleanupWatermarks = watermarks.getRestoredWatermarks(operation.name(), EventTimeState.Kind.CLEANUP);
@@ -50,6 +54,10 @@ public final class KeyedOperator {
 
     public Operation.Process<Object, Object, Object> getOperation() {
         return operation;
+    }
+
+    public RecordLocation locateRecord(int encodedPartition, long offset) {
+        return RecordLocation.decodeLocation(sourceNames, encodedPartition, offset);
     }
 
     int getStateId(State<?> state) {

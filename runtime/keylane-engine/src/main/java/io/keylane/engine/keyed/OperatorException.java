@@ -4,37 +4,38 @@ import io.keylane.api.connector.ConnectorException;
 import io.keylane.protocol.Failure;
 import java.util.Objects;
 
-/** User code or a connector failed on a record or timer. {@code partition} and {@code offset} are -1 for a timer. */
+/** User code or a connector failed on a record or timer.  */
 public final class OperatorException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final String operator;
-    private final int partition;
-    private final long offset;
+    private final transient RecordLocation location;
 
-    public OperatorException(String operator, int partition, long offset, Throwable cause) {
-        super("operator=%s, partition=%d, offset=%d".formatted(operator, partition, offset), cause);
+    public OperatorException(String operator, RecordLocation location, Throwable cause) {
+        super(
+                "operator=%s, source=%s, partition=%d, offset=%d"
+                        .formatted(operator, location.source(), location.partition(), location.offset()),
+                cause);
         this.operator = operator;
-        this.partition = partition;
-        this.offset = offset;
+        this.location = location;
     }
 
     /** Describes any exception that ends a task. */
     public static Failure describeFailure(Throwable exception) {
         if (exception instanceof OperatorException located) {
-            return createFailure(
-                    Objects.requireNonNull(exception.getCause()), located.operator, located.partition, located.offset);
+            return createFailure(Objects.requireNonNull(exception.getCause()), located.operator, located.location);
         }
-        return createFailure(exception, "", -1, -1);
+        return createFailure(exception, "", RecordLocation.NONE);
     }
 
-    private static Failure createFailure(Throwable cause, String operator, int partition, long offset) {
+    private static Failure createFailure(Throwable cause, String operator, RecordLocation location) {
         boolean isFatal = cause instanceof ConnectorException;
         return new Failure(
                 isFatal,
                 isFatal ? String.valueOf(cause.getMessage()) : RedactedException.describeException(cause),
                 operator,
-                partition,
-                offset);
+                location.partition(),
+                location.offset(),
+                location.source());
     }
 }

@@ -1,8 +1,6 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.engine.epoch.RecordCounter;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +24,9 @@ public final class OutboxTarget {
         return Objects.requireNonNull(invocation);
     }
 
-    /** Counts the record or timer whose callback is running. Returns false if a source's record is running instead. */
-    public boolean countInvocation(RecordOutcome outcome, RecordCounter counter) {
-        if (invocation != null) {
-            invocation.countOutcome(outcome, counter);
-        }
-        return invocation != null;
+    /** Like {@link #getInvocation}, but returns null while a source's record is running. */
+    public @Nullable Invocation findInvocation() {
+        return invocation;
     }
 
     /** Appends {@code record} in the outbox format, or nothing if it is refused. */

@@ -129,7 +129,7 @@ public final class RecordRouter {
             key = operation.keySerializer().read(valueReader.reset(keyBytes, 0, keyBytes.length));
             input = operation.recordSerializer().read(valueReader.reset(chunk.getArray(), recordOffset, recordLength));
         } catch (RuntimeException exception) {
-            throw new OperatorException(operation.name(), partition, offset, exception);
+            throw new OperatorException(operation.name(), operator.locateRecord(partition, offset), exception);
         }
         int keyHash = KeyGroups.hashKey(keyBytes, 0, keyBytes.length);
         OperatorKey operatorKey = new OperatorKey(operator, keyBytes, keyHash, keyGroupOwners.length);

@@ -13,8 +13,10 @@ import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.engine.timer.TaskClock;
 import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Polls the source partitions of one task, and tracks their offsets and watermarks. */
 public final class SourceDriver {
+    /** Receives the records of one source that cannot be decoded. */
+    public interface RejectionHandler {
+        /** Returns false if {@code failure} must fail the job. */
+        boolean handleFailure(Object input, RuntimeException failure);
+    }
+
     private final class Input implements SourceOutput<Object> {
         final Operation.Read<Object> operation;
 
@@ -34,6 +42,7 @@ public final class SourceDriver {
 
         final boolean feedsKeyedOperator;
         final Output<Object> output;
+        final RejectionHandler rejectionHandler;
         final Map<Integer, SourcePartition> partitions = new TreeMap<>();
 
         /** Over all tasks. */
@@ -45,23 +54,29 @@ public final class SourceDriver {
                 Operation.Read<Object> operation,
                 boolean determinesWatermark,
                 boolean feedsKeyedOperator,
-                Output<Object> output) {
+                Output<Object> output,
+                RejectionHandler rejectionHandler) {
             this.operation = operation;
             this.determinesWatermark = determinesWatermark;
             this.feedsKeyedOperator = feedsKeyedOperator;
             this.output = output;
+            this.rejectionHandler = rejectionHandler;
         }
 
         @Override
         public void emitRecord(int partition, long offset, Object record) {
             SourcePartition state = selectPartition(partition);
+            if (state.isSkipped(offset)) {
+                skipRecord(partition, offset);
+                return;
+            }
             state.offset = offset;
             try {
                 output.emit(record);
             } catch (OperatorException exception) {
                 throw exception;
             } catch (Throwable exception) {
-                throw new OperatorException(operation.name(), partition, offset, exception);
+                throw new OperatorException(operation.name(), getCurrentLocation(), exception);
             }
             state.offset = offset + 1;
         }
@@ -77,6 +92,28 @@ public final class SourceDriver {
             advanceOffset(partition, offset);
             countRecord(RecordOutcome.SKIPPED);
             advanceOffset(partition, offset + 1);
+        }
+
+        @Override
+        public void rejectRecord(int partition, long offset, Object input, RuntimeException failure) {
+            advanceOffset(partition, offset);
+            if (isSkipped(partition, offset)) {
+                countRecord(RecordOutcome.SKIPPED);
+            } else {
+                try {
+                    if (!rejectionHandler.handleFailure(input, failure)) {
+                        throw failure;
+                    }
+                } catch (RuntimeException exception) {
+                    throw new OperatorException(operation.name(), getCurrentLocation(), exception);
+                }
+            }
+            advanceOffset(partition, offset + 1);
+        }
+
+        @Override
+        public boolean isSkipped(int partition, long offset) {
+            return selectPartition(partition).isSkipped(offset);
         }
 
         @Override
@@ -122,14 +159,14 @@ public final class SourceDriver {
     }
 
     private final int taskIndex;
-    private final List<AssignedPartition> assignedPartitions;
+    private final ControlMessage.Assignment assignment;
     private final IdlePartitions idlePartitions;
     private final OutboxTarget outboxTarget;
     private final TaskClock clock;
     private final RecordCounter counter;
     private final List<Input> inputs = new ArrayList<>();
     private Epoch epoch;
-    private @Nullable Input currentInput;
+
     private @Nullable SourcePartition currentPartition;
     private int nextInputIndex;
     private long recordCount;
@@ -140,14 +177,14 @@ public final class SourceDriver {
 
     public SourceDriver(
             int taskIndex,
-            List<AssignedPartition> assignedPartitions,
+            ControlMessage.Assignment assignment,
             IdlePartitions idlePartitions,
             Epoch firstEpoch,
             OutboxTarget outboxTarget,
             TaskClock clock,
             RecordCounter counter) {
         this.taskIndex = taskIndex;
-        this.assignedPartitions = assignedPartitions;
+        this.assignment = assignment;
         this.idlePartitions = idlePartitions;
         this.epoch = firstEpoch;
         this.outboxTarget = outboxTarget;
@@ -156,7 +193,8 @@ public final class SourceDriver {
     }
 
     @SuppressWarnings("unchecked") // The engine treats all records as objects.
-    public void addSource(JobGraph graph, GraphNode source, Output<Object> output) {
+    public void addSource(JobGraph graph, GraphNode source, Output<Object> output, RejectionHandler rejectionHandler) {
+        List<String> sourceNames = graph.listSourceNames();
         var operation = (Operation.Read<Object>) source.operation();
         Operation.EventTime<?> eventTime = graph.findEventTime(source.index());
         Duration idleTimeout = eventTime == null ? null : eventTime.idleTimeout();
@@ -168,13 +206,18 @@ public final class SourceDriver {
                 graph.getNodes().stream()
                         .anyMatch(node -> node.operation() instanceof Operation.Process
                                 && node.findSourceIndexes().contains(source.index())),
-                output);
-        for (AssignedPartition assigned : assignedPartitions) {
+                output,
+                rejectionHandler);
+        for (AssignedPartition assigned : assignment.partitions()) {
             SourcePosition position = assigned.position();
             if (position.source().equals(operation.name())) {
                 input.assignedPartitionCount++;
                 if (assigned.task() == taskIndex) {
-                    SourcePartition partition = new SourcePartition(position);
+                    SourcePartition partition = new SourcePartition(
+                            position,
+                            RecordLocation.encodePartition(
+                                    sourceNames.indexOf(operation.name()), sourceNames.size(), position.partition()),
+                            assignment.skippedRecords());
                     partition.activity = idleTimeout == null ? null : input.trackActivity(partition, idleTimeout);
                     input.partitions.put(position.partition(), partition);
                 }
@@ -205,7 +248,7 @@ public final class SourceDriver {
         for (int pollCount = 0; pollCount < inputs.size(); pollCount++) {
             Input input = inputs.get(nextInputIndex);
             nextInputIndex = (nextInputIndex + 1) % inputs.size();
-            currentInput = input;
+
             currentPartition = null;
             int polledCount = Objects.requireNonNull(input.reader).pollRecords(input, maxRecordCount);
             if (polledCount > 0) {
@@ -226,9 +269,9 @@ public final class SourceDriver {
     }
 
     /** Counts the record that a source is emitting. */
-    public void countRecord(RecordOutcome outcome) {
-        String source = Objects.requireNonNull(currentInput).operation.name();
-        counter.countRecord(epoch, outcome, source, getCurrentPartition(), getCurrentOffset());
+    private void countRecord(RecordOutcome outcome) {
+        RecordLocation location = getCurrentLocation();
+        counter.countRecord(epoch, outcome, location.source(), location.partition(), location.offset());
     }
 
     /** Returns the minimum over the task's partitions, in the {@link WatermarkEncoding}. */
@@ -270,8 +313,14 @@ public final class SourceDriver {
         return epoch;
     }
 
+    public RecordLocation getCurrentLocation() {
+        SourcePartition state = Objects.requireNonNull(currentPartition);
+        return new RecordLocation(state.start.source(), state.start.partition(), state.offset);
+    }
+
+    /** Returns the result of {@link RecordLocation#encodePartition}. */
     public int getCurrentPartition() {
-        return Objects.requireNonNull(currentPartition).start.partition();
+        return Objects.requireNonNull(currentPartition).encodedPartition;
     }
 
     public long getCurrentOffset() {

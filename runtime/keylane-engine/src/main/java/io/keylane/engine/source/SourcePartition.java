@@ -1,13 +1,22 @@
 package io.keylane.engine.source;
 
 import io.keylane.api.function.Timer;
+import io.keylane.engine.keyed.RecordLocation;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The offset and the watermark of one partition that a task reads. Thread ownership: the task's loop. */
 final class SourcePartition {
     final SourcePosition start;
+
+    /** See {@link RecordLocation#encodePartition}. */
+    final int encodedPartition;
+
+    private final long[] skippedOffsets;
     long offset;
     IntSupplier generation;
     boolean hasEnded;
@@ -21,12 +30,22 @@ final class SourcePartition {
     /** Null without an idle timeout. */
     IdlePartitions.@Nullable Activity activity;
 
-    SourcePartition(SourcePosition start) {
+    SourcePartition(SourcePosition start, int encodedPartition, List<SkippedRecord> skippedRecords) {
         this.start = start;
+        this.encodedPartition = encodedPartition;
+        skippedOffsets = skippedRecords.stream()
+                .filter(record -> record.isInPartition(start) && record.offset() >= start.offset())
+                .mapToLong(SkippedRecord::offset)
+                .sorted()
+                .toArray();
         offset = start.offset();
         generation = start::generation;
         hasEnded = start.hasEnded();
         raiseWatermark(start.watermark());
+    }
+
+    boolean isSkipped(long recordOffset) {
+        return Arrays.binarySearch(skippedOffsets, recordOffset) >= 0;
     }
 
     void raiseWatermark(long newWatermark) {

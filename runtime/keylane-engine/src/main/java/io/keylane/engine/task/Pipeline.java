@@ -34,7 +34,7 @@ final class Pipeline {
     private final RecordRouter router;
     private final OutboxTarget outboxTarget;
     private final OperatorWatermarks watermarks;
-    private final RecordCounter counter;
+    private final StepFailures failures;
     private final Map<Integer, Consumer<Object>> consumersByNodeIndex = new HashMap<>();
 
     Pipeline(
@@ -53,14 +53,14 @@ final class Pipeline {
         this.router = router;
         this.outboxTarget = outboxTarget;
         this.watermarks = watermarks;
-        this.counter = counter;
+        failures = new StepFailures(graph, sources, outboxTarget, counter, this::createOutput);
     }
 
     /** Registers the graph's sources with {@code sources} and its keyed operators with {@code router}, as far as they are in {@code stage}. */
     void connectGraph() {
         for (GraphNode node : graph.getNodes()) {
             if (node.operation() instanceof Operation.Read && (stage == null || stage.getIndex() == 0)) {
-                sources.addSource(graph, node, createSourceOutput(node));
+                addSource(node);
             } else if (node.operation() instanceof Operation.Process<?, ?, ?> process && stage != null) {
                 if (node.keyedDepth() == stage.getIndex()) {
                     addOperator(node);
@@ -69,24 +69,36 @@ final class Pipeline {
                 }
             }
         }
+        failures.connectReceivers();
     }
 
-    private Output<Object> createSourceOutput(GraphNode source) {
+    private void addSource(GraphNode source) {
         Output<Object> output = createOutput(source);
+        SourceDriver.RejectionHandler handler = failures.createHandler(source);
         if (stage == null) {
-            return output;
+            sources.addSource(graph, source, output, handler);
+            return;
         }
+        Runnable beginRecord = () ->
+                stage.beginSourceRecord(source.index(), sources.getCurrentPartition(), sources.getCurrentOffset());
         Consumer<Object> consumer = record -> {
-            stage.beginSourceRecord(source.index(), sources.getCurrentPartition(), sources.getCurrentOffset());
+            beginRecord.run();
             output.emit(record);
         };
-        return new FanOut(List.of(consumer), Map.of(), List.of());
+        sources.addSource(graph, source, new FanOut(List.of(consumer), Map.of(), List.of()), (input, failure) -> {
+            beginRecord.run();
+            return handler.handleFailure(input, failure);
+        });
     }
 
     @SuppressWarnings("unchecked")
     private RecordRouter.Route addOperator(GraphNode node) {
         return router.addOperator(new KeyedOperator(
-                (Operation.Process<Object, Object, Object>) node.operation(), catalog, watermarks, createOutput(node)));
+                (Operation.Process<Object, Object, Object>) node.operation(),
+                catalog,
+                watermarks,
+                graph.listSourceNames(),
+                createOutput(node)));
     }
 
     private Output<Object> createOutput(GraphNode node) {
@@ -101,13 +113,7 @@ final class Pipeline {
                 }
             }
         }
-        return new FanOut(mainConsumers, sideConsumers, List.of(record -> countRecord(RecordOutcome.DROPPED)));
-    }
-
-    private void countRecord(RecordOutcome outcome) {
-        if (!outboxTarget.countInvocation(outcome, counter)) {
-            sources.countRecord(outcome);
-        }
+        return new FanOut(mainConsumers, sideConsumers, List.of(record -> failures.countRecord(RecordOutcome.DROPPED)));
     }
 
     /** The inputs of a union share what follows it. */
@@ -124,36 +130,42 @@ final class Pipeline {
     private Consumer<Object> createConsumer(GraphNode node) {
         Operation operation = node.operation();
         if (operation instanceof Operation.Process && stage != null) {
-            return createOutboxConsumer(stage.createOperatorEncoder(node, outboxTarget));
+            return createOutboxConsumer(node, stage.createOperatorEncoder(node, outboxTarget));
         }
         if (operation instanceof Operation.Process) {
             RecordRouter.Route route = addOperator(node);
-            return record -> router.routeRecord(
-                    route, record, sources.getEpoch(), sources.getCurrentPartition(), sources.getCurrentOffset());
+            return failures.guardStep(
+                    node,
+                    record -> router.routeRecord(
+                            route,
+                            record,
+                            sources.getEpoch(),
+                            sources.getCurrentPartition(),
+                            sources.getCurrentOffset()));
         }
         Output<Object> output = createOutput(node);
         if (operation instanceof Operation.FlatMap) {
             FlatMapFunction<Object, Object> function = ((Operation.FlatMap<Object, Object>) operation).function();
-            return RecordIsolation.isolateInput(graph, node, record -> function.processRecord(record, output));
+            return RecordIsolation.isolateInput(graph, node, failures.guardFunction(node, function, output));
         }
-        if (operation instanceof Operation.Union) {
+        if (operation instanceof Operation.Union || operation instanceof Operation.DeadLetters) {
             return output::emit;
         }
         if (operation instanceof Operation.EventTime) {
             Operation.EventTime<Object> eventTime = (Operation.EventTime<Object>) operation;
-            return record -> {
-                sources.observeEventTime(
-                        eventTime.eventTimeMillis().applyAsLong(record), eventTime.maxOutOfOrdernessMillis());
-                output.emit(record);
-            };
+            return failures.guardStep(
+                    node,
+                    record -> sources.observeEventTime(
+                            eventTime.eventTimeMillis().applyAsLong(record), eventTime.maxOutOfOrdernessMillis()),
+                    output::emit);
         }
 
         Sink<Object> sink = ((Operation.Write<Object>) operation).sink();
-        return createOutboxConsumer(stage == null ? sink::encodeRecord : stage.createSinkEncoder(sink));
+        return createOutboxConsumer(node, stage == null ? sink::encodeRecord : stage.createSinkEncoder(sink));
     }
 
-    private Consumer<Object> createOutboxConsumer(BiConsumer<Object, ByteWriter> encoder) {
-        return record -> outboxTarget.writeRecord(encoder, record);
+    private Consumer<Object> createOutboxConsumer(GraphNode node, BiConsumer<Object, ByteWriter> encoder) {
+        return failures.guardStep(node, record -> outboxTarget.writeRecord(encoder, record));
     }
 
     /** {@code defaultSideConsumers} receive the side outputs that the graph does not use. */

@@ -193,13 +193,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
                 loop, shards, services.getCollections(), clock, timers, executor, timerAdmission, this::scheduleRound);
         idlePartitions = new IdlePartitions(loop);
         sources = new SourceDriver(
-                taskIndex,
-                assignment.partitions(),
-                idlePartitions,
-                epochs.getOpenEpoch(),
-                outboxTarget,
-                clock,
-                counter);
+                taskIndex, assignment, idlePartitions, epochs.getOpenEpoch(), outboxTarget, clock, counter);
         polling = new SourcePolling(loop, limits, sources, router, budgets, listener, isSourceStage);
         pipeline = new Pipeline(graph, assignment.catalog(), stage, sources, router, outboxTarget, watermarks, counter);
     }

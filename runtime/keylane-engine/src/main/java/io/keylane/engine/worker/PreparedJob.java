@@ -129,6 +129,9 @@ public record PreparedJob(
         if (operation instanceof Operation.Read<?> read) {
             return "read " + read.name();
         }
+        if (operation instanceof Operation.DeadLetters deadLetters) {
+            return "dead-letters " + deadLetters.tag().name();
+        }
         if (operation instanceof Operation.EventTime<?> eventTime) {
             return "event-time " + eventTime.maxOutOfOrdernessMillis() + " " + eventTime.idleTimeout();
         }

@@ -218,6 +218,7 @@ final class TaskCluster {
                 new Placement(1, List.of(), new int[keyGroupCount * Placement.REPLICA_COUNT], List.of()),
                 new Takeover(taskCount, List.of(), completed.epoch(), List.of()),
                 eventTime,
-                Map.of());
+                Map.of(),
+                List.of());
     }
 }

@@ -58,7 +58,8 @@ final class ScriptedCoordinator implements MessageHandler {
                 template.placement(),
                 template.takeover(),
                 template.eventTime(),
-                Map.of());
+                Map.of(),
+                List.of());
         triggeredEpoch = completed.epoch();
     }
 

@@ -38,6 +38,7 @@ public final class TestAssignments {
                 FakeStorageNode.createPlacement(1, Math.max(taskCount, 8)),
                 takeover,
                 EventTimeState.INITIAL,
-                Map.of());
+                Map.of(),
+                List.of());
     }
 }

@@ -10,6 +10,7 @@ import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.Measurements;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
+import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
@@ -213,7 +214,8 @@ public sealed interface ControlMessage extends Message {
             Placement placement,
             Takeover takeover,
             EventTimeState eventTime,
-            Map<String, Integer> sinkPartitionCounts)
+            Map<String, Integer> sinkPartitionCounts,
+            List<SkippedRecord> skippedRecords)
             implements ControlMessage {}
 
     /** Sent to a worker or storage node whose report has an older placement version. */

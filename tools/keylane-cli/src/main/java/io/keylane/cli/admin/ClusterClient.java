@@ -11,6 +11,7 @@ import io.keylane.node.admin.AdminException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.protocol.SkippedRecord;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -114,6 +115,14 @@ public final class ClusterClient {
     public StopResponse stopJob(Duration timeout) {
         return withRetryTimeout(timeout).callLeader(leader -> client.withTimeout(timeout)
                 .postJson(leader.address(), "/stop", jobParameters, StopResponse.class));
+    }
+
+    /** Returns when the coordinators have stored the decision. */
+    public SkippedRecord skipRecord(String source, int partition, long offset) {
+        Map<String, String> parameters = new HashMap<>(jobParameters);
+        parameters.putAll(
+                Map.of("source", source, "partition", Integer.toString(partition), "offset", Long.toString(offset)));
+        return callLeader(leader -> client.postJson(leader.address(), "/skip", parameters, SkippedRecord.class));
     }
 
     public ClusterResponse describeCluster() {

@@ -4,6 +4,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.cli.state.StateExporter;
 import io.keylane.cli.transfer.WatermarkEditor;
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.node.StartupException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -69,10 +70,11 @@ public final class StateCommand {
             throws IOException {
         Instant watermark = parseTime(time);
         target.runOperation(client -> {
-            if (client.getStatus().jobState() == JobState.FINISHED) {
+            StatusResponse status = client.getStatus();
+            if (status.jobState() == JobState.FINISHED) {
                 throw new StartupException("The job has finished, so it has no watermark to lower");
             }
-            var result = WatermarkEditor.lowerWatermarks(client, target.getJobName(), watermark.toEpochMilli());
+            var result = WatermarkEditor.lowerWatermarks(client, status.job(), watermark.toEpochMilli());
             System.out.printf(
                     "No watermark is above %s at checkpoint %s. %d expired entries are restored.%n",
                     watermark, result.checkpoint(), result.restoredEntryCount());

@@ -58,8 +58,12 @@ public final class StatusCommand implements Callable<Integer> {
             printField("  operator", failure.operator());
             if (failure.partition() >= 0) {
                 printField("  record", "partition %d, offset %d".formatted(failure.partition(), failure.offset()));
+                printField("  to skip", failure.formatSkipCommand());
             }
         }
+        status.skippedRecords()
+                .forEach(record -> printField(
+                        "Skipped", record.describeLocation() + ", at " + Instant.ofEpochMilli(record.epochMillis())));
         status.recordCounts().forEach(count -> printField("Counted", count.describeCount()));
         for (KeyStatus key : status.keys()) {
             printField(

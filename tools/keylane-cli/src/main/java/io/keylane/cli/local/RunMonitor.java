@@ -124,17 +124,24 @@ final class RunMonitor {
         boolean isConfirmed =
                 System.nanoTime() - lastNonFailedNanos > StartupMonitor.FAILURE_CONFIRMATION_DELAY.toNanos();
         if (failure.isFatal() && (isNewFailure || isConfirmed)) {
-            throw createError("The job failed: " + failure.message());
+            throw createError("The job failed: " + failure.message() + describeSkip(failure));
         } else if (isNewFailure && !failure.operator().isEmpty()) {
             String location = failure.offset() < 0
                     ? "a timer"
                     : "partition=%d, offset=%d".formatted(failure.partition(), failure.offset());
             throw new StartupException(
                     "The job failed in '%s' at %s: %s%nThe stack trace is in %s. The same command resumes the job, also with corrected code."
-                            .formatted(failure.operator(), location, failure.message(), logFile));
+                            .formatted(
+                                    failure.operator(), location, failure.message() + describeSkip(failure), logFile));
         } else if (isNewFailure) {
             System.out.println("Restarting from the last checkpoint: " + failure.message());
         }
+    }
+
+    private static String describeSkip(Failure failure) {
+        return failure.source().isEmpty()
+                ? ""
+                : ". To go on without this record: " + failure.formatSkipCommand() + ", with --dir";
     }
 
     private static void printRecordCounts(@Nullable StatusResponse status) {

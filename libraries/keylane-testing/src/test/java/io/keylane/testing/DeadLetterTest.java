@@ -1,0 +1,138 @@
+package io.keylane.testing;
+
+import static io.keylane.testing.GraphJob.keyEvents;
+import static io.keylane.testing.GraphJob.readEvents;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.DataStream;
+import io.keylane.api.KeyedStream;
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.RecordOutcome;
+import io.keylane.api.function.SideOutput;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.state.State;
+import io.keylane.api.window.WindowResult;
+import io.keylane.api.window.Windows;
+import io.keylane.testing.TestJob.Event;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DeadLetterTest {
+    private static final SideOutput<DeadLetter> DEAD = new SideOutput<>("dead");
+    private static final Windows WINDOWS = Windows.createTumbling(Duration.ofDays(1));
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true", "false, true"})
+    void coversStatelessStepsEventTimeAndKeySelection(boolean isOnKeyedStream, boolean isChained) {
+        JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
+                    DataStream<Event> events = readEvents(graph, "events")
+                            .<Event>flatMap((event, output) -> {
+                                output.emit(event);
+                                failAt(event, 1);
+                            })
+                            .withEventTime(event -> failAt(event, 2).timeMillis(), Duration.ZERO);
+                    DataStream<Event> guarded = isOnKeyedStream ? events : events.withDeadLetters(DEAD);
+                    KeyedStream<String, Event> keyed = keyEvents(guarded.map(event -> failAt(event, 3)));
+                    var counts = (isOnKeyedStream ? keyed.withDeadLetters(DEAD) : keyed)
+                            .window(WINDOWS, Event::timeMillis)
+                            .countRecords("count");
+                    counts.map(WindowResult::value).writeTo(Placeholders.createSink());
+                    (isOnKeyedStream ? counts : guarded)
+                            .getSideOutput(DEAD)
+                            .map(DeadLetterTest::describeLetter)
+                            .writeTo(Placeholders.createSink());
+                    if (isChained) {
+                        keyEvents(counts.map(result -> new Event("all", 0)))
+                                .window(WINDOWS, Event::timeMillis)
+                                .countRecords("second");
+                    }
+                }))
+                .start();
+
+        harness.addRecords(
+                "events",
+                new Event("a", 0),
+                new Event("a", 1),
+                new Event("a", 2),
+                new Event("a", 3),
+                new Event(null, 4),
+                new Event("a", 5));
+        harness.crashAndRestore();
+        harness.endInput();
+
+        assertThat(harness.getOutput(Long.class)).containsExactly(2L);
+        assertThat(harness.getOutput(String.class))
+                .containsExactly(
+                        "events 0/1 ArithmeticException",
+                        "events 0/2 ArithmeticException",
+                        "events 0/3 ArithmeticException",
+                        "count 0/4 NullPointerException");
+        assertThat(harness.getRecordCount(RecordOutcome.DEAD_LETTERED)).isEqualTo(4);
+    }
+
+    @Test
+    void locatesFailureAfterKeyedOperatorInSecondSource() {
+        JobHarness harness = JobHarness.builder(new GraphJob(
+                        graph -> keyEvents(readEvents(graph, "first").union(readEvents(graph, "second")))
+                                .process("forward", new Forwarder())
+                                .map(event -> failAt(event, 1))
+                                .withDeadLetters(DEAD)
+                                .getSideOutput(DEAD)
+                                .map(DeadLetterTest::describeLetter)
+                                .writeTo(Placeholders.createSink())))
+                .setPartitionCount(3)
+                .start();
+
+        harness.addPartitionRecords("second", 2, List.of(new Event("a", 0), new Event("a", 1)));
+
+        assertThat(harness.getOutput(String.class)).containsExactly("forward 2/1 ArithmeticException");
+    }
+
+    @Test
+    void failsJobIfDeadLetterItselfFails() {
+        JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
+                    DataStream<Event> events = readEvents(graph, "events").withDeadLetters(DEAD);
+                    events.union(events.getSideOutput(DEAD).map(letter -> (Event) letter.input()))
+                            .map(event -> failAt(event, 1));
+                }))
+                .start();
+
+        harness.addRecords("events", new Event("a", 1));
+
+        assertThatThrownBy(harness::runUntilIdle).hasCauseInstanceOf(ArithmeticException.class);
+    }
+
+    private static final class Forwarder implements KeyedFunction<String, Event, Event> {
+        @Override
+        public List<State<?>> getStates() {
+            return List.of();
+        }
+
+        @Override
+        public Callback<Event> processRecord(String key, Event event, StateReader reader) {
+            return context -> context.emit(event);
+        }
+    }
+
+    private static Event failAt(Event event, long timeMillis) {
+        if (event.timeMillis() == timeMillis) {
+            throw new ArithmeticException("Injected");
+        }
+        return event;
+    }
+
+    private static String describeLetter(DeadLetter letter) {
+        return "%s %d/%d %s"
+                .formatted(
+                        letter.operator(),
+                        letter.partition(),
+                        letter.offset(),
+                        letter.exception().getClass().getSimpleName());
+    }
+}

@@ -1,0 +1,24 @@
+package io.keylane.engine.keyed;
+
+import java.util.List;
+
+/** The source record from which a record derives. */
+public record RecordLocation(String source, int partition, long offset) {
+    /** The location of a timer and of its output. */
+    public static final RecordLocation NONE = new RecordLocation("", -1, -1);
+
+    /** Returns one number for a source and a partition, which a record carries. With one source, it is the partition. */
+    public static int encodePartition(int sourceIndex, int sourceCount, int partition) {
+        return Math.addExact(Math.multiplyExact(partition, sourceCount), sourceIndex);
+    }
+
+    /** {@code encodedPartition} is from {@link #encodePartition}, or negative for {@link #NONE}. */
+    static RecordLocation decodeLocation(List<String> sourceNames, int encodedPartition, long offset) {
+        return encodedPartition < 0
+                ? NONE
+                : new RecordLocation(
+                        sourceNames.get(encodedPartition % sourceNames.size()),
+                        encodedPartition / sourceNames.size(),
+                        offset);
+    }
+}

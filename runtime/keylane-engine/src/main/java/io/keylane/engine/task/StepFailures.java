@@ -1,0 +1,226 @@
+package io.keylane.engine.task;
+
+import io.keylane.api.JobGraph;
+import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.FlatMapFunction;
+import io.keylane.api.function.Output;
+import io.keylane.api.function.RecordOutcome;
+import io.keylane.api.function.SideOutput;
+import io.keylane.api.graph.GraphNode;
+import io.keylane.api.graph.Operation;
+import io.keylane.api.serialization.ObjectCopier;
+import io.keylane.engine.epoch.RecordCounter;
+import io.keylane.engine.keyed.Invocation;
+import io.keylane.engine.keyed.OperatorException;
+import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.keyed.RecordLocation;
+import io.keylane.engine.source.SourceDriver;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the exceptions of decoders and stateless steps into dead letters, and counts the outcomes of the running record.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+final class StepFailures {
+    private record Emission(@Nullable SideOutput<Object> tag, Object record) {}
+
+    /** Holds the output of a function until that has returned. */
+    private static final class OutputBuffer implements Output<Object> {
+        final List<Emission> emissions = new ArrayList<>(1);
+
+        @Override
+        public void emit(Object record) {
+            emissions.add(new Emission(null, copyRecord(record)));
+        }
+
+        @Override
+        @SuppressWarnings("unchecked") // The tag receives the same record later.
+        public <S> void emit(SideOutput<S> tag, S record) {
+            emissions.add(new Emission((SideOutput<Object>) tag, copyRecord(record)));
+        }
+
+        private static Object copyRecord(Object record) {
+            return ObjectCopier.copyIfMutable(Objects.requireNonNull(record, "A function emitted a null record"));
+        }
+    }
+
+    private final JobGraph graph;
+    private final SourceDriver sources;
+    private final OutboxTarget outboxTarget;
+    private final RecordCounter counter;
+    private final Function<GraphNode, Output<Object>> outputFactory;
+    private final ArrayDeque<GraphNode> receivers = new ArrayDeque<>();
+    private final Map<Integer, Output<Object>> outputsByNodeIndex = new HashMap<>();
+    private boolean isEmittingDeadLetter;
+
+    StepFailures(
+            JobGraph graph,
+            SourceDriver sources,
+            OutboxTarget outboxTarget,
+            RecordCounter counter,
+            Function<GraphNode, Output<Object>> outputFactory) {
+        this.graph = graph;
+        this.sources = sources;
+        this.outboxTarget = outboxTarget;
+        this.counter = counter;
+        this.outputFactory = outputFactory;
+    }
+
+    /** {@code step} runs the operation of {@code node}, without its successors, and has no effect if it throws. */
+    Consumer<Object> guardStep(GraphNode node, Consumer<Object> step, Consumer<Object> onSuccess) {
+        SourceDriver.RejectionHandler handler = createHandler(node);
+        return record -> {
+            try {
+                step.accept(record);
+            } catch (RuntimeException exception) {
+                if (!handler.handleFailure(record, exception)) {
+                    throw exception;
+                }
+                return;
+            }
+            onSuccess.accept(record);
+        };
+    }
+
+    /** For a {@code step} that has no successor in this task. */
+    Consumer<Object> guardStep(GraphNode node, Consumer<Object> step) {
+        return findReceiver(node) == null ? step : guardStep(node, step, record -> {});
+    }
+
+    Consumer<Object> guardFunction(GraphNode node, FlatMapFunction<Object, Object> function, Output<Object> output) {
+        if (findReceiver(node) == null) {
+            return record -> function.processRecord(record, output);
+        }
+        OutputBuffer buffer = new OutputBuffer();
+        return guardStep(
+                node,
+                record -> {
+                    buffer.emissions.clear();
+                    function.processRecord(record, buffer);
+                },
+                // A dead letter of a successor may enter this function again.
+                record -> List.copyOf(buffer.emissions).forEach(emission -> {
+                    if (emission.tag() == null) {
+                        output.emit(emission.record());
+                    } else {
+                        output.emit(emission.tag(), emission.record());
+                    }
+                }));
+    }
+
+    SourceDriver.RejectionHandler createHandler(GraphNode node) {
+        GraphNode receiver = findReceiver(node);
+        if (receiver == null) {
+            return (input, failure) -> false;
+        }
+        receivers.add(receiver);
+        return (input, failure) -> emitDeadLetter(receiver, node, input, failure);
+    }
+
+    /** Must follow the creation of all steps, because a dead letter may pass through the step that causes it. */
+    void connectReceivers() {
+        while (!receivers.isEmpty()) {
+            GraphNode receiver = receivers.removeFirst();
+            outputsByNodeIndex.put(receiver.index(), outputFactory.apply(receiver));
+        }
+    }
+
+    void countRecord(RecordOutcome outcome) {
+        Invocation invocation = outboxTarget.findInvocation();
+        RecordLocation location = getLocation();
+        counter.countRecord(
+                invocation == null ? sources.getEpoch() : invocation.getEpoch(),
+                outcome,
+                getRunningOperator(),
+                location.partition(),
+                location.offset());
+    }
+
+    private boolean emitDeadLetter(GraphNode receiver, GraphNode failedNode, Object input, RuntimeException failure) {
+        if (isEmittingDeadLetter || failure instanceof OperatorException) {
+            return false;
+        }
+        String operator = failedNode.operation() instanceof Operation.Process<?, ?, ?> process
+                ? process.name()
+                : getRunningOperator();
+        RecordLocation location = getLocation();
+        countRecord(RecordOutcome.DEAD_LETTERED);
+        isEmittingDeadLetter = true;
+        try {
+            Objects.requireNonNull(outputsByNodeIndex.get(receiver.index()))
+                    .emit(
+                            Objects.requireNonNull(findTag(receiver)),
+                            new DeadLetter(operator, null, input, location.partition(), location.offset(), failure));
+        } finally {
+            isEmittingDeadLetter = false;
+        }
+        return true;
+    }
+
+    private RecordLocation getLocation() {
+        Invocation invocation = outboxTarget.findInvocation();
+        return invocation == null ? sources.getCurrentLocation() : invocation.getLocation();
+    }
+
+    private String getRunningOperator() {
+        Invocation invocation = outboxTarget.findInvocation();
+        return invocation == null ? sources.getCurrentLocation().source() : invocation.getOperatorName();
+    }
+
+    /**
+     * Returns the node that emits the dead letters of {@code node}, or null. After a keyed operator that has dead letters,
+     * an exception propagates to that operator, which then discards all effects of its record.
+     */
+    private @Nullable GraphNode findReceiver(GraphNode node) {
+        GraphNode preceding = findPrecedingReceiver(node);
+        GraphNode following = findFollowingReceiver(node);
+        if (preceding != null && preceding.operation() instanceof Operation.Process) {
+            return following != null && following.operation() instanceof Operation.DeadLetters ? following : null;
+        }
+        return following != null ? following : preceding;
+    }
+
+    private @Nullable GraphNode findFollowingReceiver(GraphNode node) {
+        if (findTag(node) != null) {
+            return node;
+        }
+        return node.operation() instanceof Operation.Process
+                ? null
+                : graph.getNodes().stream()
+                        .filter(child -> child.inputs().stream()
+                                .anyMatch(input -> input.node().index() == node.index()))
+                        .map(this::findFollowingReceiver)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    private static @Nullable GraphNode findPrecedingReceiver(GraphNode node) {
+        for (GraphNode.Edge input : node.inputs()) {
+            GraphNode parent = input.node();
+            GraphNode receiver = findTag(parent) != null
+                    ? parent
+                    : parent.operation() instanceof Operation.Process ? null : findPrecedingReceiver(parent);
+            if (receiver != null) {
+                return receiver;
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable SideOutput<DeadLetter> findTag(GraphNode node) {
+        if (node.operation() instanceof Operation.DeadLetters deadLetters) {
+            return deadLetters.tag();
+        }
+        return node.operation() instanceof Operation.Process<?, ?, ?> process ? process.deadLetters() : null;
+    }
+}
