@@ -38,3 +38,27 @@ budgeted. From 2 s after the jump, extra transmissions are below 1%.
 
 CPU: 62 to 86 ns per read in a plain loop on JDK 17, with 300 reads per flush, a stub transport and the stub's parsing
 included. That is one process with six passes, on a shared machine.
+
+## Staging once per worker, on reliable channels
+
+**Problem.** Each task resent segments after a timeout, while the originals were still queued on the shared link. Every
+epoch also cost tasks x nodes requests, log records and timers, and two thread hops for the acknowledgment.
+
+| Question | Rejected (by reasoning) | Chosen |
+|---|---|---|
+| When to resend | On a session reset or a negative acknowledgment. A node can also lose a request by reopening its store or by evicting an orphan, and each such path would need its own notice. | A small query on the same ordered channel, which the node answers with what it lacks. One mechanism covers all losses, and it cannot overtake the data. |
+| Write hedges | Keeping them. A copy on the same connection cannot overtake a real queue or fsync; it only drew again from the latency injector. | Deleted, with their test. While a replica is down, 2.4% of a worker's epochs again wait 50 ms under `remote`. |
+| One read client per worker | The main loop would do per-read work, with cache misses across threads, and one core would limit the worker. | One per task thread, so requests and timers follow cores. |
+| The watermark of a request | One per task, which needs a new log format | The lowest of the worker's tasks. It only permits expiry. |
+| Large values | A second read path with its own table | The node reports the size, and the reader scans that one key within a byte limit. |
+
+Compression, on one 64 MiB log file of the fraud job. The file was from the end of a run, so it has more timer
+deletions and expired holds than usual, and only the ratios carry over.
+
+| | Entries: size, ns per byte to compress / decompress | Outboxes |
+|---|---|---|
+| LZ4 | 33%, 1.0 / 0.2 | 22%, 0.7 / 0.1 |
+| Zstandard -1 | 26%, 1.4 / 0.5 | 16%, 1.0 / 0.3 |
+| Zstandard 1 (chosen) | 20%, 1.5 / 0.6 | 12%, 1.2 / 0.4 |
+
+A mistake: `StorageNode` dropped the new query, because it lists request types by hand. 121 of 1,000 simulation seeds stalled.

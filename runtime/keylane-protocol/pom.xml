@@ -14,6 +14,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.5.7-17</version>
+    </dependency>
+    <dependency>
       <groupId>io.keylane</groupId>
       <artifactId>keylane-api</artifactId>
     </dependency>

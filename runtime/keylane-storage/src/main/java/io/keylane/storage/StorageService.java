@@ -16,6 +16,7 @@ import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.OutboxRequest;
 import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.message.StorageMessage.ScanRequest;
+import io.keylane.protocol.message.StorageMessage.StageQuery;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.storage.latency.ResponseScheduler;
 import io.keylane.storage.repair.NodeThrottles;
@@ -72,6 +73,8 @@ final class StorageService {
             job.reads.handleRead(senderName, job.availability, read);
         } else if (request instanceof StageRequest stage) {
             job.stager.handleRequest(senderName, stage);
+        } else if (request instanceof StageQuery query) {
+            job.stager.handleQuery(senderName, query);
         } else if (request instanceof ScanRequest scan) {
             job.reads.handleScan(senderName, job.availability, scan);
         } else if (request instanceof OutboxRequest outbox) {

@@ -10,6 +10,7 @@ import io.keylane.protocol.message.RepairMessage.JobProgress;
 import io.keylane.protocol.message.RepairMessage.SegmentRequest;
 import io.keylane.protocol.message.RepairMessage.SegmentResponse;
 import io.keylane.protocol.message.RepairMessage.ShardTip;
+import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage.Client;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
@@ -59,8 +60,13 @@ final class SmallBudgetTest {
         // Both requests arrive in one action, so no fsync separates them.
         cluster.simulation.findRunningNode("a").getMainLoop().execute(() -> {
             for (Segment segment : List.of(largeSegment, StorageProbe.createSegment(1, Map.of(), ""))) {
-                StageRequest request =
-                        new StageRequest(client, segment.shard(), checkpoint, INITIAL, 0, List.of(segment));
+                StageRequest request = new StageRequest(
+                        client,
+                        segment.shard(),
+                        checkpoint,
+                        INITIAL,
+                        0,
+                        List.of(SegmentBlock.encodeSegments(List.of(segment))));
                 cluster.nodes.get("a").handleMessage("worker-1", request);
             }
         });

@@ -10,6 +10,7 @@ import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.state.State;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage.Client;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
@@ -48,6 +49,17 @@ final class StagingTest {
 
         stageValue(FIRST, INITIAL, "one");
         assertThat(isAcknowledged(SECOND)).isTrue();
+    }
+
+    @Test
+    void requestsOnlySegmentsThatAreNeitherLoggedNorHeld() {
+        stageValue(SECOND, FIRST, "two");
+        assertThat(probe.isReportedMissing("a", FIRST, INITIAL)).isTrue();
+        assertThat(probe.isReportedMissing("a", SECOND, FIRST)).isFalse();
+        assertThat(isAcknowledged(FIRST) || isAcknowledged(SECOND)).isFalse();
+
+        stageValue(FIRST, INITIAL, "one");
+        assertThat(probe.isReportedMissing("a", FIRST, INITIAL)).isFalse();
     }
 
     @Test
@@ -141,7 +153,8 @@ final class StagingTest {
     @Test
     void rejectsMalformedSegmentBeforeLoggingIt() {
         Segment truncated = new Segment(0, new byte[] {9, 1}, new byte[0]);
-        StageRequest request = new StageRequest(new Client(1, 1, 0), 1, FIRST, INITIAL, 0, List.of(truncated));
+        StageRequest request = new StageRequest(
+                new Client(1, 1, 0), 1, FIRST, INITIAL, 0, List.of(SegmentBlock.encodeSegments(List.of(truncated))));
 
         assertThatThrownBy(() -> cluster.nodes.get("a").handleMessage("worker-1", request))
                 .isInstanceOf(MalformedBytesException.class);
@@ -158,7 +171,8 @@ final class StagingTest {
             Entries.writeCell(entries, value, 0, value.length, State.NO_EXPIRY);
         }
         Segment oversized = new Segment(0, entries.toByteArray(), new byte[0]);
-        StageRequest request = new StageRequest(new Client(1, 1, 0), 1, FIRST, INITIAL, 0, List.of(oversized));
+        StageRequest request = new StageRequest(
+                new Client(1, 1, 0), 1, FIRST, INITIAL, 0, List.of(SegmentBlock.encodeSegments(List.of(oversized))));
 
         assertThatThrownBy(() -> cluster.nodes.get("a").handleMessage("worker-1", request))
                 .isInstanceOf(MalformedBytesException.class)

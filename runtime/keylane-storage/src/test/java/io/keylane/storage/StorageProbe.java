@@ -9,6 +9,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.Client;
 import io.keylane.protocol.message.StorageMessage.OutboxRequest;
@@ -73,11 +74,31 @@ final class StorageProbe {
         return new Segment(shard, entries.toByteArray(), outbox.getBytes(UTF_8));
     }
 
+    /** Asks about shard 0, and returns whether the node requests its segment. */
+    boolean isReportedMissing(String nodeName, CheckpointId checkpoint, CheckpointId parent) {
+        process.getTransport()
+                .sendMessage(
+                        nodeName,
+                        new StorageMessage.StageQuery(
+                                new Client(jobId, checkpoint.attempt(), 0), ++nextId, checkpoint, parent, new int[] {0
+                                }));
+        cluster.simulation.runFor(RESPONSE_TIMEOUT);
+        return responses.get(nextId) instanceof StorageMessage.SegmentsMissing;
+    }
+
     /** Returns the request id. */
     long sendSegments(String nodeName, CheckpointId checkpoint, CheckpointId parent, List<Segment> segments) {
         Client client = new Client(jobId, checkpoint.attempt(), 0);
         process.getTransport()
-                .sendMessage(nodeName, new StageRequest(client, ++nextId, checkpoint, parent, 0, segments));
+                .sendMessage(
+                        nodeName,
+                        new StageRequest(
+                                client,
+                                ++nextId,
+                                checkpoint,
+                                parent,
+                                0,
+                                List.of(SegmentBlock.encodeSegments(segments))));
         return nextId;
     }
 
@@ -157,6 +178,10 @@ final class StorageProbe {
     }
 
     private void handleResponse(String nodeName, Message message) {
+        if (message instanceof StorageMessage.SegmentsMissing missing) {
+            responses.put(missing.requestId(), missing);
+            return;
+        }
         if (message instanceof StageResponse response) {
             responses.put(response.requestId(), response);
             for (int shard : response.durableShards()) {

@@ -2,10 +2,8 @@ package io.keylane.benchmarks.engine;
 
 import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.message.StorageMessage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
 
 /** Storage that has no entries and discards segments. It answers the queued reads when they are flushed. */
 final class EmptyStateClient implements StateClient {
@@ -32,12 +30,6 @@ final class EmptyStateClient implements StateClient {
 
     @Override
     public void setReadFloor(CheckpointId floor) {}
-
-    @Override
-    public void stageEpoch(long epoch, long watermark, List<StorageMessage.Segment> segments, IntConsumer onDurable) {}
-
-    @Override
-    public void completeCheckpoint(long epoch) {}
 
     @Override
     public void close() {}

@@ -64,7 +64,7 @@ public class TrackerBenchmark extends EngineBenchmark {
     private final OperatorWatermarks operatorWatermarks =
             new OperatorWatermarks(0, new int[KEY_GROUP_COUNT], watermarks, EventTimeState.INITIAL);
     private final EpochQueue epochs = new EpochQueue(
-            0, shards, cache, timers, operatorWatermarks::getExpiryLimit, client, (epoch, outbox, version) -> {});
+            0, shards, cache, timers, operatorWatermarks::getExpiryLimit, (epoch, watermark, segments, outbox) -> {});
     private final CountFunction function = new CountFunction();
     private final FunctionServices services = new FunctionServices(
             new CollectionCache(cache, client, CheckpointId.INITIAL, 0),

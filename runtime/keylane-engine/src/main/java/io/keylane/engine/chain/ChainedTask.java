@@ -49,7 +49,7 @@ final class ChainedTask implements TaskInput {
     private final List<? extends TaskListener> listeners;
     private final TaskFactory factory;
     private final StageRouter router;
-    private final SegmentMerger merger;
+
     private final List<StageInput> inputs = new ArrayList<>();
     private final List<Receiver> receivers = new ArrayList<>();
 
@@ -74,7 +74,7 @@ final class ChainedTask implements TaskInput {
         this.listeners = listeners;
         this.factory = factory;
         router = new StageRouter(taskIndex, assignment.keyGroupOwners(), listeners.size());
-        merger = new SegmentMerger(client, listeners.size());
+
         creditBytes = new long[listeners.size()];
         Arrays.fill(creditBytes, factory.limits().outputCreditBytes());
         sourceCreditBytes = factory.limits().outputCreditBytes();
@@ -121,7 +121,6 @@ final class ChainedTask implements TaskInput {
     @Override
     public void completeCheckpoint(long epoch) {
         callStages(() -> {
-            client.completeCheckpoint(epoch);
             stages.forEach(stage -> stage.completeCheckpoint(epoch));
         });
     }
@@ -151,11 +150,7 @@ final class ChainedTask implements TaskInput {
             StageEvents events = new StageEvents(index);
             stages.add(factory.createStage(
                     new StageOutput(index, factory.graph(), watermarks, router),
-                    new StageClient(
-                            index > 0,
-                            factory.loop(),
-                            client,
-                            drained -> events.handleDrainedEpoch(drained, watermarks.getExpiryLimit())),
+                    new StageClient(index > 0, factory.loop(), client),
                     events));
         }
         stages.forEach(TaskInput::start);
@@ -277,15 +272,9 @@ final class ChainedTask implements TaskInput {
             parts.add(checkpoint);
             if (index == inputs.size()) {
                 checkpointsByEpoch.remove(checkpoint.epoch());
-                listeners
-                        .get(0)
-                        .acknowledgeEpoch(new TaskCheckpoint(
-                                checkpoint.epoch(),
-                                checkpoint.placementVersion(),
-                                parts.get(0).positions(),
-                                checkpoint.watermark(),
-                                checkpoint.outbox(),
-                                TaskCheckpoint.combineSummaries(parts)));
+                listeners.get(0).acknowledgeEpoch(SegmentMerger.mergeCheckpoints(parts));
+            } else {
+                sendEpoch(checkpoint);
             }
         }
 
@@ -299,11 +288,7 @@ final class ChainedTask implements TaskInput {
             failTask(failure);
         }
 
-        void handleDrainedEpoch(StageClient.DrainedEpoch drained, long expiryLimit) {
-            merger.addEpoch(index, drained, expiryLimit);
-            if (index == inputs.size()) {
-                return;
-            }
+        private void sendEpoch(TaskCheckpoint drained) {
             if (index == 0) {
                 sentWatermark = sourceWatermarks.removeFirst();
             } else if (drained.watermark() >= Timer.END_OF_INPUT_MILLIS) {

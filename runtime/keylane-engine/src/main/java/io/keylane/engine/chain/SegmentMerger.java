@@ -1,53 +1,35 @@
 package io.keylane.engine.chain;
 
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.engine.client.StateClient;
-import io.keylane.protocol.message.StorageMessage;
+import io.keylane.engine.task.TaskCheckpoint;
+import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.IntConsumer;
 
-/** Stages the segments of all stages of an epoch as one per shard, when the last stage has drained it. */
+/** Combines what the stages of a task have drained in one epoch into one checkpoint, with one segment per shard. */
 final class SegmentMerger {
-    private final StateClient client;
+    private SegmentMerger() {}
 
-    private final int lastStage;
-    private final Map<Long, List<StageClient.DrainedEpoch>> stagesByEpoch = new HashMap<>();
-
-    SegmentMerger(StateClient client, int lastStage) {
-        this.client = client;
-
-        this.lastStage = lastStage;
-    }
-
-    /** The stages of a task drain an epoch in the order of their indexes. */
-    void addEpoch(int stage, StageClient.DrainedEpoch drained, long expiryLimit) {
-        List<StageClient.DrainedEpoch> stages =
-                stagesByEpoch.computeIfAbsent(drained.epoch(), unused -> new ArrayList<>());
-        stages.add(drained);
-        if (stage < lastStage) {
-            return;
-        }
-        stagesByEpoch.remove(drained.epoch());
-
-        List<StorageMessage.Segment> segments = new ArrayList<>();
-        for (StorageMessage.Segment last : drained.segments()) {
+    /** {@code parts} has the checkpoint of each stage, in the order of the stages. */
+    static TaskCheckpoint mergeCheckpoints(List<TaskCheckpoint> parts) {
+        TaskCheckpoint last = parts.get(parts.size() - 1);
+        List<Segment> segments = new ArrayList<>();
+        for (Segment lastSegment : last.segments()) {
             ByteWriter entries = new ByteWriter();
-            for (StageClient.DrainedEpoch part : stages) {
+            for (TaskCheckpoint part : parts) {
                 entries.writeBytes(part.segments().get(segments.size()).entries());
             }
-
-            segments.add(new StorageMessage.Segment(last.shard(), entries.toByteArray(), last.outbox()));
+            segments.add(new Segment(lastSegment.shard(), entries.toByteArray(), lastSegment.outbox()));
         }
-        List<IntConsumer> listeners =
-                stages.stream().map(StageClient.DrainedEpoch::onDurable).toList();
         // The last stage has the lowest watermark, so storage reclaims nothing that any stage can still read.
-        client.stageEpoch(
-                drained.epoch(),
-                Math.min(drained.watermark(), expiryLimit),
+
+        return new TaskCheckpoint(
+                last.epoch(),
+                parts.get(0).positions(),
+                last.watermark(),
+                last.expiryWatermark(),
                 segments,
-                placementVersion -> listeners.forEach(listener -> listener.accept(placementVersion)));
+                last.outbox(),
+                TaskCheckpoint.combineSummaries(parts));
     }
 }

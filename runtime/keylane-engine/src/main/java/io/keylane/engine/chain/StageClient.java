@@ -2,20 +2,13 @@ package io.keylane.engine.chain;
 
 import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.runtime.EventLoop;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 
 /**
- * One stage's view of its task's storage client. The {@link ChainedTask} stages epochs, releases them and closes the
+ * One stage's view of its task's storage client. The {@link ChainedTask} closes the
  * client. The source stage has no state, so its scans for timers are answered here.
  */
-record StageClient(boolean hasState, EventLoop loop, StateClient client, Consumer<DrainedEpoch> onDrained)
-        implements StateClient {
-    /** The arguments of {@link #stageEpoch}. */
-    record DrainedEpoch(long epoch, long watermark, List<StorageMessage.Segment> segments, IntConsumer onDurable) {}
+record StageClient(boolean hasState, EventLoop loop, StateClient client) implements StateClient {
 
     @Override
     public void readEntry(Read read) {
@@ -41,14 +34,6 @@ record StageClient(boolean hasState, EventLoop loop, StateClient client, Consume
             loop.execute(() -> callback.handlePage(new byte[0], true));
         }
     }
-
-    @Override
-    public void stageEpoch(long epoch, long watermark, List<StorageMessage.Segment> segments, IntConsumer onDurable) {
-        onDrained.accept(new DrainedEpoch(epoch, watermark, segments, onDurable));
-    }
-
-    @Override
-    public void completeCheckpoint(long epoch) {}
 
     @Override
     public void close() {}

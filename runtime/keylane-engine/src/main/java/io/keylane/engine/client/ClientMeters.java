@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The meters of one task's client. The task's loop writes them once per batch, and any thread reads them. */
+/** The meters of one task's client. The task's loop writes them, and any thread reads them. */
 final class ClientMeters {
     private static final long MAX_WINDOW_STEP_MILLIS = 20_000;
     private static final int MAX_WINDOW_STEP_COUNT = 3;
@@ -25,8 +25,7 @@ final class ClientMeters {
     private final AtomicLong readCount;
     private final AtomicLong hedgeCount;
     private final AtomicLong retryCount;
-    private final AtomicLong stagedBytes;
-    private final AtomicLong resentBytes;
+
     private final Timer readLatency;
 
     ClientMeters(MeterRegistry registry, int taskIndex) {
@@ -44,8 +43,7 @@ final class ClientMeters {
         readCount = addCounter("keylane.task.remote.reads", "Reads sent to storage, without hedges and retries");
         hedgeCount = addCounter("keylane.task.read.hedges", "Slow reads repeated on another replica");
         retryCount = addCounter("keylane.task.read.retries", "Reads repeated after a refusal or the retry timeout");
-        stagedBytes = addCounter("keylane.task.stage.sent.bytes", "Segment bytes sent to all replicas");
-        resentBytes = addCounter("keylane.task.stage.resent.bytes", "Segment bytes sent again after a timeout");
+
         readLatency = Timer.builder("keylane.task.read.latency")
                 .description("The time from sending a read to its first answer, for a sample of reads")
                 .publishPercentiles(0.5, 0.99)
@@ -54,20 +52,21 @@ final class ClientMeters {
         meters.add(readLatency);
     }
 
-    void updateReadCounts(int inFlight, long totalReads, long totalHedges, long totalRetries) {
-        maxInFlightCount.record(inFlight);
+    void updateReadCounts(long inFlight, long totalReads) {
         inFlightCount.lazySet(inFlight);
         readCount.lazySet(totalReads);
-        hedgeCount.lazySet(totalHedges);
-        retryCount.lazySet(totalRetries);
+    }
+
+    void recordPeakInFlight(long inFlight) {
+        maxInFlightCount.record((double) inFlight);
+    }
+
+    void countRepetition(boolean isHedge) {
+        (isHedge ? hedgeCount : retryCount).incrementAndGet();
     }
 
     void recordReadLatency(long latencyNanos) {
         readLatency.record(latencyNanos, TimeUnit.NANOSECONDS);
-    }
-
-    void recordSegmentBytes(long byteCount, boolean isResent) {
-        (isResent ? resentBytes : stagedBytes).addAndGet(byteCount);
     }
 
     void removeMeters() {

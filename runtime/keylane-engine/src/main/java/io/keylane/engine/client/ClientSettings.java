@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param retryTimeoutNanos the shortest time after which an unanswered request counts as lost
  * @param maxRetryDelayNanos the upper bound of the back-off between retries
  * @param probeIntervalNanos the time between two requests to a node that is avoided
- * @param maxRequestBytes the size at which a stage request is split; one segment may exceed it
+ * @param maxRequestBytes the uncompressed size at which a stage request is split; one segment may exceed it
  */
 public record ClientSettings(
         int maxReadsInFlight,

@@ -5,7 +5,6 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.message.StorageMessage;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,16 +12,14 @@ import java.util.List;
 final class EntryReader {
     private static final int MAX_REQUEST_BYTES = 256 << 10;
 
-    /** The latency of one in this many reads is recorded. */
-    private static final int LATENCY_SAMPLE_INTERVAL = 61;
-
     private static final int BATCH_SIZE = 128;
 
     private final ClientContext context;
     private final ReplicaSelector selector;
-    private final ClientMeters meters;
+    private final boolean isShared;
+    private final LargeEntryReader largeEntryReader;
     private final RequestTable<StateClient.Read> table;
-    private final ArrayDeque<StateClient.Read> waitingReads = new ArrayDeque<>();
+
     private final EntryCursor cursor = new EntryCursor();
     private final long[] readIds = new long[BATCH_SIZE];
     private final int[] cellOffsets = new int[BATCH_SIZE];
@@ -33,35 +30,55 @@ final class EntryReader {
     private int prefetchSink;
 
     private CheckpointId floor;
-    private long startedReadCount;
-    private long completedReadCount;
-    private boolean isWaitingForSlots;
+    private boolean isFlushScheduled;
     private boolean isClosed;
 
-    EntryReader(ClientContext context, ReplicaSelector selector, ClientMeters meters, CheckpointId floor) {
+    EntryReader(
+            ClientContext context,
+            ReplicaSelector selector,
+            LargeEntryReader largeEntryReader,
+            int taskCount,
+            CheckpointId floor) {
+        this.largeEntryReader = largeEntryReader;
         this.context = context;
         this.selector = selector;
-        this.meters = meters;
+        this.isShared = taskCount > 1;
         this.floor = floor;
-        this.table = new RequestTable<>(context, selector, context.settings().maxReadsInFlight(), new BatchSender());
+        this.table = new RequestTable<>(
+                context,
+                selector,
+                Math.multiplyExact(taskCount, context.settings().maxReadsInFlight()),
+                new BatchSender());
     }
 
+    /** A replica may answer from any later checkpoint anyway, so the highest floor of all tasks suits each. */
     void raiseFloor(CheckpointId newFloor) {
         if (newFloor.isAfter(floor)) {
             floor = newFloor;
         }
     }
 
-    void queueRead(StateClient.Read read) {
-        waitingReads.addLast(read);
+    long getNanos() {
+        return context.loop().getNanos();
     }
 
-    void flushReads() {
-        if (!waitingReads.isEmpty() && !isClosed) {
-            long nowNanos = context.loop().getNanos();
-            startWaitingReads(nowNanos);
-            table.flushRequests(nowNanos);
+    /** Adds a read to the next request for its node. A flush must follow. */
+    void startRead(StateClient.Read read, RemoteStateClient client, long nowNanos) {
+        table.startRequest(read.getShard(), read, client, nowNanos);
+    }
+
+    /** Sends the started reads. If tasks share this reader, those whose rounds are queued add their reads first. */
+    void requestFlush() {
+        if (!isShared) {
+            flushRequests();
+        } else if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            context.loop().execute(this::flushRequests);
         }
+    }
+
+    void handleSessionReset(String nodeName) {
+        table.handleSessionReset(nodeName);
     }
 
     void handleResponse(StorageMessage.ReadResponse response) {
@@ -70,18 +87,13 @@ final class EntryReader {
         while (results.getRemainingBytes() > 0 && !isClosed) {
             if (response.status() == StorageMessage.Status.OK) {
                 completeBatch(results, nowNanos);
+            } else if (response.status() == StorageMessage.Status.TOO_LARGE) {
+                readLargeEntry(results.readVarLong(), results.readVarInt(), nowNanos);
             } else {
                 table.handleRefusal(results.readVarLong(), nowNanos);
             }
         }
-        if (!isClosed) {
-            // Callbacks may have run for long, and a read's timeout starts when it is sent.
-            nowNanos = context.loop().getNanos();
-            if (isWaitingForSlots) {
-                startWaitingReads(nowNanos);
-            }
-            table.flushRequests(nowNanos);
-        }
+        requestFlush();
     }
 
     void close() {
@@ -89,13 +101,26 @@ final class EntryReader {
         table.cancelTimer();
     }
 
-    private void startWaitingReads(long nowNanos) {
-        while (!waitingReads.isEmpty() && !table.isFull()) {
-            StateClient.Read read = waitingReads.removeFirst();
-            table.startRequest(read.getShard(), read, nowNanos);
-            startedReadCount++;
+    private void flushRequests() {
+        isFlushScheduled = false;
+        if (!isClosed) {
+            table.flushRequests(getNanos());
         }
-        isWaitingForSlots = !waitingReads.isEmpty();
+    }
+
+    private void readLargeEntry(long readId, int cellBytes, long nowNanos) {
+        StateClient.Read read = table.completeRequest(readId, nowNanos);
+        if (read == null) {
+            return;
+        }
+        RemoteStateClient client = table.getLastClient();
+        long startNanos = nowNanos - table.getLastLatencyNanos();
+        largeEntryReader.readEntry(new LargeEntryReader.Request(read, floor, cellBytes, (array, offset, length) -> {
+            if (client.completeRead(getNanos() - startNanos, getNanos())) {
+                read.handleCell(array, offset, length);
+            }
+            requestFlush();
+        }));
     }
 
     /** Completes the next reads in several passes, so that their accesses to slots and requests overlap. */
@@ -115,10 +140,7 @@ final class EntryReader {
         prefetchSink += bits;
         for (int index = 0; index < resultCount && !isClosed; index++) {
             StateClient.Read read = table.completeRequest(readIds[index], nowNanos);
-            if (read != null) {
-                if (completedReadCount++ % LATENCY_SAMPLE_INTERVAL == 0) {
-                    meters.recordReadLatency(table.getLastLatencyNanos());
-                }
+            if (read != null && table.getLastClient().completeRead(table.getLastLatencyNanos(), nowNanos)) {
                 read.handleCell(results.getArray(), cellOffsets[index], cellLengths[index]);
             }
         }
@@ -147,8 +169,6 @@ final class EntryReader {
             for (int nodeId = 0; nodeId < batchesByNodeId.size(); nodeId++) {
                 sendBatch(nodeId);
             }
-            meters.updateReadCounts(
-                    table.getRequestCount(), startedReadCount, table.getHedgeCount(), table.getRetryCount());
         }
 
         private void sendBatch(int nodeId) {

@@ -3,6 +3,7 @@ package io.keylane.engine.client;
 /**
  * The delays and the budget of repeated transmissions. The hedge delay is a multiple of the 90th percentile of the
  * latency. Each request earns a tenth of a hedge, and a hedge that wins is refunded, so only useless hedges are limited.
+ * Retries of requests that a node may still be working on draw from the same budget.
  */
 final class HedgePolicy {
     private static final double QUANTILE = 0.9;
@@ -18,8 +19,10 @@ final class HedgePolicy {
     private final double minLatencyNanos;
     private double latencyQuantileNanos;
     private int tokenCount = INITIAL_TOKENS;
+    private long refillNanos;
 
-    HedgePolicy(ClientSettings settings) {
+    HedgePolicy(ClientSettings settings, long nowNanos) {
+        this.refillNanos = nowNanos;
         this.settings = settings;
         this.minLatencyNanos = Math.max(1, settings.minHedgeDelayNanos() / DELAY_FACTOR);
         this.latencyQuantileNanos = 1.5 * minLatencyNanos;
@@ -36,7 +39,7 @@ final class HedgePolicy {
         return Math.max(hedgeDelayNanos, Math.min(backOffNanos, settings.maxRetryDelayNanos()));
     }
 
-    /** Returns the age from which a request is repeated regardless of the budget. */
+    /** Returns the age from which a request is also repeated on avoided nodes, and without hedging. */
     long getRetryTimeoutNanos() {
         return Math.max(settings.retryTimeoutNanos(), RETRY_TIMEOUT_FACTOR * getHedgeDelayNanos());
     }
@@ -60,10 +63,15 @@ final class HedgePolicy {
 
     /** Returns whether a hedge may be sent. One that leaves an avoided node for a healthy one is free. */
     boolean admitHedge(NodeHealth previousNode, NodeHealth nextNode) {
-        return settings.isHedgingEnabled() && ((previousNode.isAvoided() && !nextNode.isAvoided()) || admitHedge());
+        return settings.isHedgingEnabled() && ((previousNode.isAvoided() && !nextNode.isAvoided()) || takeTokens(0));
     }
 
-    boolean admitHedge() {
+    /** An empty budget is refilled once per {@code maxRetryDelayNanos}, so that retries go on without new requests. */
+    boolean admitRetry(long nowNanos) {
+        if (tokenCount < TOKENS_PER_HEDGE && nowNanos - refillNanos >= settings.maxRetryDelayNanos()) {
+            refillNanos = nowNanos;
+            tokenCount = INITIAL_TOKENS;
+        }
         return takeTokens(0);
     }
 
@@ -73,7 +81,7 @@ final class HedgePolicy {
     }
 
     private boolean takeTokens(int reservedTokenCount) {
-        if (!settings.isHedgingEnabled() || tokenCount < reservedTokenCount + TOKENS_PER_HEDGE) {
+        if (tokenCount < reservedTokenCount + TOKENS_PER_HEDGE) {
             return false;
         }
         tokenCount -= TOKENS_PER_HEDGE;

@@ -77,6 +77,14 @@ public final class PageReader {
         }
     }
 
+    public void handleDisconnect(String nodeName) {
+        selector.handleDisconnect(nodeName);
+    }
+
+    public void handleSessionReset(String nodeName) {
+        table.handleSessionReset(nodeName);
+    }
+
     public void updatePlacement(Placement placement) {
         selector.updatePlacement(placement);
     }
@@ -113,7 +121,7 @@ public final class PageReader {
     private void startWaitingRequests(long nowNanos) {
         while (!waitingRequests.isEmpty() && !table.isFull()) {
             PageRequest request = waitingRequests.removeFirst();
-            table.startRequest(request.shard(), request, nowNanos);
+            table.startRequest(request.shard(), request, null, nowNanos);
         }
         table.flushRequests(nowNanos);
     }

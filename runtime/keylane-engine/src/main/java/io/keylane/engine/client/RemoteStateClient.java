@@ -1,47 +1,42 @@
 package io.keylane.engine.client;
 
 import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.Placement;
-import io.keylane.protocol.message.StorageMessage;
-import io.micrometer.core.instrument.MeterRegistry;
-import java.util.List;
-import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
+import java.util.ArrayDeque;
 
-/** The {@link StateClient} of one task on the storage nodes. Thread ownership: the task's loop, unless stated. */
-public final class RemoteStateClient implements StateClient {
-    private final ClientMeters meters;
-    private final ReplicaSelector selector;
+/** One task's share of a {@link ReplicaReader}: its limit of reads in flight and its meters. */
+final class RemoteStateClient implements StateClient {
+    /** The latency of one in this many reads is recorded. */
+    private static final int LATENCY_SAMPLE_INTERVAL = 61;
+
+    private final int maxReadsInFlight;
     private final EntryReader entryReader;
     private final PageReader pageReader;
-    private final SegmentStager stager;
-    private volatile long stagedEpoch;
-    private LongConsumer stagingListener = epoch -> {};
+    private final ClientMeters meters;
+    private final ArrayDeque<Read> waitingReads = new ArrayDeque<>();
+    private long startedReadCount;
+    private long completedReadCount;
+    private boolean isWaitingForSlots;
     private boolean isClosed;
 
-    /**
-     * @param context its client index is the task index
-     * @param shards the task's shards in ascending order
-     * @param parent the attempt's parent checkpoint
-     */
-    public RemoteStateClient(
-            ClientContext context, int[] shards, CheckpointId parent, Placement placement, MeterRegistry registry) {
-        meters = new ClientMeters(registry, context.client().index());
-        selector = new ReplicaSelector(context, placement);
-        entryReader = new EntryReader(context, selector, meters, parent);
-        pageReader = new PageReader(context, selector);
-        stager = new SegmentStager(context, meters, shards, parent, placement);
-        stagedEpoch = parent.epoch();
+    RemoteStateClient(int maxReadsInFlight, EntryReader entryReader, PageReader pageReader, ClientMeters meters) {
+        this.maxReadsInFlight = maxReadsInFlight;
+        this.entryReader = entryReader;
+        this.pageReader = pageReader;
+        this.meters = meters;
     }
 
     @Override
     public void readEntry(Read read) {
-        entryReader.queueRead(read);
+        waitingReads.addLast(read);
     }
 
     @Override
     public void flushReads() {
-        entryReader.flushReads();
+        if (!waitingReads.isEmpty() && !isClosed) {
+            startWaitingReads(entryReader.getNanos());
+            meters.recordPeakInFlight(getInFlightCount());
+            entryReader.requestFlush();
+        }
     }
 
     @Override
@@ -52,62 +47,47 @@ public final class RemoteStateClient implements StateClient {
     @Override
     public void scanEntries(
             int shard, CheckpointId floor, byte[] fromKey, byte[] toKey, int maxEntryCount, PageCallback callback) {
-        pageReader.scanEntries(shard, floor, false, fromKey, toKey, maxEntryCount, callback);
-    }
-
-    /** {@code listener} receives each epoch when its staging starts. */
-    public void setStagingListener(LongConsumer listener) {
-        stagingListener = listener;
-    }
-
-    @Override
-    public void stageEpoch(long epoch, long watermark, List<StorageMessage.Segment> segments, IntConsumer onDurable) {
-        if (!isClosed) {
-            stagingListener.accept(epoch);
-            stager.stageEpoch(epoch, watermark, segments, onDurable);
-            stagedEpoch = epoch;
-        }
-    }
-
-    @Override
-    public void completeCheckpoint(long epoch) {
-        stager.completeCheckpoint(epoch);
+        pageReader.scanEntries(shard, floor, false, fromKey, toKey, maxEntryCount, (entries, isLast) -> {
+            if (!isClosed) {
+                callback.handlePage(entries, isLast);
+            }
+        });
     }
 
     @Override
     public void close() {
         if (!isClosed) {
             isClosed = true;
-            entryReader.close();
-            pageReader.close();
-            stager.close();
             meters.removeMeters();
         }
     }
 
-    /** Receives a response whose {@link StorageMessage#client} is this client. */
-    public void handleResponse(String nodeName, StorageMessage response) {
-        if (response instanceof StorageMessage.ReadResponse readResponse) {
-            entryReader.handleResponse(readResponse);
-        } else if (response instanceof StorageMessage.StageResponse stageResponse) {
-            stager.handleResponse(nodeName, stageResponse);
-        } else {
-            pageReader.handleResponse(response);
+    ClientMeters getMeters() {
+        return meters;
+    }
+
+    /** Accounts for an answered read, and returns whether its callback may run. The caller flushes afterwards. */
+    boolean completeRead(long latencyNanos, long nowNanos) {
+        if (completedReadCount++ % LATENCY_SAMPLE_INTERVAL == 0) {
+            meters.recordReadLatency(latencyNanos);
         }
+        if (isWaitingForSlots && !isClosed) {
+            startWaitingReads(nowNanos);
+        }
+        meters.updateReadCounts(getInFlightCount(), startedReadCount);
+        return !isClosed;
     }
 
-    public void handleDisconnect(String nodeName) {
-        selector.handleDisconnect(nodeName);
+    private long getInFlightCount() {
+        return startedReadCount - completedReadCount;
     }
 
-    /** Switches to a placement with a higher version, whose endpoints are registered with the transport. */
-    public void updatePlacement(Placement placement) {
-        selector.updatePlacement(placement);
-        stager.updatePlacement(placement);
-    }
-
-    /** Returns the last epoch that the task has drained and staged. Any thread may call it. */
-    public long getStagedEpoch() {
-        return stagedEpoch;
+    private void startWaitingReads(long nowNanos) {
+        while (!waitingReads.isEmpty() && getInFlightCount() < maxReadsInFlight) {
+            entryReader.startRead(waitingReads.removeFirst(), this, nowNanos);
+            startedReadCount++;
+        }
+        isWaitingForSlots = !waitingReads.isEmpty();
+        meters.updateReadCounts(getInFlightCount(), startedReadCount);
     }
 }

@@ -41,13 +41,21 @@ final class RequestTable<T> {
         @Nullable
         T request;
 
+        /** The task that counts the request, if any. */
+        @Nullable
+        RemoteStateClient client;
+
         int shard;
         int firstNodeId;
         int lastNodeId;
         int transmission;
         int timeoutCount;
         int refusalCount;
-        boolean isHedged;
+        boolean hasUsedBudget;
+
+        /** Whether the last transmission was refused or may be lost, so that another one duplicates no work. */
+        boolean isUnsent;
+
         long startNanos;
         long queuedNanos;
 
@@ -73,8 +81,7 @@ final class RequestTable<T> {
     private Slot<T>[] slots = createSlotArray();
     private int nextSlotIndex;
     private int requestCount;
-    private long hedgeCount;
-    private long retryCount;
+    private @Nullable RemoteStateClient lastClient;
     private long lastLatencyNanos;
     private EventLoop.@Nullable ScheduledAction timer;
     private long timerDeadlineNanos;
@@ -82,7 +89,7 @@ final class RequestTable<T> {
     RequestTable(ClientContext context, ReplicaSelector selector, int maxRequestCount, Sender<T> sender) {
         this.loop = context.loop();
         this.selector = selector;
-        this.policy = new HedgePolicy(context.settings());
+        this.policy = new HedgePolicy(context.settings(), loop.getNanos());
         this.sender = sender;
         this.maxRequestCount = maxRequestCount;
         this.generationIncrement = Long.highestOneBit(2L * maxRequestCount - 1) << TRANSMISSION_BITS;
@@ -92,16 +99,9 @@ final class RequestTable<T> {
         return requestCount == maxRequestCount;
     }
 
-    int getRequestCount() {
-        return requestCount;
-    }
-
-    long getHedgeCount() {
-        return hedgeCount;
-    }
-
-    long getRetryCount() {
-        return retryCount;
+    /** Returns the client of the request that completed last, which must have had one. */
+    RemoteStateClient getLastClient() {
+        return Objects.requireNonNull(lastClient);
     }
 
     /** Returns the latency of the request that completed last, including its hedges and retries. */
@@ -110,7 +110,7 @@ final class RequestTable<T> {
     }
 
     /** Starts a request. The table must not be full, and {@link #flushRequests} must follow. */
-    void startRequest(int shard, T request, long nowNanos) {
+    void startRequest(int shard, T request, @Nullable RemoteStateClient client, long nowNanos) {
         Slot<T> slot = allocateSlot();
         slot.request = request;
         slot.shard = shard;
@@ -119,7 +119,9 @@ final class RequestTable<T> {
         slot.transmission = 0;
         slot.timeoutCount = 0;
         slot.refusalCount = 0;
-        slot.isHedged = false;
+        slot.client = client;
+        slot.hasUsedBudget = false;
+        slot.isUnsent = false;
         slot.startNanos = nowNanos;
         slot.queuedNanos = nowNanos;
         queues.addSlot(0, slot.index);
@@ -148,9 +150,10 @@ final class RequestTable<T> {
             if (slot.timeoutCount == 0) {
                 selector.getNode(slot.firstNodeId).recordHit(nowNanos, policy.getHedgeDelayNanos());
             }
-        } else if (slot.isHedged) {
+        } else if (slot.hasUsedBudget) {
             policy.refundHedge();
         }
+        lastClient = slot.client;
         T request = slot.request;
         slot.request = null;
         slot.firstRequestId += generationIncrement;
@@ -167,12 +170,20 @@ final class RequestTable<T> {
             return;
         }
         selector.getNode(slot.lastNodeId).recordMiss(nowNanos, policy.getHedgeDelayNanos());
+        slot.isUnsent = true;
         if (slot.refusalCount < Placement.REPLICA_COUNT - 1) {
             slot.refusalCount++;
-            retryCount++;
-            resendRequest(slot, selector.selectNextNode(slot.shard, slot.lastNodeId, slot.refusalCount == 1));
+            resendRequest(slot, selector.selectNextNode(slot.shard, slot.lastNodeId, slot.refusalCount == 1), false);
             requeueSlot(slot, nowNanos);
         }
+    }
+
+    /** Exempts the next retry of each request that waits for the node from the budget. */
+    void handleSessionReset(String nodeName) {
+        usedSlots.stream()
+                .mapToObj(index -> slots[index])
+                .filter(slot -> selector.getNode(slot.lastNodeId).getName().equals(nodeName))
+                .forEach(slot -> slot.isUnsent = true);
     }
 
     /** Sends what was buffered, and schedules the timer for the earliest timeout. */
@@ -221,12 +232,13 @@ final class RequestTable<T> {
         boolean isRetry = nowNanos - slot.startNanos >= policy.getRetryTimeoutNanos();
         int nodeId = selector.selectNextNode(slot.shard, slot.lastNodeId, !isRetry || slot.transmission == 0);
         if (isRetry) {
-            retryCount++;
-            resendRequest(slot, nodeId);
+            if (slot.isUnsent || policy.admitRetry(nowNanos)) {
+                slot.hasUsedBudget |= !slot.isUnsent;
+                resendRequest(slot, nodeId, false);
+            }
         } else if (policy.admitHedge(previousNode, selector.getNode(nodeId))) {
-            hedgeCount++;
-            slot.isHedged = true;
-            resendRequest(slot, nodeId);
+            slot.hasUsedBudget = true;
+            resendRequest(slot, nodeId, true);
             if (slot.transmission == 1 && !previousNode.isAvoided()) {
                 sendSecondHedge(slot);
             }
@@ -239,12 +251,15 @@ final class RequestTable<T> {
     private void sendSecondHedge(Slot<T> slot) {
         int nodeId = selector.selectNextNode(slot.shard, slot.lastNodeId, true);
         if (!selector.getNode(nodeId).isAvoided() && policy.admitSecondHedge()) {
-            hedgeCount++;
-            resendRequest(slot, nodeId);
+            resendRequest(slot, nodeId, true);
         }
     }
 
-    private void resendRequest(Slot<T> slot, int nodeId) {
+    private void resendRequest(Slot<T> slot, int nodeId, boolean isHedge) {
+        if (slot.client != null) {
+            slot.client.getMeters().countRepetition(isHedge);
+        }
+        slot.isUnsent = false;
         slot.lastNodeId = nodeId;
         slot.transmission = slot.transmission % TRANSMISSION_MASK + 1;
         sender.sendRequest(nodeId, slot.getLastRequestId(), Objects.requireNonNull(slot.request));

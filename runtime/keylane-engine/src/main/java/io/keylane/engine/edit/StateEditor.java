@@ -3,8 +3,8 @@ package io.keylane.engine.edit;
 import io.keylane.engine.client.ClientContext;
 import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.client.PageReader;
-import io.keylane.engine.client.RemoteStateClient;
 import io.keylane.engine.client.StateClient;
+import io.keylane.engine.staging.EpochStager;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
@@ -61,17 +61,26 @@ public final class StateEditor implements MessageHandler {
 
     private static final class Session {
         final EditGrant grant;
-        final RemoteStateClient client;
+        final PageReader reader;
+        final EpochStager stager;
         Placement placement;
         CheckpointId completed;
         long lastEpoch;
 
-        Session(EditGrant grant, RemoteStateClient client) {
+        Session(EditGrant grant, ClientContext context) {
             this.grant = grant;
-            this.client = client;
+            reader = new PageReader(context, grant.placement());
+            int[] shards = IntStream.range(0, grant.placement().getShardCount()).toArray();
+            stager = new EpochStager(
+                    context, shards, grant.completed(), grant.placement(), new CompositeMeterRegistry());
             placement = grant.placement();
             completed = grant.completed();
             lastEpoch = completed.epoch();
+        }
+
+        void close() {
+            reader.close();
+            stager.close();
         }
     }
 
@@ -101,8 +110,14 @@ public final class StateEditor implements MessageHandler {
     /** Reads a page of the state at the start of the edit, or at a later commit. */
     public void scanEntries(ShardRange range, int maxEntryCount, StateClient.PageCallback callback) {
         Session current = getSession();
-        current.client.scanEntries(
-                range.shard(), current.grant.completed(), range.fromKey(), range.toKey(), maxEntryCount, callback);
+        current.reader.scanEntries(
+                range.shard(),
+                current.grant.completed(),
+                false,
+                range.fromKey(),
+                range.toKey(),
+                maxEntryCount,
+                callback);
     }
 
     /** Like {@link #scanEntries}, but only the shard's replica with {@code replicaIndex} answers. */
@@ -146,7 +161,7 @@ public final class StateEditor implements MessageHandler {
                 .toList();
         CompletableFuture<CheckpointId> commit = new CompletableFuture<>();
         commitsByEpoch.put(epoch, commit);
-        current.client.stageEpoch(epoch, Long.MIN_VALUE, segments, placementVersion -> {
+        current.stager.stageEpoch(epoch, Long.MIN_VALUE, segments, placementVersion -> {
             if (progress != null) {
                 staged = new StagedEdit(epoch, placementVersion, progress, maxWatermark);
                 sendRequest();
@@ -190,7 +205,8 @@ public final class StateEditor implements MessageHandler {
                     && response.client().attempt() == session.grant.attempt()) {
                 PageReader replicaReader = replicaReaders.get(response.client().index());
                 if (replicaReader == null) {
-                    session.client.handleResponse(senderName, response);
+                    session.reader.handleResponse(response);
+                    session.stager.handleResponse(senderName, response);
                 } else {
                     replicaReader.handleResponse(response);
                 }
@@ -203,7 +219,7 @@ public final class StateEditor implements MessageHandler {
     @Override
     public void handleDisconnect(String nodeName) {
         if (session != null) {
-            session.client.handleDisconnect(nodeName);
+            session.reader.handleDisconnect(nodeName);
         }
     }
 
@@ -214,12 +230,12 @@ public final class StateEditor implements MessageHandler {
         } else if (directive.status() == EditStatus.WAITING) {
             waitReason = directive.reason();
         } else if (directive.status() == EditStatus.FINISHED && finalWatermarks != null) {
-            getSession().client.close();
+            getSession().close();
             finished.complete(getSession().completed);
         } else {
             var failure = new EditException(directive.reason(), directive.status() != EditStatus.REFUSED);
             if (session != null) {
-                session.client.close();
+                session.close();
             }
             finished.completeExceptionally(failure);
             granted.completeExceptionally(failure);
@@ -241,13 +257,14 @@ public final class StateEditor implements MessageHandler {
         if (grant.placement().version() > current.placement.version()) {
             current.placement = grant.placement();
             grant.placement().nodes().forEach(environment.getTransport()::registerEndpoint);
-            current.client.updatePlacement(grant.placement());
+            current.reader.updatePlacement(grant.placement());
+            current.stager.updatePlacement(grant.placement());
             replicaReaders.forEach((clientIndex, reader) ->
                     reader.updatePlacement(selectReplica(grant.placement(), FIRST_REPLICA_CLIENT_INDEX - clientIndex)));
         }
         if (grant.completed().isAfter(current.completed)) {
             current.completed = grant.completed();
-            current.client.completeCheckpoint(grant.completed().epoch());
+            current.stager.completeCheckpoint(grant.completed().epoch());
             while (!commitsByEpoch.isEmpty()
                     && commitsByEpoch.firstKey() <= grant.completed().epoch()) {
                 commitsByEpoch.pollFirstEntry().getValue().complete(grant.completed());
@@ -257,12 +274,7 @@ public final class StateEditor implements MessageHandler {
 
     private Session openSession(EditGrant grant) {
         grant.placement().nodes().forEach(environment.getTransport()::registerEndpoint);
-        ClientContext context = createContext(grant, CLIENT_INDEX);
-        int[] shards = IntStream.range(0, grant.placement().getShardCount()).toArray();
-        return new Session(
-                grant,
-                new RemoteStateClient(
-                        context, shards, grant.completed(), grant.placement(), new CompositeMeterRegistry()));
+        return new Session(grant, createContext(grant, CLIENT_INDEX));
     }
 
     private ClientContext createContext(EditGrant grant, int clientIndex) {

@@ -2,7 +2,6 @@ package io.keylane.engine.epoch;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.cache.StateCache;
-import io.keylane.engine.client.StateClient;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.message.StorageMessage;
 import java.util.ArrayDeque;
@@ -23,9 +22,10 @@ public final class EpochQueue {
     private static final byte[] NO_BYTES = {};
     private static final int MAX_REUSED_WRITER_BYTES = 256 << 10;
 
-    /** Receives each epoch whose segments have a quorum, in order. */
-    public interface DurabilityListener {
-        void handleDurableEpoch(Epoch epoch, byte[] outbox, int placementVersion);
+    /** Receives each drained epoch, in order, with one segment per shard. */
+    public interface DrainListener {
+        void handleDrainedEpoch(
+                Epoch epoch, long expiryWatermark, List<StorageMessage.Segment> segments, byte[] outbox);
     }
 
     private record StagedEpoch(long number, long byteCount) {}
@@ -34,8 +34,8 @@ public final class EpochQueue {
     private final StateCache cache;
     private final TimerService timers;
     private final LongSupplier maxWatermark;
-    private final StateClient client;
-    private final DurabilityListener listener;
+
+    private final DrainListener listener;
     private final @Nullable ByteWriter[] shardWriters;
     private final ArrayDeque<StagedEpoch> stagedEpochs = new ArrayDeque<>();
     private UnaryOperator<byte[]> outboxFilter = UnaryOperator.identity();
@@ -52,13 +52,12 @@ public final class EpochQueue {
             StateCache cache,
             TimerService timers,
             LongSupplier maxWatermark,
-            StateClient client,
-            DurabilityListener listener) {
+            DrainListener listener) {
         this.shards = shards;
         this.cache = cache;
         this.timers = timers;
         this.maxWatermark = maxWatermark;
-        this.client = client;
+
         this.listener = listener;
         shardWriters = new ByteWriter[shards[shards.length - 1] + 1];
         oldestEpoch = createEpoch(parentEpoch + 1);
@@ -164,11 +163,8 @@ public final class EpochQueue {
             segments.add(new StorageMessage.Segment(
                     shard, takeEntries(shard), shard == shards[0] ? OutboxCodec.encodeOutbox(outbox) : NO_BYTES));
         }
-        client.stageEpoch(
-                epoch.getNumber(),
-                Math.min(epoch.getEndCursor().watermark(), maxWatermark.getAsLong()),
-                segments,
-                placementVersion -> listener.handleDurableEpoch(epoch, outbox, placementVersion));
+        listener.handleDrainedEpoch(
+                epoch, Math.min(epoch.getEndCursor().watermark(), maxWatermark.getAsLong()), segments, outbox);
     }
 
     private ByteWriter getShardWriter(int shard) {

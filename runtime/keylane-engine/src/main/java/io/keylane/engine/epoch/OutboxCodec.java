@@ -2,8 +2,7 @@ package io.keylane.engine.epoch;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
-import java.util.Arrays;
-import net.jpountz.lz4.LZ4Compressor;
+import io.keylane.protocol.format.Compression;
 import net.jpountz.lz4.LZ4Factory;
 
 /**
@@ -11,13 +10,14 @@ import net.jpountz.lz4.LZ4Factory;
  * so compression costs less CPU than it saves.
  *
  * <pre>
- * empty | format version (1 byte), uncompressed length (variable-width), LZ4 block
+ * empty | format version (1 byte), uncompressed length (variable-width), Zstandard frame
  * </pre>
+ *
+ * Version 1 has an LZ4 block instead of the frame.
  */
 public final class OutboxCodec {
-    private static final int FORMAT_VERSION = 1;
-    private static final int HEADER_CAPACITY = 16;
-    private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
+    private static final int FORMAT_VERSION = 2;
+    private static final int LZ4_FORMAT_VERSION = 1;
 
     private OutboxCodec() {}
 
@@ -25,12 +25,10 @@ public final class OutboxCodec {
         if (records.length == 0) {
             return records;
         }
-        LZ4Compressor compressor = LZ4.fastCompressor();
-        ByteWriter header = new ByteWriter(HEADER_CAPACITY + compressor.maxCompressedLength(records.length));
+        ByteWriter header = new ByteWriter();
         header.writeByte(FORMAT_VERSION);
         header.writeVarLong(records.length);
-        int blockLength = compressor.compress(records, 0, records.length, header.getArray(), header.getSize());
-        return Arrays.copyOf(header.getArray(), header.getSize() + blockLength);
+        return Compression.compressBytes(header.toByteArray(), records);
     }
 
     public static byte[] decodeOutbox(byte[] stored) {
@@ -39,13 +37,17 @@ public final class OutboxCodec {
         }
         ByteReader reader = new ByteReader(stored);
         int version = reader.readByte();
-        if (version != FORMAT_VERSION) {
+        if (version == FORMAT_VERSION) {
+            int recordBytes = reader.readVarInt();
+            return Compression.decompressBytes(stored, reader.getPosition(), recordBytes);
+        } else if (version != LZ4_FORMAT_VERSION) {
             throw new IllegalStateException(
                     "Outbox has formatVersion=%d, expected %d".formatted(version, FORMAT_VERSION));
         }
         byte[] records = new byte[reader.readVarInt()];
-        int length =
-                LZ4.safeDecompressor().decompress(stored, reader.getPosition(), reader.getRemainingBytes(), records, 0);
+        int length = LZ4Factory.safeInstance()
+                .safeDecompressor()
+                .decompress(stored, reader.getPosition(), reader.getRemainingBytes(), records, 0);
         if (length != records.length) {
             throw new IllegalStateException("Outbox has length=%d, expected %d".formatted(length, records.length));
         }

@@ -36,6 +36,7 @@ import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
+import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
@@ -143,14 +144,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
                 this::scheduleRound);
         TaskClock clock = new TaskClock(environment.wallClockMillis(), timers);
         epochs = new EpochQueue(
-                completedEpoch,
-                shards,
-                cache,
-                timers,
-                // The next stage needs the effective watermark, so the ChainedTask applies the limit.
-                stage == null ? watermarks::getExpiryLimit : () -> Long.MAX_VALUE,
-                client,
-                this::acknowledgeEpoch);
+                completedEpoch, shards, cache, timers, watermarks::getExpiryLimit, this::acknowledgeEpoch);
         if (stage != null) {
             epochs.setOutboxFilter(stage::splitOutbox);
         }
@@ -251,7 +245,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
     public void completeCheckpoint(long epoch) {
         if (isRunning && epoch > completedEpoch) {
             completedEpoch = epoch;
-            client.completeCheckpoint(epoch);
+
             cache.completeCheckpoint(epoch);
             timers.completeCheckpoint(new CheckpointId(attempt, epoch));
             services.getCollections().completeCheckpoint(new CheckpointId(attempt, epoch));
@@ -403,14 +397,20 @@ public final class Task implements TaskInput, ExchangeReceiver {
         return window.isEmpty() && executor.isDrained();
     }
 
-    private void acknowledgeEpoch(Epoch epoch, byte[] outbox, int placementVersion) {
+    private void acknowledgeEpoch(Epoch epoch, long expiryWatermark, List<Segment> segments, byte[] outbox) {
         TimerCursor cursor = epoch.getEndCursor();
         var summary = new EpochSummary(
                 watermarks.describeWatermarks(operators, cursor, isLastStage),
                 epoch.getHighestSourceWatermark(),
                 counter.finishEpoch(epoch));
         listener.acknowledgeEpoch(new TaskCheckpoint(
-                epoch.getNumber(), placementVersion, epoch.getPositions(), cursor.watermark(), outbox, summary));
+                epoch.getNumber(),
+                epoch.getPositions(),
+                cursor.watermark(),
+                expiryWatermark,
+                segments,
+                outbox,
+                summary));
     }
 
     private void registerMeters() {

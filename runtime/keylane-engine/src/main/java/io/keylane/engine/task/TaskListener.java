@@ -22,7 +22,7 @@ public interface TaskListener {
     /** Announces how many unfinished chunk bytes each worker may have at the task. */
     void setInputWindow(long byteCount);
 
-    /** Reports that all segments of the next epoch have a quorum. */
+    /** Hands over the next epoch, which has drained. The worker stages its segments. */
     void acknowledgeEpoch(TaskCheckpoint checkpoint);
 
     /** Reports memory pressure that only a checkpoint relieves; at most once per epoch. */

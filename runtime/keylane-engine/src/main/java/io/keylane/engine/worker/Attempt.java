@@ -3,9 +3,11 @@ package io.keylane.engine.worker;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.client.ClientContext;
 import io.keylane.engine.client.PageReader;
+import io.keylane.engine.client.ReplicaReader;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.output.Publisher;
+import io.keylane.engine.staging.EpochStager;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
@@ -21,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Attempt {
     private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
-    private static final int PUBLISHER_CLIENT_INDEX = -1;
+    private static final int MAIN_LOOP_CLIENT_INDEX = -1;
 
     private final Environment environment;
     private final PreparedJob job;
@@ -49,6 +52,7 @@ final class Attempt {
 
     private final PageReader outboxReader;
     private final Publisher publisher;
+    private final EpochStager stager;
     private final EpochCollector collector;
     private final PhaseRecorder phases;
     private int placementVersion;
@@ -71,8 +75,12 @@ final class Attempt {
         phases = new PhaseRecorder(environment.getMainLoop()::getNanos);
         WorkerSettings settings = context.settings();
         int exchangeCount = TaskFactory.countExchanges(context.job().graphs().get(0));
-        groups = context.taskLoops().stream()
-                .map(threadLoop -> new TaskGroup(environment.getMainLoop(), threadLoop))
+        int taskCount = assignment.workers().get(workerIndex).tasks().length;
+        groups = IntStream.range(0, context.taskLoops().size())
+                .mapToObj(threadIndex ->
+                        new TaskGroup(context, assignment, threadIndex, (int) IntStream.range(0, taskCount)
+                                .filter(index -> context.getThreadIndex(index) == threadIndex)
+                                .count()))
                 .toList();
         for (int taskIndex : assignment.workers().get(workerIndex).tasks()) {
             int localIndex = tasks.size();
@@ -99,10 +107,16 @@ final class Attempt {
                     settings.exchange(),
                     outputCreditBytes));
         }
-        var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), PUBLISHER_CLIENT_INDEX);
-        outboxReader = new PageReader(
-                new ClientContext(environment.getMainLoop(), environment.getTransport(), client, settings.client()),
-                assignment.placement());
+        var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), MAIN_LOOP_CLIENT_INDEX);
+        var clientContext =
+                new ClientContext(environment.getMainLoop(), environment.getTransport(), client, settings.client());
+        outboxReader = new PageReader(clientContext, assignment.placement());
+        stager = new EpochStager(
+                clientContext,
+                listKeyGroups().toArray(),
+                assignment.parent(),
+                assignment.placement(),
+                context.registry());
         publisher = new Publisher(
                 environment,
                 assignment,
@@ -113,7 +127,7 @@ final class Attempt {
                 new PublisherEvents());
         completedEpoch = assignment.parent().epoch();
         triggeredEpoch = completedEpoch;
-        collector = new EpochCollector(tasks.size(), completedEpoch + 1);
+        collector = new EpochCollector(tasks.size(), completedEpoch + 1, stager, this::handleDurableEpoch);
         placementVersion = assignment.placement().version();
     }
 
@@ -157,7 +171,8 @@ final class Attempt {
             placementVersion = placement.version();
             placement.nodes().forEach(environment.getTransport()::registerEndpoint);
             outboxReader.updatePlacement(placement);
-            tasks.forEach(task -> task.updatePlacement(placement));
+            stager.updatePlacement(placement);
+            callReaders(reader -> reader.updatePlacement(placement));
         }
     }
 
@@ -170,23 +185,27 @@ final class Attempt {
     void handleSessionReset(String nodeName, TrafficClass trafficClass) {
         if (trafficClass == TrafficClass.EXCHANGE) {
             exchanges.forEach(exchange -> exchange.handleSessionReset(nodeName));
+        } else if (trafficClass == TrafficClass.REQUEST) {
+            callReaders(reader -> reader.handleSessionReset(nodeName));
+        } else if (trafficClass == TrafficClass.BULK) {
+            outboxReader.handleSessionReset(nodeName);
         }
     }
 
     void handleStorageResponse(String nodeName, StorageMessage response) {
         StorageMessage.Client client = response.client();
         if (isSameAttempt(client.jobId(), client.attempt())) {
-            TaskHandle task = tasksByIndex.get(client.index());
-            if (task != null) {
-                task.handleStorageResponse(nodeName, response);
-            } else if (client.index() == PUBLISHER_CLIENT_INDEX) {
+            if (client.index() >= 0 && client.index() < groups.size()) {
+                groups.get(client.index()).callReader(reader -> reader.handleResponse(response));
+            } else if (client.index() == MAIN_LOOP_CLIENT_INDEX) {
                 outboxReader.handleResponse(response);
+                stager.handleResponse(nodeName, response);
             }
         }
     }
 
     void handleDisconnect(String nodeName) {
-        tasks.forEach(task -> task.handleDisconnect(nodeName));
+        callReaders(reader -> reader.handleDisconnect(nodeName));
     }
 
     ControlMessage.WorkerReport createReport(String jobName, long incarnation, ControlMessage.WorkerPhase phase) {
@@ -211,8 +230,7 @@ final class Attempt {
     /** Returns the keyed records of each of the worker's key groups, in key group order. */
     long[] getRecordCounts() {
         int[] owners = assignment.keyGroupOwners();
-        return IntStream.range(0, owners.length)
-                .filter(keyGroup -> tasksByIndex.containsKey(owners[keyGroup]))
+        return listKeyGroups()
                 .mapToLong(keyGroup -> Objects.requireNonNull(tasksByIndex.get(owners[keyGroup]))
                         .getRecordCount(keyGroup))
                 .toArray();
@@ -253,10 +271,21 @@ final class Attempt {
     /** Ends the attempt. {@code onTaskClosed} runs later, once per task; their number is returned. */
     int close(Runnable onTaskClosed) {
         isClosed = true;
+        callReaders(ReplicaReader::close);
+        stager.close();
         tasks.forEach(task -> task.close(onTaskClosed));
         exchanges.forEach(Exchange::close);
         publisher.close();
         return tasks.size();
+    }
+
+    private IntStream listKeyGroups() {
+        int[] owners = assignment.keyGroupOwners();
+        return IntStream.range(0, owners.length).filter(keyGroup -> tasksByIndex.containsKey(owners[keyGroup]));
+    }
+
+    private void callReaders(Consumer<ReplicaReader> call) {
+        groups.forEach(group -> group.callReader(call));
     }
 
     private boolean isSameAttempt(int jobId, int attempt) {
@@ -275,19 +304,23 @@ final class Attempt {
                 .map(exchange -> exchange.describeMissingBarrier(epoch))
                 .filter(Objects::nonNull)
                 .findFirst()
-                .orElseGet(() -> tasks.get(collector.findMissingTask()).describeWait(epoch));
+                .orElseGet(() -> collector.isNextEpochStaged()
+                        ? "a storage quorum"
+                        : "the pending records of task "
+                                + tasks.get(collector.findMissingTask()).getTaskIndex());
     }
 
     void addTaskCheckpoint(int localIndex, TaskCheckpoint checkpoint) {
-        List<TaskCheckpoint> checkpoints = collector.addCheckpoint(localIndex, checkpoint);
-        if (!checkpoints.isEmpty()) {
-            phases.recordStep(PhaseRecorder.Step.DURABLE, checkpoint.epoch());
-            publisher.addEpoch(
-                    checkpoint.epoch(),
-                    checkpoints.stream().map(TaskCheckpoint::outbox).toList());
-            updatePause();
-            onReportChanged.run();
-        }
+        collector.addCheckpoint(localIndex, checkpoint);
+    }
+
+    private void handleDurableEpoch(List<TaskCheckpoint> checkpoints) {
+        long epoch = checkpoints.get(0).epoch();
+        phases.recordStep(PhaseRecorder.Step.DURABLE, epoch);
+        publisher.addEpoch(
+                epoch, checkpoints.stream().map(TaskCheckpoint::outbox).toList());
+        updatePause();
+        onReportChanged.run();
     }
 
     private void recordVisibleEpoch() {

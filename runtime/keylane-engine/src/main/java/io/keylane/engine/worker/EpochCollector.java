@@ -1,52 +1,54 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.staging.EpochStager;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
+import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** Combines the checkpoints of a worker's tasks into one acknowledgment per epoch. Thread ownership: the main loop. */
+/**
+ * Stages an epoch when all tasks of a worker have drained it, and creates its acknowledgment when it is durable.
+ *
+ * <p>Thread ownership: the main loop.
+ */
 final class EpochCollector {
+    private final EpochStager stager;
+    private final Consumer<List<TaskCheckpoint>> onDurable;
     private final List<ArrayDeque<TaskCheckpoint>> checkpointsByTask = new ArrayList<>();
     private final ArrayDeque<EpochAcknowledgment> acknowledgments = new ArrayDeque<>();
+    private long nextStagedEpoch;
     private long nextEpoch;
     private List<SourcePosition> completedPositions = List.of();
 
-    EpochCollector(int taskCount, long firstEpoch) {
+    /** {@code onDurable} receives the checkpoints of each acknowledged epoch, in task order and without segments. */
+    EpochCollector(int taskCount, long firstEpoch, EpochStager stager, Consumer<List<TaskCheckpoint>> onDurable) {
+        this.stager = stager;
+        this.onDurable = onDurable;
+        nextStagedEpoch = firstEpoch;
         nextEpoch = firstEpoch;
         for (int localIndex = 0; localIndex < taskCount; localIndex++) {
             checkpointsByTask.add(new ArrayDeque<>());
         }
     }
 
-    /** Returns the checkpoints of all tasks, in task order, if this is the last one of its epoch; otherwise none. */
-    List<TaskCheckpoint> addCheckpoint(int localIndex, TaskCheckpoint checkpoint) {
+    void addCheckpoint(int localIndex, TaskCheckpoint checkpoint) {
         ArrayDeque<TaskCheckpoint> queue = checkpointsByTask.get(localIndex);
-        if (checkpoint.epoch() != nextEpoch + queue.size()) {
-            throw new IllegalStateException("localIndex=%d acknowledged epoch=%d, expected epoch=%d"
-                    .formatted(localIndex, checkpoint.epoch(), nextEpoch + queue.size()));
+        if (checkpoint.epoch() != nextStagedEpoch + queue.size()) {
+            throw new IllegalStateException("localIndex=%d drained epoch=%d, expected epoch=%d"
+                    .formatted(localIndex, checkpoint.epoch(), nextStagedEpoch + queue.size()));
         }
         queue.addLast(checkpoint);
-        if (checkpointsByTask.stream().anyMatch(ArrayDeque::isEmpty)) {
-            return List.of();
+        if (checkpointsByTask.stream().noneMatch(ArrayDeque::isEmpty)) {
+            stageEpoch(checkpointsByTask.stream().map(ArrayDeque::removeFirst).toList());
         }
-        List<TaskCheckpoint> checkpoints = new ArrayList<>();
-        checkpointsByTask.forEach(taskQueue -> checkpoints.add(taskQueue.removeFirst()));
-        acknowledgments.addLast(new EpochAcknowledgment(
-                nextEpoch++,
-                checkpoints.stream()
-                        .mapToInt(TaskCheckpoint::placementVersion)
-                        .min()
-                        .orElseThrow(),
-                checkpoints.stream().flatMap(part -> part.positions().stream()).toList(),
-                checkpoints.stream().mapToLong(TaskCheckpoint::watermark).toArray(),
-                TaskCheckpoint.combineSummaries(checkpoints)));
-        return checkpoints;
     }
 
     void completeCheckpoint(long epoch) {
+        stager.completeCheckpoint(epoch);
         while (!acknowledgments.isEmpty() && acknowledgments.getFirst().epoch() <= epoch) {
             completedPositions = acknowledgments.removeFirst().positions();
         }
@@ -69,12 +71,41 @@ final class EpochCollector {
         return nextEpoch;
     }
 
-    /** Returns the local index of the first task whose checkpoint of the next epoch is missing. */
+    boolean isNextEpochStaged() {
+        return nextEpoch < nextStagedEpoch;
+    }
+
+    /** Returns the local index of the first task that has not drained the oldest epoch that is not staged. */
     int findMissingTask() {
         int localIndex = 0;
         while (!checkpointsByTask.get(localIndex).isEmpty()) {
             localIndex++;
         }
         return localIndex;
+    }
+
+    private void stageEpoch(List<TaskCheckpoint> checkpoints) {
+        List<Segment> segments = new ArrayList<>();
+        checkpoints.forEach(checkpoint -> segments.addAll(checkpoint.segments()));
+        List<TaskCheckpoint> remainders =
+                checkpoints.stream().map(TaskCheckpoint::withoutSegments).toList();
+        stager.stageEpoch(
+                nextStagedEpoch++,
+                checkpoints.stream()
+                        .mapToLong(TaskCheckpoint::expiryWatermark)
+                        .min()
+                        .orElseThrow(),
+                segments,
+                placementVersion -> acknowledgeEpoch(remainders, placementVersion));
+    }
+
+    private void acknowledgeEpoch(List<TaskCheckpoint> checkpoints, int placementVersion) {
+        acknowledgments.addLast(new EpochAcknowledgment(
+                nextEpoch++,
+                placementVersion,
+                checkpoints.stream().flatMap(part -> part.positions().stream()).toList(),
+                checkpoints.stream().mapToLong(TaskCheckpoint::watermark).toArray(),
+                TaskCheckpoint.combineSummaries(checkpoints)));
+        onDurable.accept(checkpoints);
     }
 }

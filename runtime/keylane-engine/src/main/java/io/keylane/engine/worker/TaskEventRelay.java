@@ -42,6 +42,7 @@ final class TaskEventRelay implements TaskListener {
 
     @Override
     public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
+        attempt.getPhases().recordStep(PhaseRecorder.Step.DRAINED, checkpoint.epoch());
         executeUnlessClosed(() -> attempt.addTaskCheckpoint(localIndex, checkpoint));
     }
 

@@ -1,6 +1,11 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.client.ClientContext;
+import io.keylane.engine.client.ReplicaReader;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.runtime.EventLoop;
+import java.util.function.Consumer;
 
 /**
  * The tasks of one attempt that share a thread. One wake-up in either direction serves all of them.
@@ -11,13 +16,35 @@ final class TaskGroup {
     private final Mailbox taskMailbox;
     private final Mailbox mainMailbox;
     private final EventLoop loop;
+    private final ReplicaReader reader;
 
-    TaskGroup(EventLoop mainLoop, EventLoop threadLoop) {
+    TaskGroup(WorkerContext context, ControlMessage.Assignment assignment, int threadIndex, int taskCount) {
+        EventLoop mainLoop = context.environment().getMainLoop();
+        EventLoop threadLoop = context.taskLoops().get(threadIndex);
         mainMailbox = new Mailbox(threadLoop, mainLoop, () -> {});
         mainMailbox.start();
         // A barrier that a trigger causes then does not wait for the rounds that are queued on the thread.
         taskMailbox = new Mailbox(mainLoop, threadLoop, mainMailbox::wakeConsumer);
         loop = new MailboxFirstLoop(threadLoop, taskMailbox);
+        var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), threadIndex);
+        reader = new ReplicaReader(
+                new ClientContext(
+                        loop,
+                        context.environment().getTransport(),
+                        client,
+                        context.settings().client()),
+                Math.max(1, taskCount),
+                assignment.parent(),
+                assignment.placement());
+    }
+
+    /** Only the group's thread may use the result. */
+    ReplicaReader getReader() {
+        return reader;
+    }
+
+    void callReader(Consumer<ReplicaReader> call) {
+        executeOnThread(() -> call.accept(reader), false);
     }
 
     /** Returns the loop of the group's tasks. Any thread may call it. */

@@ -7,7 +7,6 @@ import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.message.StorageMessage.ScanRequest;
 import io.keylane.protocol.message.StorageMessage.ScanResponse;
-import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
 import io.keylane.protocol.message.StorageMessage.Status;
@@ -16,6 +15,7 @@ import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.protocol.runtime.Transport;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
@@ -52,7 +52,9 @@ final class WarmUpEnvironment implements Environment, Transport {
             // The request's own floor may be a checkpoint of the warm-up, which storage would take for a committed one.
             environment.getTransport().sendMessage(nodeName, new ReadRequest(read.client(), floor, read.reads()));
         } else if (message instanceof StageRequest stage) {
-            int[] shards = stage.segments().stream().mapToInt(Segment::shard).toArray();
+            int[] shards = stage.blocks().stream()
+                    .flatMapToInt(block -> Arrays.stream(block.shards()))
+                    .toArray();
             sendResponse(
                     nodeName,
                     new StageResponse(stage.client(), stage.requestId(), stage.checkpoint(), Status.OK, shards));

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.staging.EpochStager;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.TrafficClass;
+import io.keylane.protocol.runtime.MessageHandler;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -24,7 +28,9 @@ final class ClientFixture {
     final SimulatedCluster cluster;
     final List<FakeStorageNode> nodes;
     final MeterRegistry registry = new SimpleMeterRegistry();
-    final RemoteStateClient client;
+    final ReplicaReader reader;
+    final StateClient client;
+    final EpochStager stager;
     final List<Long> latencyMillis = new ArrayList<>();
     int issuedReadCount;
     int completedReadCount;
@@ -33,22 +39,36 @@ final class ClientFixture {
         cluster = new SimulatedCluster(seed);
         nodes = FakeStorageNode.startNodes(cluster, 4);
         SimulatedNode worker = cluster.startNode("worker");
-        client = new RemoteStateClient(
-                new ClientContext(
-                        worker.getMainLoop(), worker.getTransport(), new StorageMessage.Client(1, 2, 0), settings),
-                IntStream.range(0, SHARD_COUNT).toArray(),
-                PARENT,
-                FakeStorageNode.createPlacement(1, SHARD_COUNT),
-                registry);
-        worker.getTransport()
-                .setHandler((senderName, message) -> client.handleResponse(senderName, (StorageMessage) message));
+        var context = new ClientContext(
+                worker.getMainLoop(), worker.getTransport(), new StorageMessage.Client(1, 2, 0), settings);
+        var placement = FakeStorageNode.createPlacement(1, SHARD_COUNT);
+        reader = new ReplicaReader(context, 2, PARENT, placement);
+        client = reader.createClient(0, registry);
+        stager = new EpochStager(
+                context, IntStream.range(0, SHARD_COUNT).toArray(), PARENT, placement, new SimpleMeterRegistry());
+        worker.getTransport().setHandler(new MessageHandler() {
+            @Override
+            public void handleMessage(String senderName, Message message) {
+                reader.handleResponse((StorageMessage) message);
+                stager.handleResponse(senderName, (StorageMessage) message);
+            }
+
+            @Override
+            public void handleSessionReset(String nodeName, TrafficClass trafficClass) {
+                reader.handleSessionReset(nodeName);
+            }
+        });
     }
 
     void issueReads(int readCount) {
+        issueReads(client, readCount);
+    }
+
+    void issueReads(StateClient taskClient, int readCount) {
         for (int index = 0; index < readCount; index++) {
-            client.readEntry(new CheckedRead(issuedReadCount++, cluster.getNanos()));
+            taskClient.readEntry(new CheckedRead(issuedReadCount++, cluster.getNanos()));
         }
-        client.flushReads();
+        taskClient.flushReads();
     }
 
     /** Issues 10,000 reads per second for {@code durationMillis}, and returns their sorted latencies. */

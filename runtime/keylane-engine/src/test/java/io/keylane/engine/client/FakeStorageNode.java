@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -37,6 +38,9 @@ public final class FakeStorageNode implements MessageHandler {
     ToLongFunction<RandomGenerator> latency = REMOTE_LATENCY;
     Status status = Status.OK;
     long readCount;
+
+    /** If positive, reads are answered with this cell size, and a scan finds its first key. */
+    int largeCellBytes;
 
     private final List<FakeStorageNode> peers;
     private final RandomGenerator random;
@@ -81,10 +85,18 @@ public final class FakeStorageNode implements MessageHandler {
             answerReads(senderName, request);
         } else if (message instanceof StorageMessage.StageRequest request) {
             sendLater(senderName, stageSegments(request));
+        } else if (message instanceof StorageMessage.StageQuery query && status == Status.OK) {
+            answerQuery(senderName, query);
         } else if (message instanceof StorageMessage.ScanRequest request) {
+            ByteWriter page = new ByteWriter();
+            if (largeCellBytes > 0) {
+                Entries.writeKey(page, request.fromKey(), 0, request.fromKey().length);
+                Entries.writeCell(page, request.fromKey(), 0, request.fromKey().length, State.NO_EXPIRY);
+            }
             sendLater(
                     senderName,
-                    new StorageMessage.ScanResponse(request.client(), request.requestId(), status, new byte[0], true));
+                    new StorageMessage.ScanResponse(
+                            request.client(), request.requestId(), status, page.toByteArray(), true));
         } else if (message instanceof StorageMessage.OutboxRequest request) {
             sendLater(senderName, readOutboxes(request));
         }
@@ -107,7 +119,7 @@ public final class FakeStorageNode implements MessageHandler {
 
     private StorageMessage stageSegments(StorageMessage.StageRequest request) {
         List<Integer> durableShards = new ArrayList<>();
-        for (StorageMessage.Segment segment : request.segments()) {
+        for (StorageMessage.Segment segment : request.decodeSegments()) {
             NavigableMap<Long, byte[]> outboxes = getOutboxes(segment.shard());
             boolean hasParent =
                     request.parent().attempt() < request.checkpoint().attempt()
@@ -122,6 +134,29 @@ public final class FakeStorageNode implements MessageHandler {
                 request.client(), request.requestId(), request.checkpoint(), status, shards);
     }
 
+    private void answerQuery(String senderName, StorageMessage.StageQuery query) {
+        IntPredicate isStaged =
+                shard -> getOutboxes(shard).containsKey(query.checkpoint().epoch());
+        node.getTransport()
+                .sendMessage(
+                        senderName,
+                        new StorageMessage.SegmentsMissing(
+                                query.client(),
+                                query.requestId(),
+                                query.checkpoint(),
+                                IntStream.of(query.shards())
+                                        .filter(isStaged.negate())
+                                        .toArray()));
+        sendLater(
+                senderName,
+                new StorageMessage.StageResponse(
+                        query.client(),
+                        query.requestId(),
+                        query.checkpoint(),
+                        status,
+                        IntStream.of(query.shards()).filter(isStaged).toArray()));
+    }
+
     private void answerReads(String senderName, StorageMessage.ReadRequest request) {
         ByteReader reads = new ByteReader(request.reads());
         while (reads.getRemainingBytes() > 0) {
@@ -130,6 +165,13 @@ public final class FakeStorageNode implements MessageHandler {
             result.writeVarLong(reads.readVarLong());
             reads.readVarInt();
             byte[] key = reads.readSizedBytes();
+            if (largeCellBytes > 0) {
+                result.writeVarLong(largeCellBytes);
+                sendLater(
+                        senderName,
+                        new StorageMessage.ReadResponse(request.client(), Status.TOO_LARGE, result.toByteArray()));
+                continue;
+            }
             if (status == Status.OK) {
                 Entries.writeCell(result, key, 0, key.length, State.NO_EXPIRY);
             }

@@ -73,6 +73,49 @@ class StateClientReadTest {
     }
 
     @Test
+    void combinesReadsOfTasksOnOneThreadAndOutlivesOneOfThem() {
+        StateClient otherClient = fixture.reader.createClient(1, fixture.registry);
+        fixture.issueReads(300);
+        fixture.issueReads(otherClient, 60);
+        otherClient.close();
+        fixture.cluster.runFor(Duration.ofMillis(2));
+        assertThat(fixture.nodes.get(0).readCount).isEqualTo(120);
+        assertThat(fixture.nodes.get(0).requests).hasSize(1);
+
+        fixture.cluster.runFor(Duration.ofSeconds(1));
+        assertThat(fixture.completedReadCount).isEqualTo(300);
+    }
+
+    @Test
+    void keepsRetriesAndHedgesWithinOneBudgetWhileAllNodesStall() {
+        fixture.nodes.forEach(storage -> storage.latency = random -> 3000 * MILLISECOND);
+        fixture.issueReads(20_000);
+        fixture.waitForReads();
+
+        assertThat(fixture.getCount(HEDGES) + fixture.getCount(RETRIES)).isLessThan(0.12 * 20_000);
+    }
+
+    @Test
+    void boundsBytesOfLargeCellsInFlight() {
+        for (FakeStorageNode storage : fixture.nodes) {
+            storage.largeCellBytes = 12 << 20;
+            storage.latency = random -> 5 * MILLISECOND;
+        }
+        fixture.issueReads(160);
+
+        fixture.cluster.runUntil(
+                () -> {
+                    long scanCount = fixture.nodes.stream()
+                            .flatMap(storage -> storage.requests.stream())
+                            .filter(StorageMessage.ScanRequest.class::isInstance)
+                            .count();
+                    assertThat(scanCount - fixture.completedReadCount).isBetween(0L, 2L);
+                    return fixture.completedReadCount == 160;
+                },
+                Duration.ofSeconds(5));
+    }
+
+    @Test
     void hedgingRemovesTheLatencyTail() {
         List<Long> latencies = fixture.runLoad(3000);
 
@@ -139,7 +182,7 @@ class StateClientReadTest {
 
     @Test
     void avoidsNodeAtOnceAfterDisconnect() {
-        fixture.client.handleDisconnect("storage-0");
+        fixture.reader.handleDisconnect("storage-0");
         fixture.issueReads(600);
         fixture.cluster.runFor(Duration.ofMillis(1));
 

@@ -5,13 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.engine.client.StateClient;
 import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -21,18 +17,17 @@ import java.util.random.RandomGenerator;
  * above the floor, with or without expired entries, in short pages, and in the middle of applying a segment.
  */
 final class FakeStateClient implements StateClient {
-    record StagedEpoch(long watermark, List<Segment> segments) {}
 
     private final VersionedStorage storage;
     private final LongSupplier committedEpoch;
     private final EventLoop loop;
     private final RandomGenerator random;
     private final TaskTiming timing;
-    private final OrderedChannel durableChannel;
+
     private final List<Runnable> queuedReads = new ArrayList<>();
-    private final Map<Long, StagedEpoch> stagedEpochs = new HashMap<>();
+
     private long floorEpoch;
-    private long lastStagedEpoch;
+
     private boolean isClosed;
     private long requestCount;
 
@@ -47,9 +42,8 @@ final class FakeStateClient implements StateClient {
         this.loop = loop;
         this.random = random;
         this.timing = timing;
-        this.durableChannel = new OrderedChannel(loop, random, timing.commitNanos());
+
         this.floorEpoch = committedEpoch.getAsLong();
-        this.lastStagedEpoch = floorEpoch;
     }
 
     @Override
@@ -95,18 +89,6 @@ final class FakeStateClient implements StateClient {
     }
 
     @Override
-    public void stageEpoch(long epoch, long watermark, List<Segment> segments, IntConsumer onDurable) {
-        assertThat(epoch).as("staged epoch").isEqualTo(++lastStagedEpoch);
-        stagedEpochs.put(epoch, new StagedEpoch(watermark, segments));
-        durableChannel.send(() -> runUnlessClosed(() -> onDurable.accept(1)));
-    }
-
-    @Override
-    public void completeCheckpoint(long epoch) {
-        assertThat(epoch).as("completed epoch").isLessThanOrEqualTo(committedEpoch.getAsLong());
-    }
-
-    @Override
     public void close() {
         isClosed = true;
     }
@@ -114,10 +96,6 @@ final class FakeStateClient implements StateClient {
     /** Returns the number of reads and scans. */
     long getRequestCount() {
         return requestCount;
-    }
-
-    StagedEpoch removeStagedEpoch(long epoch) {
-        return stagedEpochs.remove(epoch);
     }
 
     private long drawEpoch(long lowestEpoch) {
@@ -133,7 +111,7 @@ final class FakeStateClient implements StateClient {
         });
     }
 
-    private void runUnlessClosed(Runnable callback) {
+    void runUnlessClosed(Runnable callback) {
         if (!isClosed) {
             callback.run();
         }

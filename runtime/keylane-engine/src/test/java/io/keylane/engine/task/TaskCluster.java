@@ -178,20 +178,20 @@ final class TaskCluster {
     }
 
     private void applySegments(int taskIndex, TaskCheckpoint checkpoint) {
-        FakeStateClient.StagedEpoch staged = hosts.get(taskIndex).client.removeStagedEpoch(checkpoint.epoch());
+
         List<Integer> shards = IntStream.range(0, keyGroupCount)
                 .filter(shard -> keyGroupOwners[shard] == taskIndex)
                 .boxed()
                 .toList();
-        assertThat(staged.segments().stream().map(Segment::shard).sorted().toList())
+        assertThat(checkpoint.segments().stream().map(Segment::shard).sorted().toList())
                 .isEqualTo(shards);
-        assertThat(staged.watermark()).isLessThanOrEqualTo(checkpoint.watermark());
+        assertThat(checkpoint.expiryWatermark()).isLessThanOrEqualTo(checkpoint.watermark());
         shards.forEach(
                 shard -> keyGroupWatermarks[shard] = Math.max(keyGroupWatermarks[shard], checkpoint.watermark()));
-        for (Segment segment : staged.segments()) {
+        for (Segment segment : checkpoint.segments()) {
             assertThat(OutboxCodec.decodeOutbox(segment.outbox()))
                     .isEqualTo(segment.shard() == shards.get(0) ? checkpoint.outbox() : new byte[0]);
-            storage.applySegment(checkpoint.epoch(), staged.watermark(), segment);
+            storage.applySegment(checkpoint.epoch(), checkpoint.expiryWatermark(), segment);
         }
     }
 

@@ -31,6 +31,7 @@ final class TaskHost {
     private final TaskInput task;
     private final List<ExchangeEnd> exchangeEnds = new ArrayList<>();
     private final OrderedChannel controlChannel;
+    private final OrderedChannel durableChannel;
     private long acknowledgedEpoch;
 
     TaskHost(int taskIndex, Assignment assignment, JobGraph graph, EventLoop loop, TaskCluster cluster) {
@@ -39,6 +40,7 @@ final class TaskHost {
         this.cluster = cluster;
         this.client = new FakeStateClient(cluster.storage, cluster::getCompletedEpoch, loop, random, cluster.timing);
         this.acknowledgedEpoch = assignment.parent().epoch();
+        this.durableChannel = new OrderedChannel(loop, random, cluster.timing.commitNanos());
         this.controlChannel = new OrderedChannel(loop, random, cluster.timing.commitNanos());
         while (exchangeEnds.size() < TaskFactory.countExchanges(graph)) {
             exchangeEnds.add(new ExchangeEnd(exchangeEnds.size()));
@@ -108,9 +110,11 @@ final class TaskHost {
 
         @Override
         public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
-            assertThat(checkpoint.epoch()).as("acknowledged epoch").isEqualTo(++acknowledgedEpoch);
-            checkpoints.put(checkpoint.epoch(), checkpoint);
-            cluster.scheduleCommit();
+            durableChannel.send(() -> client.runUnlessClosed(() -> {
+                assertThat(checkpoint.epoch()).as("acknowledged epoch").isEqualTo(++acknowledgedEpoch);
+                checkpoints.put(checkpoint.epoch(), checkpoint);
+                cluster.scheduleCommit();
+            }));
         }
 
         @Override

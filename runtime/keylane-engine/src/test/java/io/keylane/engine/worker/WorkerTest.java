@@ -167,7 +167,7 @@ class WorkerTest {
         cluster.getNetwork().healPartitions();
         cluster.getNetwork().partition(List.of("worker-0"), List.of("storage-0", "storage-1"));
         cluster.runFor(SETTLE_TIME);
-        assertThat(getReport(0).waitReason()).isEqualTo("a storage quorum for task 0");
+        assertThat(getReport(0).waitReason()).isEqualTo("a storage quorum");
     }
 
     @Test

@@ -50,8 +50,7 @@ class TcpTransportTest extends TransportFixture {
         client.transport.registerEndpoint(new NodeEndpoint("server", "localhost", server.endpoint.port()));
         client.transport.sendMessage("server", TestNode.createBulkMessage(entries));
         var request = (StorageMessage.StageRequest) takeNext(server.otherMessages);
-        assertThat(Arrays.mismatch(request.segments().get(0).entries(), entries))
-                .isEqualTo(-1);
+        assertThat(Arrays.mismatch(request.blocks().get(0).entries(), entries)).isEqualTo(-1);
         waitUntil(() -> client.transport.getBacklogBytes("server", TrafficClass.BULK) == 0);
     }
 
@@ -172,7 +171,7 @@ class TcpTransportTest extends TransportFixture {
 
         client.sockets.setFaults(NetworkFaults.NONE);
         var request = (StorageMessage.StageRequest) takeNext(server.otherMessages);
-        assertThat(request.segments().get(0).entries()).hasSize(7);
+        assertThat(request.blocks().get(0).entries()).hasSize(7);
         assertThat(client.disconnects).isEmpty();
         assertThat(client.resets).isEmpty();
     }

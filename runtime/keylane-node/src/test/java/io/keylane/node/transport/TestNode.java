@@ -10,6 +10,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RaftMessage;
+import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.MessageHandler;
@@ -50,9 +51,10 @@ final class TestNode implements MessageHandler, AutoCloseable {
 
     static Message createBulkMessage(byte[] entries) {
         CheckpointId checkpoint = new CheckpointId(1, 1);
-        List<StorageMessage.Segment> segments = List.of(new StorageMessage.Segment(0, entries, new byte[0]));
+        List<SegmentBlock> blocks =
+                List.of(new SegmentBlock(new int[1], new int[] {entries.length}, entries, List.of(new byte[0])));
         return new StorageMessage.StageRequest(
-                new StorageMessage.Client(1, 1, 0), 1, checkpoint, checkpoint, 0, segments);
+                new StorageMessage.Client(1, 1, 0), 1, checkpoint, checkpoint, 0, blocks);
     }
 
     void sendCall(TestNode receiver, long callId) {

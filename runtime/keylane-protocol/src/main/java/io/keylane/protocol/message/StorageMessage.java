@@ -10,7 +10,7 @@ import java.util.List;
 public sealed interface StorageMessage extends Message {
     Client client();
 
-    /** Routes a response within its node. {@code index} is a task index, or negative for other clients. */
+    /** Routes a response within its node. {@code index} numbers a worker's task threads, or negative for other clients. */
     record Client(int jobId, int attempt, int index) {}
 
     enum Status {
@@ -18,7 +18,9 @@ public sealed interface StorageMessage extends Message {
         /** This replica cannot serve the shard now: it is behind, under repair, failed or not in the placement. */
         UNAVAILABLE,
         /** A later attempt exists. */
-        FENCED
+        FENCED,
+        /** The cells exceed {@link ReadResponse#MAX_CELL_BYTES}, so the client must scan them. */
+        TOO_LARGE
     }
 
     /**
@@ -30,13 +32,24 @@ public sealed interface StorageMessage extends Message {
     record Segment(int shard, byte[] entries, byte[] outbox) {
         /** The longest {@code entries} that a store can apply. A longer one must never be committed. */
         public static final int MAX_ENTRIES_BYTES = 256 << 20;
+
+        /** Throws {@link IllegalArgumentException} if {@code entries} exceeds {@link #MAX_ENTRIES_BYTES}. */
+        public void checkSize() {
+            if (entries.length > MAX_ENTRIES_BYTES) {
+                throw new IllegalArgumentException(
+                        ("One checkpoint writes entryBytes=%d to shard=%d, above the limit of %d."
+                                        + " Lower worker.pending-record-buffer, or write less per record")
+                                .formatted(entries.length, shard, MAX_ENTRIES_BYTES));
+            }
+        }
     }
 
     /**
-     * Stages segments. A task sends one for each of its shards in each epoch, possibly in several requests.
+     * Stages segments. A worker sends one for each of its shards in each epoch, possibly in several requests. A node
+     * ignores those of shards that it does not hold.
      *
      * @param parent the previous epoch of the attempt, or the attempt's parent, which is committed
-     * @param watermark the task's effective watermark; a shard's watermark is the maximum over its applied segments
+     * @param watermark the lowest of the worker's tasks; a shard's watermark is the maximum over its applied segments
      */
     record StageRequest(
             Client client,
@@ -44,8 +57,14 @@ public sealed interface StorageMessage extends Message {
             CheckpointId checkpoint,
             CheckpointId parent,
             long watermark,
-            List<Segment> segments)
+            List<SegmentBlock> blocks)
             implements StorageMessage {
+        public List<Segment> decodeSegments() {
+            return blocks.stream()
+                    .flatMap(block -> block.decodeSegments().stream())
+                    .toList();
+        }
+
         @Override
         public TrafficClass getTrafficClass() {
             return TrafficClass.BULK;
@@ -65,19 +84,47 @@ public sealed interface StorageMessage extends Message {
     }
 
     /**
+     * Asks about segments that were sent earlier and are not acknowledged. The node answers with a {@link
+     * StageResponse} for those that are durable, and with {@link SegmentsMissing} for those that it needs again.
+     */
+    record StageQuery(Client client, long requestId, CheckpointId checkpoint, CheckpointId parent, int[] shards)
+            implements StorageMessage {
+        @Override
+        public TrafficClass getTrafficClass() {
+            return TrafficClass.BULK;
+        }
+    }
+
+    /** When the query {@code requestId} arrived, the node had no segment of {@code shards} at {@code checkpoint}. */
+    record SegmentsMissing(Client client, long requestId, CheckpointId checkpoint, int[] shards)
+            implements StorageMessage {
+        @Override
+        public TrafficClass getTrafficClass() {
+            return TrafficClass.BULK;
+        }
+    }
+
+    /**
      * Reads committed entries.
      *
      * @param floor a committed checkpoint or an ancestor of one; a replica answers only from this or a later one
      * @param reads repeated: read id, shard, key length (variable-width numbers), key
      */
-    record ReadRequest(Client client, CheckpointId floor, byte[] reads) implements StorageMessage {}
+    record ReadRequest(Client client, CheckpointId floor, byte[] reads) implements StorageMessage {
+        /** A node refuses reads that have waited this long, because their clients have asked other replicas by then. */
+        public static final long DEADLINE_NANOS = 1_000_000_000;
+    }
 
     /**
      * Answers reads of any earlier requests of the client, in any order.
      *
-     * @param results repeated: read id (variable-width), then a cell as in {@code Entries} if the status is OK
+     * @param results repeated: read id (variable-width), then a cell as in {@code Entries} if the status is OK, or its
+     *     length if it is TOO_LARGE
      */
-    record ReadResponse(Client client, Status status, byte[] results) implements StorageMessage {}
+    record ReadResponse(Client client, Status status, byte[] results) implements StorageMessage {
+        /** Bounds the memory of reads in flight, whose sizes a client cannot know. */
+        public static final int MAX_CELL_BYTES = 128 << 10;
+    }
 
     /**
      * Reads one page of the committed entries in {@code [fromKey, toKey)}, in key order. An empty {@code toKey} means

@@ -3,6 +3,8 @@ package io.keylane.storage.read;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.message.StorageMessage.ReadRequest;
+import io.keylane.protocol.message.StorageMessage.ReadResponse;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.storage.read.ReadResponder.Recipient;
 import io.keylane.storage.replica.JobReplica;
@@ -65,6 +67,11 @@ final class KeyReadTask implements ReaderPool.Task {
         }
     }
 
+    /** For a reader. An expired task reads nothing, so all its keys are refused. */
+    boolean isExpired() {
+        return context.getNanos() - arrivalNanos > ReadRequest.DEADLINE_NANOS;
+    }
+
     /** Consumes the cells of the first keys, at most {@code maxCount}, and returns their number. For a reader. */
     int acceptCells(ByteReader source, int maxCount) {
         readKeyCount = Math.min(reads.count, maxCount);
@@ -86,7 +93,7 @@ final class KeyReadTask implements ReaderPool.Task {
     /** Reads the keys that {@link #acceptCells} has left. */
     @Override
     public void readStore() {
-        if (readKeyCount == reads.count) {
+        if (readKeyCount == reads.count || isExpired()) {
             return;
         }
         long[] storeShards = new long[reads.count];
@@ -129,6 +136,10 @@ final class KeyReadTask implements ReaderPool.Task {
         long responseBytes = 0;
         for (int index = 0; index < answeredCount; index++) {
             cursor.readCell(reader);
+            if (cursor.getCellLength() > ReadResponse.MAX_CELL_BYTES) {
+                responder.reportLargeCell(recipient, reads.readIds[index], cursor.getCellLength());
+                continue;
+            }
             long dueTick = responder.drawDueTick(arrivalNanos, nowNanos);
             responseBytes += buffers.addResult(
                     dueTick, reads.readIds[index], cells.getArray(), cursor.getCellOffset(), cursor.getCellLength());

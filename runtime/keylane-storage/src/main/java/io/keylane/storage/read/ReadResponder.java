@@ -89,6 +89,13 @@ final class ReadResponder {
         }
     }
 
+    void reportLargeCell(Recipient recipient, long readId, int cellBytes) {
+        ByteWriter results = new ByteWriter();
+        results.writeVarLong(readId);
+        results.writeVarLong(cellBytes);
+        sendResults(recipient, Status.TOO_LARGE, results);
+    }
+
     private void sendResults(Recipient recipient, Status status, ByteWriter results) {
         context.sendMessage(recipient.nodeName, new ReadResponse(recipient.client, status, results.toByteArray()));
     }

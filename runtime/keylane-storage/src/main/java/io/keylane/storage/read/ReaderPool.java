@@ -155,7 +155,7 @@ final class ReaderPool {
 
     private void runTasks(KeyReadBatch batch, List<Task> tasks) {
         for (Task task : tasks) {
-            if (task instanceof KeyReadTask keyTask) {
+            if (task instanceof KeyReadTask keyTask && !keyTask.isExpired()) {
                 batch.addTask(keyTask);
             }
         }

@@ -7,6 +7,7 @@ import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.message.StorageMessage.ReadResponse;
 import io.keylane.protocol.message.StorageMessage.ScanRequest;
 import io.keylane.protocol.message.StorageMessage.ScanResponse;
+import io.keylane.protocol.message.StorageMessage.StageQuery;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
 import io.keylane.protocol.message.StorageMessage.Status;
@@ -19,6 +20,7 @@ public final class Refusals {
     public static boolean isRequest(StorageMessage message) {
         return message instanceof ReadRequest
                 || message instanceof StageRequest
+                || message instanceof StageQuery
                 || message instanceof ScanRequest
                 || message instanceof OutboxRequest;
     }
@@ -32,6 +34,8 @@ public final class Refusals {
                     KeyReads.parseReads(read.reads()).encodeReadIds(0).toByteArray());
         } else if (request instanceof StageRequest stage) {
             return new StageResponse(stage.client(), stage.requestId(), stage.checkpoint(), status, new int[0]);
+        } else if (request instanceof StageQuery query) {
+            return new StageResponse(query.client(), query.requestId(), query.checkpoint(), status, new int[0]);
         } else if (request instanceof ScanRequest scan) {
             return new ScanResponse(scan.client(), scan.requestId(), status, new byte[0], false);
         }

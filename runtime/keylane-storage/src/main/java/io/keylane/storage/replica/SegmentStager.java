@@ -6,6 +6,8 @@ import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.message.RepairMessage.SegmentBatch;
 import io.keylane.protocol.message.StorageMessage.Client;
 import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.protocol.message.StorageMessage.SegmentsMissing;
+import io.keylane.protocol.message.StorageMessage.StageQuery;
 import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
 import io.keylane.protocol.message.StorageMessage.Status;
@@ -13,6 +15,8 @@ import io.keylane.storage.latency.ResponseScheduler;
 import io.keylane.storage.log.LogRecord;
 import io.keylane.storage.replica.ShardReplica.Link;
 import io.keylane.storage.runtime.StorageContext;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,7 +32,7 @@ import java.util.TreeMap;
  * <p>Thread ownership: the main loop.
  */
 public final class SegmentStager {
-    /** An orphan expires after this many times {@code lagNanos}. Its worker resends it, or a peer provides it. */
+    /** An orphan expires after this many times {@code lagNanos}. Its worker learns that from a query, or a peer provides it. */
     private static final int ORPHAN_LIFETIME_FACTOR = 10;
 
     /** How often per repair delay the requests that wait for a full backlog are retried. */
@@ -62,9 +66,9 @@ public final class SegmentStager {
     }
 
     public void handleRequest(String senderName, StageRequest request) {
-        long entryCount = validateRequest(request);
-        SegmentBatch batch =
-                new SegmentBatch(request.checkpoint(), request.parent(), request.watermark(), request.segments());
+        List<Segment> segments = request.decodeSegments();
+        long entryCount = validateRequest(request, segments);
+        SegmentBatch batch = new SegmentBatch(request.checkpoint(), request.parent(), request.watermark(), segments);
         PendingRequest pending =
                 new PendingRequest(senderName, request.client(), request.requestId(), context.getNanos(), batch);
         if (stageSegments(pending)) {
@@ -73,6 +77,44 @@ public final class SegmentStager {
             while (retryOrphans(parent)) {
                 parent = new CheckpointId(parent.attempt(), parent.epoch() + 1);
             }
+        }
+    }
+
+    /** Repeats acknowledgments, and asks for the segments that are neither logged nor held, if it can take them now. */
+    public void handleQuery(String senderName, StageQuery query) {
+        if (job.getProgress().isFenced(query.checkpoint().attempt()) || job.isOverloaded()) {
+            return;
+        }
+        BitSet heldShards = new BitSet();
+        for (PendingRequest orphan : orphansByParent.getOrDefault(query.parent(), List.of())) {
+            if (orphan.batch.checkpoint().equals(query.checkpoint())) {
+                orphan.batch.segments().forEach(segment -> heldShards.set(segment.shard()));
+            }
+        }
+        IntList loggedShards = new IntArrayList();
+        IntList missingShards = new IntArrayList();
+        for (int index : query.shards()) {
+            ShardReplica shard = job.findShard(index);
+            if (shard == null || !shard.isOwned()) {
+                continue;
+            }
+            Link link = shard.findLink(query.checkpoint(), query.parent());
+            if (link == Link.DUPLICATE && job.isServing(shard)) {
+                loggedShards.add(index);
+            } else if ((link == Link.NEXT || link == Link.GAP) && !heldShards.get(index)) {
+                missingShards.add(index);
+            }
+        }
+        if (!missingShards.isEmpty()) {
+            context.sendMessage(
+                    senderName,
+                    new SegmentsMissing(
+                            query.client(), query.requestId(), query.checkpoint(), missingShards.toIntArray()));
+        }
+        if (!loggedShards.isEmpty()) {
+            SegmentBatch batch = new SegmentBatch(query.checkpoint(), query.parent(), Long.MIN_VALUE, List.of());
+            var request = new PendingRequest(senderName, query.client(), query.requestId(), context.getNanos(), batch);
+            acknowledgeWhenDurable(request, loggedShards.toIntArray());
         }
     }
 
@@ -159,11 +201,14 @@ public final class SegmentStager {
             holdOrphan(request.withSegments(orphans));
         }
         if (ackCount > 0) {
-            int[] durableShards = Arrays.copyOf(ackShards, ackCount);
-            job.getLog().runWhenDurable(() -> sendResponse(request, Status.OK, durableShards));
+            acknowledgeWhenDurable(request, Arrays.copyOf(ackShards, ackCount));
         } else if (orphans.isEmpty()) {
             sendResponse(request, Status.UNAVAILABLE, new int[0]);
         }
+    }
+
+    private void acknowledgeWhenDurable(PendingRequest request, int[] durableShards) {
+        job.getLog().runWhenDurable(() -> sendResponse(request, Status.OK, durableShards));
     }
 
     private boolean retryOrphans(CheckpointId parent) {
@@ -224,7 +269,7 @@ public final class SegmentStager {
     }
 
     /** Returns the entry count. A malformed segment must not reach the log, where each replay would fail on it. */
-    private static long validateRequest(StageRequest request) {
+    private static long validateRequest(StageRequest request, List<Segment> segments) {
         CheckpointId checkpoint = request.checkpoint();
         CheckpointId parent = request.parent();
         if (checkpoint.attempt() != request.client().attempt()
@@ -237,11 +282,7 @@ public final class SegmentStager {
         }
         long entryCount = 0;
 
-        for (Segment segment : request.segments()) {
-            if (segment.entries().length > Segment.MAX_ENTRIES_BYTES) {
-                throw new MalformedBytesException("entryBytes=%d of shard=%d must not exceed %d"
-                        .formatted(segment.entries().length, segment.shard(), Segment.MAX_ENTRIES_BYTES));
-            }
+        for (Segment segment : segments) {
             for (int offset = 0; offset < segment.entries().length; entryCount++) {
                 offset = Entries.findEntryEnd(segment.entries(), offset);
             }

@@ -58,7 +58,7 @@ public final class StagingObserver {
     void recordRequest(StageRequest request) {
         stagingIndexes.putIfAbsent(request.checkpoint(), stagingIndexes.size());
         Map<Integer, byte[]> shardOutboxes = outboxes.computeIfAbsent(request.checkpoint(), unused -> new TreeMap<>());
-        for (Segment segment : request.segments()) {
+        for (Segment segment : request.decodeSegments()) {
             shardOutboxes.put(segment.shard(), OutboxCodec.decodeOutbox(segment.outbox()));
         }
     }

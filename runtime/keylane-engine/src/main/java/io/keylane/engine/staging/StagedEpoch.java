@@ -1,20 +1,16 @@
-package io.keylane.engine.client;
+package io.keylane.engine.staging;
 
 import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.SegmentBlock;
 import java.util.List;
 import java.util.function.IntConsumer;
 
-/**
- * The segments of one epoch, which are kept until its checkpoint completes.
- *
- * @param segments one per shard of the task, in shard order; a position in this list is a shard's local index
- */
+/** The segments of one epoch, which are kept until its checkpoint completes. */
 record StagedEpoch(
         CheckpointId checkpoint,
         CheckpointId parent,
         long watermark,
-        List<StorageMessage.Segment> segments,
+        List<SegmentBlock> blocks,
         long stagedNanos,
         IntConsumer onDurable) {
     long getEpoch() {

@@ -12,13 +12,14 @@ import io.keylane.protocol.testing.NetworkConditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class StateClientStageTest {
+class EpochStagerTest {
     private static final Duration SETTLE_TIME = Duration.ofSeconds(5);
 
     private ClientFixture fixture = new ClientFixture(1, ClientSettings.DEFAULT);
@@ -47,7 +48,7 @@ class StateClientStageTest {
         fixture.cluster.runFor(SETTLE_TIME);
 
         assertThat(getStageRequests(0))
-                .map(request -> request.segments().size())
+                .map(request -> request.decodeSegments().size())
                 .containsExactly(6, 2, 2, 2);
         assertThat(getStageRequests(0))
                 .map(StorageMessage.StageRequest::parent)
@@ -63,59 +64,57 @@ class StateClientStageTest {
 
         assertThat(durableEpochs).isEmpty();
         assertThat(getStageRequests(0)).hasSize(1);
-        assertThat(getStageRequests(1)).hasSizeBetween(5, 15);
+        assertThat(getStageRequests(1)).hasSize(1);
 
         setStatus(Status.OK, 1);
         fixture.cluster.runFor(SETTLE_TIME);
         assertThat(durableEpochs).containsExactly(11L);
+        assertThat(getStageRequests(0)).hasSize(1);
+        assertThat(getStageRequests(1)).hasSize(2);
     }
 
     @Test
-    void allowsForTheTransferOfLargeEpochBeforeResending() {
-        setStatus(Status.UNAVAILABLE, 2);
-        stageEpoch(11, 1 << 19);
-
-        fixture.cluster.runFor(Duration.ofMillis(800));
-        assertThat(getStageRequests(2)).hasSize(1);
-
-        fixture.cluster.runFor(Duration.ofMillis(300));
-        assertThat(getStageRequests(2)).hasSize(2);
-    }
-
-    @Test
-    void resendsBoundedBytesToLaggingReplicaUntilTheCheckpointCompletes() {
-        setStatus(Status.UNAVAILABLE, 2);
-        LongStream.rangeClosed(11, 20).forEach(epoch -> stageEpoch(epoch, 1 << 20));
-        // Each timeout allows 1.6 s for the transfer of an epoch.
-        fixture.cluster.runFor(SETTLE_TIME.multipliedBy(4));
+    void sendsNothingTwiceToSlowOrPausedNodes() {
+        fixture.nodes.get(1).latency = random -> 3000 * FakeStorageNode.MILLISECOND;
+        fixture.nodes.get(2).node.setPaused(true);
+        LongStream.rangeClosed(11, 20).forEach(epoch -> stageEpoch(epoch, 1 << 19));
+        fixture.cluster.runFor(SETTLE_TIME);
+        fixture.nodes.get(2).node.setPaused(false);
+        fixture.cluster.runFor(SETTLE_TIME);
 
         assertThat(durableEpochs).hasSize(10);
-        List<StorageMessage.StageRequest> requests = getStageRequests(2);
-        assertThat(requests.subList(20, requests.size()))
-                .hasSizeBetween(5, 15)
-                .allMatch(request -> request.checkpoint().epoch() == 11);
-
-        fixture.client.completeCheckpoint(20);
-        fixture.cluster.runFor(SETTLE_TIME);
-        assertThat(getStageRequests(2)).hasSameSizeAs(requests);
+        for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+            assertThat(getStageRequests(nodeIndex)).hasSize(10);
+        }
     }
 
     @Test
-    void hedgesSlowAcknowledgmentsWhileOneReplicaIsDown() {
+    void boundsBacklogOfLaggingReplicaAndReleasesCompletedEpochs() {
+        fixture.nodes.get(2).node.setPaused(true);
+        LongStream.rangeClosed(11, 30).forEach(epoch -> stageEpoch(epoch, 1 << 19));
+        fixture.cluster.runFor(SETTLE_TIME);
+        assertThat(durableEpochs).hasSize(20);
+
+        fixture.stager.completeCheckpoint(30);
+        fixture.nodes.get(2).node.setPaused(false);
+        fixture.cluster.runFor(SETTLE_TIME);
+        // Six epochs of 3 MiB exceed the backlog limit of 16 MiB.
+        assertThat(getStageRequests(2)).hasSize(6);
+    }
+
+    @Test
+    void resendsOnceAfterSeveralQueriesForOneLostRequest() {
         setStatus(Status.UNAVAILABLE, 2);
-        int epochCount = 2000;
-        int slowEpochCount = 0;
-        for (long epoch = 11; epoch < 11 + epochCount; epoch++) {
-            stageEpoch(epoch, 100);
-            fixture.cluster.runFor(Duration.ofMillis(40));
-            slowEpochCount += durableEpochs.size() == epoch - 10 ? 0 : 1;
-            fixture.cluster.runFor(Duration.ofMillis(60));
-            fixture.client.completeCheckpoint(epoch);
-        }
-        // Without hedges, 2.4% of the epochs wait 50 ms.
-        assertThat(slowEpochCount).isLessThan(epochCount / 400);
-        assertThat(getStageRequests(0)).hasSizeLessThan(epochCount * 11 / 10);
-        assertThat(getStageRequests(2)).hasSize(epochCount);
+        stageEpoch(11, 100);
+        fixture.cluster.runFor(Duration.ofMillis(20));
+        fixture.nodes.get(2).node.setPaused(true);
+        fixture.cluster.runFor(Duration.ofMillis(600));
+        setStatus(Status.OK, 2);
+        fixture.nodes.get(2).node.setPaused(false);
+        fixture.cluster.runFor(SETTLE_TIME);
+
+        assertThat(fixture.nodes.get(2).requests).hasSizeGreaterThan(5);
+        assertThat(getStageRequests(2)).hasSize(2);
     }
 
     @Test
@@ -150,7 +149,7 @@ class StateClientStageTest {
         moveShardZero(2, true);
         stageEpoch(11, 100);
         fixture.cluster.runFor(SETTLE_TIME);
-        fixture.client.updatePlacement(FakeStorageNode.createPlacement(3, ClientFixture.SHARD_COUNT));
+        fixture.stager.updatePlacement(FakeStorageNode.createPlacement(3, ClientFixture.SHARD_COUNT));
 
         assertThat(placementVersions).containsExactly(3);
     }
@@ -158,7 +157,7 @@ class StateClientStageTest {
     @Test
     void refusesEpochWithoutOneSegmentPerShard() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> fixture.client.stageEpoch(11, 0, List.of(), version -> {}))
+                .isThrownBy(() -> fixture.stager.stageEpoch(11, 0, List.of(), version -> {}))
                 .withMessageContaining("segmentCount=0");
     }
 
@@ -173,11 +172,11 @@ class StateClientStageTest {
     }
 
     private void stageEpoch(long epoch, int segmentBytes) {
-        byte[] entries = new byte[segmentBytes];
+
         List<StorageMessage.Segment> segments = IntStream.range(0, ClientFixture.SHARD_COUNT)
-                .mapToObj(shard -> new StorageMessage.Segment(shard, entries, new byte[0]))
+                .mapToObj(shard -> new StorageMessage.Segment(shard, createEntries(shard, segmentBytes), new byte[0]))
                 .toList();
-        fixture.client.stageEpoch(epoch, 0, segments, placementVersion -> {
+        fixture.stager.stageEpoch(epoch, 0, segments, placementVersion -> {
             for (StorageMessage.Segment segment : segments) {
                 assertThat(fixture.nodes)
                         .filteredOn(
@@ -189,8 +188,15 @@ class StateClientStageTest {
         });
     }
 
+    /** Returns bytes that do not compress. Only shard 0 may exceed the size limit. */
+    private static byte[] createEntries(int shard, int byteCount) {
+        byte[] entries = new byte[shard > 0 && byteCount > StorageMessage.Segment.MAX_ENTRIES_BYTES ? 0 : byteCount];
+        new SplittableRandom(shard).nextBytes(entries);
+        return entries;
+    }
+
     private void moveShardZero(int version, boolean isJoint) {
-        fixture.client.updatePlacement(FakeStorageNode.createPlacement(
+        fixture.stager.updatePlacement(FakeStorageNode.createPlacement(
                 version, ClientFixture.SHARD_COUNT, new Placement.ShardMove(0, 0, 3, isJoint)));
     }
 
@@ -200,6 +206,7 @@ class StateClientStageTest {
 
     private List<StorageMessage.StageRequest> getStageRequests(int nodeIndex) {
         return fixture.nodes.get(nodeIndex).requests.stream()
+                .filter(StorageMessage.StageRequest.class::isInstance)
                 .map(StorageMessage.StageRequest.class::cast)
                 .toList();
     }

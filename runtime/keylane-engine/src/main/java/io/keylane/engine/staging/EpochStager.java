@@ -1,0 +1,196 @@
+package io.keylane.engine.staging;
+
+import io.keylane.engine.client.ClientContext;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.SegmentBlock;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+
+/**
+ * Stages the epochs of one worker or tool on the replicas and learners of its shards, in one request per node and
+ * epoch. It reports each epoch when all its segments have a quorum under the current placement.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+public final class EpochStager {
+    private static final int CHECKS_PER_RETRY_TIMEOUT = 2;
+
+    /** Writers among which each of {@code shards} needs {@link Placement#WRITE_QUORUM} acknowledgments. */
+    private record Quorum(int[] shards, List<ReplicaWriter> writers) {
+        boolean isReached(long epoch) {
+            for (int shard : shards) {
+                int acknowledgmentCount = 0;
+                for (ReplicaWriter writer : writers) {
+                    acknowledgmentCount += writer.hasAcknowledged(shard, epoch) ? 1 : 0;
+                }
+                if (acknowledgmentCount < Placement.WRITE_QUORUM) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+
+    private final ClientContext context;
+    private final ReplicaWriter.Meters meters;
+    private final int[] shards;
+    private final int jobShardCount;
+    private final Map<String, ReplicaWriter> writersByNode = new LinkedHashMap<>();
+    private final List<Quorum> quorums = new ArrayList<>();
+    private List<ShardGroup> groups = List.of();
+
+    /** The epochs whose checkpoint has not completed. {@code undurableEpochs} is a suffix of them. */
+    private final ArrayDeque<StagedEpoch> retainedEpochs = new ArrayDeque<>();
+
+    private final ArrayDeque<StagedEpoch> undurableEpochs = new ArrayDeque<>();
+    private CheckpointId lastCheckpoint;
+    private int placementVersion;
+    private boolean isCheckScheduled;
+
+    /** {@code parent} is the attempt's parent checkpoint. The placement's endpoints must be registered. */
+    public EpochStager(
+            ClientContext context, int[] shards, CheckpointId parent, Placement placement, MeterRegistry registry) {
+        this.context = context;
+        this.meters = new ReplicaWriter.Meters(
+                registry.counter("keylane.task.stage.sent.bytes"), registry.counter("keylane.task.stage.resent.bytes"));
+        this.shards = shards;
+        this.jobShardCount = placement.getShardCount();
+        this.lastCheckpoint = parent;
+        updatePlacement(placement);
+    }
+
+    /**
+     * Stages the next epoch, with one segment for each shard. Epochs become durable in order.
+     *
+     * @param watermark storage may delete the entries of these shards that are expired at it
+     * @param onDurable receives the placement version under which each segment has a quorum
+     */
+    public void stageEpoch(long epoch, long watermark, List<Segment> segments, IntConsumer onDurable) {
+        if (epoch != lastCheckpoint.epoch() + 1 || segments.size() != shards.length) {
+            throw new IllegalArgumentException(
+                    "Cannot stage epoch=%d with segmentCount=%d: expected epoch=%d and one segment for each of %d shards"
+                            .formatted(epoch, segments.size(), lastCheckpoint.epoch() + 1, shards.length));
+        }
+        segments.forEach(Segment::checkSize);
+        var stagedEpoch = new StagedEpoch(
+                new CheckpointId(context.client().attempt(), epoch),
+                lastCheckpoint,
+                watermark,
+                encodeBlocks(segments),
+                context.loop().getNanos(),
+                onDurable);
+        lastCheckpoint = stagedEpoch.checkpoint();
+        retainedEpochs.addLast(stagedEpoch);
+        undurableEpochs.addLast(stagedEpoch);
+        writersByNode.values().forEach(writer -> writer.addEpoch(stagedEpoch));
+        scheduleCheck();
+    }
+
+    /** Receives a response for the context's client, and ignores those that are not about staging. */
+    public void handleResponse(String nodeName, StorageMessage response) {
+        ReplicaWriter writer = writersByNode.get(nodeName);
+        if (writer != null && response instanceof StorageMessage.StageResponse acknowledgment) {
+            writer.handleAcknowledgment(acknowledgment);
+            reportDurableEpochs();
+        } else if (writer != null && response instanceof StorageMessage.SegmentsMissing missing) {
+            writer.handleMissingSegments(missing);
+        }
+    }
+
+    /** Releases the segments up to the completed {@code epoch}, even those that a third replica lacks. */
+    public void completeCheckpoint(long epoch) {
+        retainedEpochs.removeIf(stagedEpoch -> stagedEpoch.getEpoch() <= epoch);
+        writersByNode.values().forEach(writer -> writer.releaseEpochs(epoch));
+    }
+
+    /** Switches to a placement with a higher version, whose endpoints are registered with the transport. */
+    public void updatePlacement(Placement placement) {
+        placementVersion = placement.version();
+        groups = ShardGroup.createGroups(shards, placement);
+        Map<String, BitSet> shardsByNode = new HashMap<>();
+        quorums.clear();
+        for (ShardGroup group : groups) {
+            for (String nodeName : group.holders().receivers()) {
+                getWriter(nodeName);
+                BitSet nodeShards = shardsByNode.computeIfAbsent(nodeName, name -> new BitSet());
+                for (int shard : group.shards()) {
+                    nodeShards.set(shard);
+                }
+            }
+            for (var replicaSet : group.holders().replicaSets()) {
+                quorums.add(new Quorum(
+                        group.shards(), replicaSet.stream().map(this::getWriter).toList()));
+            }
+        }
+        writersByNode.keySet().retainAll(shardsByNode.keySet());
+        writersByNode.forEach((nodeName, writer) ->
+                writer.assignShards(shardsByNode.getOrDefault(nodeName, new BitSet()), retainedEpochs));
+        reportDurableEpochs();
+    }
+
+    /** Releases all segments. No further epoch is reported. */
+    public void close() {
+        completeCheckpoint(Long.MAX_VALUE);
+        undurableEpochs.clear();
+    }
+
+    private List<SegmentBlock> encodeBlocks(List<Segment> segments) {
+        Segment[] segmentsByShard = new Segment[jobShardCount];
+        segments.forEach(segment -> segmentsByShard[segment.shard()] = segment);
+        List<SegmentBlock> blocks = new ArrayList<>();
+        for (ShardGroup group : groups) {
+            List<Segment> blockSegments = new ArrayList<>();
+            long blockBytes = 0;
+            for (int shard : group.shards()) {
+                Segment segment = segmentsByShard[shard];
+                long segmentBytes = (long) segment.entries().length + segment.outbox().length;
+                if (!blockSegments.isEmpty()
+                        && blockBytes + segmentBytes > context.settings().maxRequestBytes()) {
+                    blocks.add(SegmentBlock.encodeSegments(blockSegments));
+                    blockSegments.clear();
+                    blockBytes = 0;
+                }
+                blockSegments.add(segment);
+                blockBytes += segmentBytes;
+            }
+            blocks.add(SegmentBlock.encodeSegments(blockSegments));
+        }
+        return blocks;
+    }
+
+    private ReplicaWriter getWriter(String nodeName) {
+        return writersByNode.computeIfAbsent(nodeName, name -> new ReplicaWriter(context, meters, name, jobShardCount));
+    }
+
+    private void reportDurableEpochs() {
+        while (!undurableEpochs.isEmpty()) {
+            long epoch = undurableEpochs.getFirst().getEpoch();
+            if (!quorums.stream().allMatch(quorum -> quorum.isReached(epoch))) {
+                return;
+            }
+            undurableEpochs.removeFirst().onDurable().accept(placementVersion);
+        }
+    }
+
+    private void scheduleCheck() {
+        if (!isCheckScheduled && !retainedEpochs.isEmpty()) {
+            isCheckScheduled = true;
+            long startNanos = context.loop().getNanos();
+            context.loop().schedule(context.settings().retryTimeoutNanos() / CHECKS_PER_RETRY_TIMEOUT, () -> {
+                isCheckScheduled = false;
+                writersByNode.values().forEach(writer -> writer.queryOverdueSegments(startNanos));
+                scheduleCheck();
+            });
+        }
+    }
+}

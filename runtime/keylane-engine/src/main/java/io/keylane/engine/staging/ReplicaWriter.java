@@ -1,0 +1,190 @@
+package io.keylane.engine.staging;
+
+import io.keylane.engine.client.ClientContext;
+import io.keylane.protocol.message.SegmentBlock;
+import io.keylane.protocol.message.StorageMessage.SegmentsMissing;
+import io.keylane.protocol.message.StorageMessage.StageQuery;
+import io.keylane.protocol.message.StorageMessage.StageRequest;
+import io.keylane.protocol.message.StorageMessage.StageResponse;
+import io.keylane.protocol.message.TrafficClass;
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Sends a worker's segments to one storage node, and tracks what the node has acknowledged.
+ *
+ * <p>Invariant: a segment is sent again only after the node has stated that it lacks it, in answer to a query that
+ * followed the segment on the same ordered channel. So a slow link or node never causes a duplicate.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+final class ReplicaWriter {
+    /** Epochs wait beyond this backlog. One that completes meanwhile is never sent, and the node gets it from a peer. */
+    private static final long MAX_BACKLOG_BYTES = 16 << 20;
+
+    record Meters(Counter sentBytes, Counter resentBytes) {}
+
+    private static final class Transfer {
+        final StagedEpoch epoch;
+        final BitSet unsentShards = new BitSet();
+        final BitSet missingShards = new BitSet();
+        long lastRequestId = -1;
+
+        Transfer(StagedEpoch epoch) {
+            this.epoch = epoch;
+        }
+    }
+
+    private final ClientContext context;
+    private final Meters meters;
+    private final String nodeName;
+
+    /** By shard. An acknowledgment covers all earlier epochs. */
+    private final long[] acknowledgedEpochs;
+
+    private final TreeMap<Long, Transfer> transfersByEpoch = new TreeMap<>();
+    private BitSet assignedShards = new BitSet();
+    private long nextRequestId;
+
+    ReplicaWriter(ClientContext context, Meters meters, String nodeName, int shardCount) {
+        this.context = context;
+        this.meters = meters;
+        this.nodeName = nodeName;
+        this.acknowledgedEpochs = new long[shardCount];
+    }
+
+    boolean hasAcknowledged(int shard, long epoch) {
+        return acknowledgedEpochs[shard] >= epoch;
+    }
+
+    /** Sets the shards that the node holds as a replica or learner, and queues {@code epochs} for the new ones. */
+    void assignShards(BitSet shards, Iterable<StagedEpoch> epochs) {
+        BitSet addedShards = (BitSet) shards.clone();
+        addedShards.andNot(assignedShards);
+        assignedShards = shards;
+        addedShards.stream().forEach(shard -> acknowledgedEpochs[shard] = 0);
+        epochs.forEach(epoch -> queueSegments(epoch, addedShards));
+        sendQueuedSegments();
+    }
+
+    void addEpoch(StagedEpoch epoch) {
+        queueSegments(epoch, assignedShards);
+        sendQueuedSegments();
+    }
+
+    void releaseEpochs(long throughEpoch) {
+        transfersByEpoch.headMap(throughEpoch, true).clear();
+    }
+
+    void handleAcknowledgment(StageResponse response) {
+        for (int shard : response.durableShards()) {
+            if (isAssigned(shard)) {
+                acknowledgedEpochs[shard] = Math.max(
+                        acknowledgedEpochs[shard], response.checkpoint().epoch());
+            }
+        }
+        sendQueuedSegments();
+    }
+
+    void handleMissingSegments(SegmentsMissing response) {
+        Transfer transfer = transfersByEpoch.get(response.checkpoint().epoch());
+        if (transfer != null && response.requestId() > transfer.lastRequestId) {
+            for (int shard : response.shards()) {
+                if (isAssigned(shard)) {
+                    transfer.missingShards.set(shard);
+                }
+            }
+            sendQueuedSegments();
+        }
+    }
+
+    /** Asks about the unacknowledged segments of the epochs that were staged by {@code maxStagedNanos}. */
+    void queryOverdueSegments(long maxStagedNanos) {
+        sendQueuedSegments();
+        if (getBacklogBytes() > 0 && !context.transport().isConnected(nodeName, TrafficClass.BULK)) {
+            return;
+        }
+        for (Transfer transfer : transfersByEpoch.values()) {
+            StagedEpoch epoch = transfer.epoch;
+            if (epoch.stagedNanos() - maxStagedNanos > 0
+                    || !transfer.unsentShards.isEmpty()
+                    || !transfer.missingShards.isEmpty()) {
+                return;
+            }
+            int[] shards = assignedShards.stream()
+                    .filter(shard -> !hasAcknowledged(shard, epoch.getEpoch()))
+                    .toArray();
+            if (shards.length > 0) {
+                context.transport()
+                        .sendMessage(
+                                nodeName,
+                                new StageQuery(
+                                        context.client(), nextRequestId++, epoch.checkpoint(), epoch.parent(), shards));
+            }
+        }
+    }
+
+    private boolean isAssigned(int shard) {
+        return shard >= 0 && assignedShards.get(shard);
+    }
+
+    private long getBacklogBytes() {
+        return context.transport().getBacklogBytes(nodeName, TrafficClass.BULK);
+    }
+
+    private void queueSegments(StagedEpoch epoch, BitSet shards) {
+        transfersByEpoch
+                .computeIfAbsent(epoch.getEpoch(), unused -> new Transfer(epoch))
+                .unsentShards
+                .or(shards);
+    }
+
+    private void sendQueuedSegments() {
+        for (Transfer transfer : transfersByEpoch.values()) {
+            if (!trySendBlocks(transfer, transfer.unsentShards, meters.sentBytes)
+                    || !trySendBlocks(transfer, transfer.missingShards, meters.resentBytes)) {
+                return;
+            }
+        }
+    }
+
+    /** Sends the segments of {@code shards} and removes those from the set. Returns false at the backlog limit. */
+    private boolean trySendBlocks(Transfer transfer, BitSet shards, Counter byteCounter) {
+        StagedEpoch epoch = transfer.epoch;
+        while (!shards.isEmpty()) {
+            if (getBacklogBytes() >= MAX_BACKLOG_BYTES) {
+                return false;
+            }
+            List<SegmentBlock> blocks = new ArrayList<>();
+            long byteCount = 0;
+            long decodedBytes = 0;
+            for (SegmentBlock block : epoch.blocks()) {
+                if (decodedBytes < context.settings().maxRequestBytes()
+                        && Arrays.stream(block.shards()).anyMatch(shards::get)) {
+                    SegmentBlock part = block.selectShards(shards::get);
+                    Arrays.stream(part.shards()).forEach(shards::clear);
+                    blocks.add(part);
+                    byteCount += part.countBytes();
+                    decodedBytes += part.countDecodedBytes();
+                }
+            }
+            transfer.lastRequestId = nextRequestId++;
+            context.transport()
+                    .sendMessage(
+                            nodeName,
+                            new StageRequest(
+                                    context.client(),
+                                    transfer.lastRequestId,
+                                    epoch.checkpoint(),
+                                    epoch.parent(),
+                                    epoch.watermark(),
+                                    blocks));
+            byteCounter.increment((double) byteCount);
+        }
+        return true;
+    }
+}

@@ -1,0 +1,86 @@
+package io.keylane.protocol.message;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.protocol.format.Compression;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * The wire form of segments that go to the same replicas, so that their entries are compressed together and once.
+ *
+ * @param entries the concatenated entries, compressed if that makes them shorter than the sum of {@code entryLengths}
+ * @param outboxes one per shard; they are compressed already
+ */
+public record SegmentBlock(int[] shards, int[] entryLengths, byte[] entries, List<byte[]> outboxes) {
+    private static final int MIN_COMPRESSED_BYTES = 256;
+    private static final int SEGMENT_OVERHEAD_BYTES = 6;
+
+    /** The entries of all {@code segments} together must not exceed {@link Segment#MAX_ENTRIES_BYTES}. */
+    public static SegmentBlock encodeSegments(List<Segment> segments) {
+        int[] shards = new int[segments.size()];
+        int[] entryLengths = new int[segments.size()];
+        List<byte[]> outboxes = new ArrayList<>(segments.size());
+        int entryBytes = 0;
+        for (Segment segment : segments) {
+            shards[outboxes.size()] = segment.shard();
+            entryLengths[outboxes.size()] = segment.entries().length;
+            outboxes.add(segment.outbox());
+            entryBytes += segment.entries().length;
+        }
+        ByteBuffer buffer = ByteBuffer.allocate(entryBytes);
+        segments.forEach(segment -> buffer.put(segment.entries()));
+        byte[] entries = buffer.array();
+        byte[] frame = entryBytes < MIN_COMPRESSED_BYTES ? entries : Compression.compressBytes(new byte[0], entries);
+        return new SegmentBlock(shards, entryLengths, frame.length < entryBytes ? frame : entries, outboxes);
+    }
+
+    /** Throws {@link MalformedBytesException} unless {@link #encodeSegments} could have created this block. */
+    public List<Segment> decodeSegments() {
+        long entryBytes = countEntryBytes();
+        if (entryLengths.length != shards.length || outboxes.size() != shards.length) {
+            throw new MalformedBytesException("A block of %d shards has %d lengths and %d outboxes"
+                    .formatted(shards.length, entryLengths.length, outboxes.size()));
+        } else if (entryBytes > Segment.MAX_ENTRIES_BYTES) {
+            throw new MalformedBytesException("entryBytes=%d of shard=%d must not exceed %d"
+                    .formatted(entryBytes, shards[0], Segment.MAX_ENTRIES_BYTES));
+        }
+        ByteReader reader = new ByteReader(
+                entries.length == entryBytes ? entries : Compression.decompressBytes(entries, 0, (int) entryBytes));
+        List<Segment> segments = new ArrayList<>(shards.length);
+        for (int index = 0; index < shards.length; index++) {
+            segments.add(new Segment(shards[index], reader.readBytes(entryLengths[index]), outboxes.get(index)));
+        }
+        return segments;
+    }
+
+    /** Returns a block with only the selected shards, which is this one if they all are. */
+    public SegmentBlock selectShards(IntPredicate isSelected) {
+        return Arrays.stream(shards).allMatch(isSelected)
+                ? this
+                : encodeSegments(decodeSegments().stream()
+                        .filter(segment -> isSelected.test(segment.shard()))
+                        .toList());
+    }
+
+    public long countDecodedBytes() {
+        return countBytes() - entries.length + countEntryBytes();
+    }
+
+    private long countEntryBytes() {
+        return Arrays.stream(entryLengths).mapToLong(Integer::toUnsignedLong).sum();
+    }
+
+    /** Returns the approximate size on the wire. */
+    public long countBytes() {
+        long byteCount = entries.length;
+        for (byte[] outbox : outboxes) {
+            byteCount += SEGMENT_OVERHEAD_BYTES + outbox.length;
+        }
+        return byteCount;
+    }
+}
