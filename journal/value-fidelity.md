@@ -20,7 +20,8 @@ added field of one type count. Removals of states, operators and sources need a 
 a rollback runs a jar that cannot be edited. Subtypes that JSON names by class and that nobody lists cannot be checked at
 start; their read fails instead of returning null. Protobuf's structure is now checked by number.
 
-**Open:** session windows are exported as Base64, so an import cannot convert their accumulators to a changed type.
+**Base64.** Session windows and Protobuf values are exported as bytes, which named a position in the old history and no
+fields. They are now written in the declared format, which the header names, so an import converts or refuses them.
 
 ## JSON
 
@@ -34,6 +35,14 @@ Jackson's switches were too coarse. Disabling scalar coercion also refuses numbe
 `USE_BIG_DECIMAL_FOR_FLOATS` would break casts to `Double`. So small wrappers check the token, and step aside for annotations.
 A factory's duplicate detection cannot be turned off for one reader, which a class with its own type property needs, so the
 reader turns it on. Open: an `Object` field keeps a number's value, but not its Java type or trailing zeros.
+
+CPU time of a read in ns, in three alternating runs on a shared machine with JDK 17:
+
+| Record | 0.1.0 | With the checks |
+|---|---|---|
+| An order with two items | 339 to 342 | 349 to 410 |
+| Seven fields, with a double and an `Instant` | 936 to 984 | 1,182 to 1,214 |
+| The same with four unknown fields | 1,188 to 1,346 | 1,627 to 1,699 |
 
 An import does not rely on each library's strict mode. It renders the parsed value again and compares the trees. Unedited
 exports are equal as bytes and skip the comparison.

@@ -1,8 +1,12 @@
 package io.keylane.files;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.FileSignature;
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.serialization.ResolvingFormat;
+import io.keylane.json.JsonFormat;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -11,12 +15,15 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The files of a source in the order of their paths. The index of a file is its partition. */
 final class InputFiles {
+    private static final int GZIP_BUFFER_BYTES = 64 << 10;
     private static final int CHECKSUM_BUFFER_BYTES = 256 << 10;
 
     private final Path root;
@@ -47,6 +54,26 @@ final class InputFiles {
     static ConnectorException createReadError(Path path, @Nullable IOException exception) {
         return new ConnectorException("Cannot read %s: %s"
                 .formatted(path, exception instanceof NoSuchFileException ? "it does not exist" : exception));
+    }
+
+    /** Decompresses gzip. A file of another kind fails as a whole, rather than line by line. */
+    static InputStream openFile(Path file, JsonFormat<?> format) throws IOException {
+        FileSignature signature = FileSignature.findSignature(file);
+        if (signature == FileSignature.GZIP) {
+            return new GZIPInputStream(Files.newInputStream(file), GZIP_BUFFER_BYTES);
+        } else if (signature == null
+                || signature == FileSignature.UTF_16
+                || (signature == FileSignature.JSON_ARRAY && !readsObjects(format))) {
+            return Files.newInputStream(file);
+        }
+        throw new ConnectorException(signature.describeMismatch(file));
+    }
+
+    private static boolean readsObjects(JsonFormat<?> format) {
+        String kind = Objects.requireNonNull(ResolvingFormat.parseFormat(format.getFormat()))
+                .parseStructure()
+                .kind();
+        return kind.equals("record") || kind.equals("Map");
     }
 
     int getCount() {

@@ -133,7 +133,7 @@ final class JsonLinesReader<T> implements SourceReader<T> {
     }
 
     private void parseFile(Path file, PartitionOffset start) throws InterruptedException {
-        try (InputStream input = Files.newInputStream(file)) {
+        try (InputStream input = InputFiles.openFile(file, format)) {
             JsonLinesParser<T> parser = format.parseLines(input);
             FileTime modificationTime = Files.getLastModifiedTime(file);
             Batch<T> batch;

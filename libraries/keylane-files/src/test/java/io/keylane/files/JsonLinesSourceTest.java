@@ -15,9 +15,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,6 +106,24 @@ class JsonLinesSourceTest {
         assertThat(readRows(Files.writeString(directory.resolve("rows.jsonl"), content, Charset.forName(charset))))
                 .isEqualTo(ROWS);
         assertThat(malformedLines).containsExactly("1 {\"name\":[", "3 name,amount", "5 }");
+    }
+
+    @Test
+    void readsGzipAndRefusesItIfTruncated() throws Exception {
+        Path file = directory.resolve("rows.jsonl.gz");
+        try (var output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            output.write((FIRST_LINE + "\n" + SECOND_LINE).getBytes(StandardCharsets.UTF_8));
+        }
+        assertThat(readRows(file)).isEqualTo(ROWS);
+
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 12));
+        assertThatThrownBy(() -> readRows(file)).hasMessageContaining("Unexpected end of ZLIB");
+    }
+
+    @Test
+    void namesAJsonArray() {
+        assertThatThrownBy(() -> readRows(writeFile("rows.json", "[\n  " + FIRST_LINE + "\n]")))
+                .hasMessageContaining("rows.json is a JSON array");
     }
 
     @Test

@@ -50,6 +50,10 @@ final class ScalarDeserializer extends DelegatingDeserializer {
         } else if (token.isNumeric() && (scalarClass == boolean.class || scalarClass == char.class)) {
             throw new RefusedValueException(
                     parser, "the value is not a valid %s: it is a number".formatted(scalarClass));
+        } else if (token == JsonToken.VALUE_NUMBER_FLOAT && (scalarClass == long.class || scalarClass == int.class)) {
+            throw new RefusedValueException(
+                    parser,
+                    "the value is not a valid %s: it has a decimal point or an exponent".formatted(scalarClass));
         }
     }
 

@@ -4,11 +4,13 @@ import com.fasterxml.jackson.annotation.JsonFormat.Feature;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -97,6 +99,26 @@ final class TimeDeserializer extends DelegatingDeserializer {
                                     + " for milliseconds, disable READ_DATE_TIMESTAMPS_AS_NANOSECONDS")
                             .formatted(timeClass.getSimpleName()));
         }
-        return _delegatee.deserialize(parser, context);
+        try {
+            return _delegatee.deserialize(new SeparatorParser(parser), context);
+        } catch (MismatchedInputException quotesValue) {
+            throw new RefusedValueException(
+                    parser, "the value is not a valid %s: expected ISO 8601 text".formatted(timeClass.getSimpleName()));
+        }
+    }
+
+    /** RFC 3339 allows a space between the date and the time, and databases export that. */
+    private static final class SeparatorParser extends JsonParserDelegate {
+        private static final int DATE_LENGTH = 10;
+
+        SeparatorParser(JsonParser parser) {
+            super(parser);
+        }
+
+        @Override
+        public String getText() throws IOException {
+            String text = delegate.getText();
+            return text.indexOf(' ') == DATE_LENGTH ? text.strip().replace(' ', 'T') : text;
+        }
     }
 }

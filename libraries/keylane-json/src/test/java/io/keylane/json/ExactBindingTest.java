@@ -116,6 +116,8 @@ class ExactBindingTest {
 
         assertThat(List.of(values.amount(), values.ratio(), values.share(), values.untyped()))
                 .containsExactly(BigDecimal.ONE, 0.1, 2f, 1.5);
+        assertThat(FORMAT.fromJson("{\"instant\":\"1970-01-01 00:00:00Z\"}").instant())
+                .isEqualTo(Instant.EPOCH);
     }
 
     static final class Annotated {

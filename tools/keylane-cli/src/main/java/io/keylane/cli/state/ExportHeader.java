@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param formatVersion absent in version 1
  * @param keyGroupWatermarks present only if the watermarks differ
  * @param expiryLimit see {@link EventTimeState}
+ * @param base64Formats the format of each {@code OPERATOR/STATE} whose values are Base64, and so name no fields
  */
 @JsonInclude(Include.NON_NULL)
 public record ExportHeader(
@@ -37,7 +39,8 @@ public record ExportHeader(
         @Nullable Long maxWatermark,
         @Nullable List<@Nullable Long> keyGroupWatermarks,
         @Nullable Long expiryLimit,
-        @Nullable List<@Nullable OperatorTime> operators) {
+        @Nullable List<@Nullable OperatorTime> operators,
+        @Nullable Map<String, String> base64Formats) {
 
     private static final int FORMAT_VERSION = 2;
 
@@ -60,7 +63,7 @@ public record ExportHeader(
             @Nullable List<@Nullable Long> watermarks,
             @Nullable List<@Nullable Long> cleanupWatermarks) {}
 
-    static ExportHeader describeCheckpoint(PinnedCheckpoint pin, EventTimeState eventTime) {
+    static ExportHeader describeCheckpoint(PinnedCheckpoint pin, EventTimeState eventTime, List<StateFormat> formats) {
         long[] watermarks = pin.keyGroupWatermarks();
         long minimum = Arrays.stream(watermarks).min().orElseThrow();
         long maximum = Arrays.stream(watermarks).max().orElseThrow();
@@ -90,7 +93,21 @@ public record ExportHeader(
                                 name,
                                 listWatermarks(eventTime, name, EventTimeState.Kind.EFFECTIVE, watermarks.length),
                                 listWatermarks(eventTime, name, EventTimeState.Kind.CLEANUP, watermarks.length)))
-                        .toList());
+                        .toList(),
+                formats.stream()
+                        .filter(StateFormat::hasBase64Values)
+                        .collect(Collectors.toMap(
+                                StateFormat::getName, format -> format.schema().valueFormat())));
+    }
+
+    /** Returns {@code formats} with conversions from the Base64 of the exported job. */
+    public List<StateFormat> adaptFormats(List<StateFormat> formats) {
+        return formats.stream()
+                .map(format -> {
+                    String exported = base64Formats == null ? null : base64Formats.get(format.getName());
+                    return (exported == null || !format.hasBase64Values()) ? format : format.withBase64Format(exported);
+                })
+                .toList();
     }
 
     /** @throws IllegalArgumentException if the bytes are not a valid header */

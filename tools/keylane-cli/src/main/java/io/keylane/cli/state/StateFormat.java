@@ -2,6 +2,7 @@ package io.keylane.cli.state;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.graph.Operation;
+import io.keylane.api.serialization.FormatEvolution;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
@@ -39,6 +40,24 @@ public record StateFormat(
         return IntStream.range(0, catalog.schemas().size())
                 .mapToObj(stateId -> createFormat(graph, catalog, stateId))
                 .toList();
+    }
+
+    String getName() {
+        return schema.operator() + "/" + schema.state();
+    }
+
+    boolean hasBase64Values() {
+        return state != null && value.isBase64();
+    }
+
+    StateFormat withBase64Format(String exportedFormat) {
+        String conflict = FormatEvolution.findConflict(exportedFormat, schema.valueFormat());
+        conflict = conflict != null ? conflict : FormatEvolution.findRenamedField(exportedFormat, schema.valueFormat());
+        if (conflict != null) {
+            throw new StartupException("The job cannot read the values of '%s' in the header's base64_formats: %s"
+                    .formatted(getName(), conflict));
+        }
+        return new StateFormat(stateId, schema, isDeclared, state, key, mapKey, value.withBase64Format(exportedFormat));
     }
 
     /** Refuses a version of the job that the coordinators would refuse. */

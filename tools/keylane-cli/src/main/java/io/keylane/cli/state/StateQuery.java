@@ -36,7 +36,7 @@ final class StateQuery {
     /** Writes a header line, then one line per entry. */
     void writeAllEntries() throws IOException {
         generator.setRootValueSeparator(null);
-        generator.writePOJO(ExportHeader.describeCheckpoint(checkpoint, readEventTime()));
+        generator.writePOJO(ExportHeader.describeCheckpoint(checkpoint, readEventTime(), formats));
         generator.writeRaw('\n');
         scanner.scanRanges(ShardRange.listShardRanges(checkpoint.keyGroupWatermarks().length), entry -> {
             writeEntry(entry);
@@ -50,10 +50,10 @@ final class StateQuery {
         byte[] key = operatorFormats.get(0).key().serializeArgument(keyText);
         int shard = KeyGroups.getKeyGroup(key, checkpoint.keyGroupWatermarks().length);
         generator.writeStartObject();
-        JsonNode header =
-                ValueJson.MAPPER.valueToTree(ExportHeader.describeCheckpoint(checkpoint, checkpoint.eventTime()));
+        JsonNode header = ValueJson.MAPPER.valueToTree(
+                ExportHeader.describeCheckpoint(checkpoint, checkpoint.eventTime(), formats));
         for (Map.Entry<String, JsonNode> field : header.properties()) {
-            if (!Set.of("key_group_watermarks", "operators").contains(field.getKey())) {
+            if (!Set.of("key_group_watermarks", "operators", "base64_formats").contains(field.getKey())) {
                 generator.writePOJOField(field.getKey(), field.getValue());
             }
         }

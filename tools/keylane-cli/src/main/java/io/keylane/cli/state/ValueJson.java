@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class ValueJson<T> {
             .addModule(CompositeMapKeys.createModule())
             .build();
 
+    private final Serializer<T> declared;
     private final Serializer<T> serializer;
     private final @Nullable JsonMapping<T> mapping;
     private final @Nullable ObjectReader reader;
@@ -69,6 +71,7 @@ public final class ValueJson<T> {
 
     @SuppressWarnings("unchecked") // A serializer maps its own values.
     private ValueJson(Serializer<T> declared, Serializer<T> serializer, Serializer<T> portable) {
+        this.declared = declared;
         this.serializer = serializer;
         this.portable = portable;
         this.mapping = declared instanceof JsonMapping<?> ? (JsonMapping<T>) declared : null;
@@ -82,6 +85,19 @@ public final class ValueJson<T> {
                 declared,
                 catalog.bindSerializer(stateId, declared),
                 declared.withFormatHistory(List.of(declared.getValueFormat())));
+    }
+
+    boolean isBase64() {
+        return mapping == null && reader == null;
+    }
+
+    ValueJson<T> withBase64Format(String exportedFormat) {
+        return new ValueJson<>(
+                declared,
+                serializer,
+                declared.withFormatHistory(Stream.of(exportedFormat, declared.getValueFormat())
+                        .distinct()
+                        .toList()));
     }
 
     public Serializer<T> getSerializer() {
@@ -128,7 +144,7 @@ public final class ValueJson<T> {
     }
 
     private @Nullable String findChange(String name, byte[] input, T value) throws IOException {
-        if (mapping == null && reader == null) {
+        if (isBase64()) {
             return null;
         }
         byte[] stored = mapping != null ? mapping.toJson(value).getBytes(UTF_8) : MAPPER.writeValueAsBytes(value);
@@ -167,7 +183,7 @@ public final class ValueJson<T> {
         }
         String problem = exception instanceof UnrecognizedPropertyException
                 ? "is not a field of"
-                : mapping == null && reader == null ? "is not Base64 of" : "is not JSON of the type in";
+                : isBase64() ? "is not Base64 of" : "is not JSON of the type in";
         return "%s %s format='%s'".formatted(path, problem, serializer.getFormat());
     }
 }

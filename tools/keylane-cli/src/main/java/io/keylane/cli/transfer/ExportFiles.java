@@ -3,6 +3,7 @@ package io.keylane.cli.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.JobGraph;
+import io.keylane.api.connector.FileSignature;
 import io.keylane.cli.state.EntryParser;
 import io.keylane.cli.state.ExportHeader;
 import io.keylane.cli.state.JsonLine;
@@ -56,6 +57,10 @@ public final class ExportFiles implements ImportSource {
         files = listFiles(paths);
         long byteCount = 0;
         for (Path file : files) {
+            FileSignature signature = FileSignature.findSignature(file);
+            if (signature != null) {
+                throw new StartupException(signature.describeMismatch(file));
+            }
             byteCount += Files.size(file);
         }
         totalBytes = byteCount;
@@ -65,7 +70,7 @@ public final class ExportFiles implements ImportSource {
 
         catalog = StateCatalog.EMPTY.withSchemas(StateSchema.describeGraph(graph));
 
-        formats = StateFormat.listFormats(graph, catalog);
+        formats = header.adaptFormats(StateFormat.listFormats(graph, catalog));
         chunks = new LineChunks(files);
     }
 

@@ -56,7 +56,7 @@ class ExportHeaderTest {
                 placement,
                 KEY_GROUP_WATERMARKS,
                 eventTime);
-        byte[] json = ValueJson.MAPPER.writeValueAsBytes(ExportHeader.describeCheckpoint(pin, eventTime));
+        byte[] json = ValueJson.MAPPER.writeValueAsBytes(ExportHeader.describeCheckpoint(pin, eventTime, List.of()));
         return ExportHeader.parseHeader(json, 0, json.length);
     }
 }

@@ -27,12 +27,14 @@ import io.keylane.cli.transfer.ExportFiles;
 import io.keylane.json.JsonFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,6 +181,24 @@ class ExportRoundTripTest {
                 (isExported ? "{'checkpoint':'1-1'," + HEADER.substring(1) : HEADER) + "\n"
                         + LINES.get(1).replace("1004", "104"));
         assertThat(importAndRender()).containsExactly(LINES.get(1).replace("1004", expectedExpiry));
+    }
+
+    @Test
+    void refusesBase64OfAnotherFormat() throws IOException {
+        writeFile("a", "{'base64_formats':{'op/opaque':'long'}," + HEADER.substring(1));
+        assertThatThrownBy(this::importAndRender).hasMessageContainingAll("op/opaque", "stored with format='long'");
+    }
+
+    @Test
+    void namesFileThatIsNotJsonLinesInUtf8() throws IOException {
+        Path file = writeFile("a", "[\n" + HEADER + "]");
+        assertThatThrownBy(this::importAndRender).hasMessageContaining("is a JSON array");
+        Files.writeString(file, HEADER, StandardCharsets.UTF_16);
+        assertThatThrownBy(this::importAndRender).hasMessageContaining("is UTF-16");
+        try (var output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            output.write(HEADER.getBytes(UTF_8));
+        }
+        assertThatThrownBy(this::importAndRender).hasMessageContaining("compressed with gzip");
     }
 
     @Test
