@@ -83,10 +83,10 @@ public final class WorkerConfiguration {
             "worker.output-buffer",
             PublisherSettings.DEFAULT.maxUnpublishedBytes(),
             "The unpublished output of the worker, above which its tasks pause.");
-    public static final Setting<Integer> TIMERS_PER_EPOCH = new Setting<>(
-            "worker.timers-per-epoch",
-            Integer.toString(DEFAULT_LIMITS.timersPerEpoch()),
-            "The timers that become due in one task and epoch, beyond the number that the epoch sets. It is 16 times as many while the sources have a backlog.",
+    public static final Setting<Integer> TIMER_RATE = new Setting<>(
+            "worker.timer-rate",
+            Integer.toString(DEFAULT_LIMITS.timersPerSecond()),
+            "The timers per second and task of a burst that is too large to end within a second, beyond those that are being set. Smaller bursts fire at up to 5 times this rate, and all at 16 times while the sources have a backlog.",
             SettingParsers.createIntParser(1, Integer.MAX_VALUE));
     public static final Setting<Integer> MAX_READS_IN_FLIGHT = new Setting<>(
             "worker.max-reads-in-flight",
@@ -135,7 +135,7 @@ public final class WorkerConfiguration {
             PENDING_RECORD_BUFFER,
             EPOCH_BUFFER,
             OUTPUT_BUFFER,
-            TIMERS_PER_EPOCH,
+            TIMER_RATE,
             MAX_READS_IN_FLIGHT,
             HEDGING,
             BATCH_DELAY,
@@ -166,7 +166,7 @@ public final class WorkerConfiguration {
                 configuration.get(PENDING_RECORD_BUFFER),
                 configuration.get(EPOCH_BUFFER),
                 DEFAULT_LIMITS.outputCreditBytes(),
-                configuration.get(TIMERS_PER_EPOCH),
+                configuration.get(TIMER_RATE),
                 configuration.get(BATCH_DELAY).toNanos(),
                 configuration.get(PREFETCH_WINDOW).toNanos(),
                 configuration.get(MAX_DRAIN_TIME).toNanos(),

@@ -30,7 +30,7 @@ class CustomJobScenarioTest {
     private static final WorkerSettings DEFAULT_WORKER =
             WorkerSettings.createDefault(TaskLimits.createDefault(1 << 24));
     private static final TaskLimits SMALL_LIMITS =
-            new TaskLimits(256 << 10, 64 << 10, 64 << 10, 4 << 10, 10_000, 2_000_000, 15_000_000);
+            new TaskLimits(256 << 10, 64 << 10, 64 << 10, 4 << 10, 100_000, 2_000_000, 15_000_000);
 
     @Test
     void firesHundredThousandTimersOfOneKeyWithFourReadsInFlight() {

@@ -62,7 +62,7 @@ class StorageScenarioTest extends Scenario {
     @Test
     void waitsInBoundedMemoryWhileTwoReplicasAreDownAndResumesWithoutRestart() {
         WorkerSettings smallBudgets = new WorkerSettings(
-                new TaskLimits(1 << 20, 16 << 10, 2 << 10, 200, 100, 2 * MILLISECOND, 15 * MILLISECOND),
+                new TaskLimits(1 << 20, 16 << 10, 2 << 10, 200, 1000, 2 * MILLISECOND, 15 * MILLISECOND),
                 ClientSettings.DEFAULT,
                 new ExchangeSettings(200, 200, MILLISECOND, MILLISECOND),
                 PublisherSettings.DEFAULT);

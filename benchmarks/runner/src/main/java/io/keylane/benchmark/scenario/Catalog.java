@@ -61,7 +61,7 @@ public final class Catalog {
                 .setRate(100_000)
                 .setSeconds(60)
                 .measureTimers()
-                .addArguments("--set", "checkpoint.interval=20ms", "--set", "worker.timers-per-epoch=600")
+                .addArguments("--set", "checkpoint.interval=20ms")
                 .addArguments("--set", "node.poll-interval=0ms", "--set", "worker.batch-delay=2ms")
                 .addJobArguments("--kafka-property", "fetch.max.wait.ms=5")
                 .setTarget("p99 <= 100 ms, p99.9 <= 250 ms, timers <= 1 s");

@@ -197,7 +197,6 @@ public final class KeyedExecutor implements TimerExecutor {
         return effects.getDueTimersSet();
     }
 
-    @Override
     public long getTimersSetByRecords() {
         return effects.getTimersSetByRecords();
     }

@@ -29,6 +29,7 @@ import io.keylane.engine.timer.ProcessingTimers;
 import io.keylane.engine.timer.TaskClock;
 import io.keylane.engine.timer.TimerAdmission;
 import io.keylane.engine.timer.TimerCursor;
+import io.keylane.engine.timer.TimerQuota;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.engine.timer.WatermarkLatency;
 import io.keylane.protocol.CheckpointId;
@@ -54,9 +55,6 @@ import org.slf4j.LoggerFactory;
 public final class Task implements TaskInput, ExchangeReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(Task.class);
     private static final int MAX_ADMISSIONS_PER_ROUND = 1024;
-
-    /** Due timers come first, and can take all of the input limit that a round has freed. */
-    private static final int MAX_TIMERS_PER_ROUND = 4096;
 
     private static final int MAX_RELEASES_PER_ROUND = 2048;
 
@@ -177,17 +175,21 @@ public final class Task implements TaskInput, ExchangeReceiver {
         TimerDispatcher timerDispatcher = new TimerDispatcher(executor, epochs, owners.length);
         router = new RecordRouter(taskIndex, owners, timerDispatcher, window, stage != null);
         inputs = new ExchangeInput(epochs, executor, router, window, limits.pendingRecordBytes());
-        timerAdmission = new TimerAdmission(
-                executor,
-                timerDispatcher::dispatchTimer,
-                limits.timersPerEpoch(),
-                MAX_TIMERS_PER_ROUND,
-                budgets::canAdmitNewWork);
-        processingTimers = new ProcessingTimers(
-                loop, shards, services.getCollections(), clock, timers, executor, timerAdmission, this::scheduleRound);
         idlePartitions = new IdlePartitions(loop);
         sources = new SourceDriver(
                 taskIndex, assignment, idlePartitions, epochs.getOpenEpoch(), outboxTarget, clock, counter);
+        var timerLoad = new TimerQuota.Load(
+                timers::countDueTimers,
+                () -> executor.getTimersSetByRecords() + services.getOtherTimerCount(),
+                sources::getRecordCount,
+                sources::computeLag);
+        timerAdmission = new TimerAdmission(
+                executor,
+                timerDispatcher::dispatchTimer,
+                new TimerQuota(loop, limits.timersPerSecond(), timerLoad, this::scheduleRound),
+                budgets::canAdmitNewWork);
+        processingTimers = new ProcessingTimers(
+                loop, shards, services.getCollections(), clock, timers, executor, timerAdmission, this::scheduleRound);
         polling = new SourcePolling(loop, limits, sources, router, budgets, listener, isSourceStage);
         pipeline = new Pipeline(graph, assignment.catalog(), stage, sources, router, outboxTarget, watermarks, counter);
     }
@@ -388,8 +390,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
 
     private void applyBarrier(long epoch) {
         epochs.closeEpoch(epoch);
-        timerAdmission.beginEpoch(services.getOtherTimerCount());
-        timerAdmission.observeSources(sources.computeLag(), sources.getRecordCount());
+        timerAdmission.beginEpoch();
         executor.releaseHeldRecords();
     }
 

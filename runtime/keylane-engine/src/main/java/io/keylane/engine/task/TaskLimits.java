@@ -7,7 +7,7 @@ package io.keylane.engine.task;
  * @param pendingRecordBytes records that have arrived and not finished
  * @param epochBytes the writes and output of one epoch, above which the task pauses and requests a checkpoint
  * @param outputCreditBytes chunk bytes that the exchange has not yet granted back
- * @param timersPerEpoch timers that become due in one epoch, beyond the number that the epoch sets
+ * @param timersPerSecond the rate of a burst of timers that is too large to end within a second
  * @param batchDelayNanos the shortest time between two reads of sources that had run empty
  * @param prefetchWindowNanos the longest time for which input is batched while its reads are in flight
  * @param drainTimeNanos the time in which the unfinished records should finish, apart from the latency of storage
@@ -18,7 +18,7 @@ public record TaskLimits(
         long pendingRecordBytes,
         long epochBytes,
         long outputCreditBytes,
-        int timersPerEpoch,
+        int timersPerSecond,
         long batchDelayNanos,
         long prefetchWindowNanos,
         long drainTimeNanos,
@@ -31,7 +31,7 @@ public record TaskLimits(
             long pendingRecordBytes,
             long epochBytes,
             long outputCreditBytes,
-            int timersPerEpoch,
+            int timersPerSecond,
             long batchDelayNanos,
             long prefetchWindowNanos) {
         this(
@@ -39,7 +39,7 @@ public record TaskLimits(
                 pendingRecordBytes,
                 epochBytes,
                 outputCreditBytes,
-                timersPerEpoch,
+                timersPerSecond,
                 batchDelayNanos,
                 prefetchWindowNanos,
                 DEFAULT_DRAIN_TIME_NANOS,
@@ -48,7 +48,7 @@ public record TaskLimits(
 
     /** Returns the default limits for a cache budget. */
     public static TaskLimits createDefault(long stateCacheBytes) {
-        return new TaskLimits(stateCacheBytes, 10 << 20, 16 << 20, 2 << 20, 2_500, 4_000_000, 16_000_000);
+        return new TaskLimits(stateCacheBytes, 10 << 20, 16 << 20, 2 << 20, 25_000, 4_000_000, 16_000_000);
     }
 
     public TaskLimits withStateCacheBytes(long byteCount) {
@@ -57,7 +57,7 @@ public record TaskLimits(
                 pendingRecordBytes,
                 epochBytes,
                 outputCreditBytes,
-                timersPerEpoch,
+                timersPerSecond,
                 batchDelayNanos,
                 prefetchWindowNanos,
                 drainTimeNanos,

@@ -88,7 +88,7 @@ public final class ProcessingTimers {
         if (watermark >= Timer.END_OF_INPUT_MILLIS) {
             clock.endInput();
             collections.keepExpiredEntries();
-            admission.removeQuota();
+            admission.getQuota().removeLimit();
         }
         eventTimers.raiseInputWatermark(Math.min(watermark, TaskClock.FINAL_WATERMARK));
     }
@@ -121,7 +121,9 @@ public final class ProcessingTimers {
                 nextTimeMillis = Math.min(nextTimeMillis, admitDueTimers(queue, nowMillis));
             }
         }
-        if (nextTimeMillis > nowMillis && nextTimeMillis < wakeUpTimeMillis) {
+        if (nextTimeMillis <= nowMillis) {
+            admission.getQuota().reportUncountedTimers();
+        } else if (nextTimeMillis < wakeUpTimeMillis) {
             scheduleWakeUp(nowMillis);
         }
     }

@@ -90,6 +90,14 @@ final class ShardTimers {
         return true;
     }
 
+    /** Returns the number of loaded timers at or before {@code timeMillis}. It may apply the log. */
+    int countDueTimers(long timeMillis) {
+        if (logTimeMillis <= timeMillis) {
+            applyLog();
+        }
+        return timers.countKeysBelow(StorageKeys.getTimerUpperBound(timeMillis));
+    }
+
     boolean hasSortedTimers() {
         return !timers.isEmpty();
     }

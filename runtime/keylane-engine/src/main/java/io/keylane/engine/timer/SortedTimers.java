@@ -25,6 +25,10 @@ final class SortedTimers {
         return offsets[endIndex] - offsets[firstIndex] + (long) Integer.BYTES * (endIndex - firstIndex);
     }
 
+    int countKeysBelow(byte[] key) {
+        return findLowerBound(key) - firstIndex;
+    }
+
     byte[] getFirstKey() {
         return copyKey(firstIndex);
     }

@@ -3,14 +3,13 @@ package io.keylane.engine.timer;
 import java.util.function.BooleanSupplier;
 
 /**
- * Limits the timers that become due. Timers that records set raise the quota, so that firing keeps pace. Other timers
- * raise that of the next epoch, so that a burst of periodic timers cannot pay for itself.
+ * Decides whether the next due timer may start: by the {@link TimerQuota}, the {@link TimerLookahead}, the length of a round
+ * and the task's budgets.
+ *
+ * <p>Thread ownership: the task's loop.
  */
 public final class TimerAdmission implements TimerService.DueTimerHandler {
-    /** Sources that are this many epochs behind have no latency that the quota could protect. */
-    private static final int BACKLOG_EPOCH_COUNT = 10;
-
-    private static final int BACKLOG_QUOTA_FACTOR = 16;
+    private static final int MAX_TIMERS_PER_ROUND = 1024;
 
     /** Passes a due timer to the executor. */
     public interface Dispatcher {
@@ -20,64 +19,38 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
 
     private final TimerExecutor executor;
     private final Dispatcher dispatcher;
-    private final int maxPerEpoch;
-    private final int maxPerRound;
+    private final TimerQuota quota;
     private final BooleanSupplier hasBudget;
-    private final TimerLookahead lead;
-    private long dueCountAtEpochStart;
+    private final TimerLookahead lookahead;
+    private long chargedDueTimerCount;
     private boolean wasHeldInEpoch;
-    private long epochCount;
-    private long setCountAtEpochStart;
-    private long otherCountAtEpochStart;
-    private long carriedCount;
     private int roundCount;
     private boolean hasRefusedTimer;
-    private boolean hasQuota = true;
-    private boolean hasBacklog;
-    private long sourceCountAtEpochStart;
 
-    public TimerAdmission(
-            TimerExecutor executor,
-            Dispatcher dispatcher,
-            int maxPerEpoch,
-            int maxPerRound,
-            BooleanSupplier hasBudget) {
+    public TimerAdmission(TimerExecutor executor, Dispatcher dispatcher, TimerQuota quota, BooleanSupplier hasBudget) {
         this.executor = executor;
         this.dispatcher = dispatcher;
-        this.maxPerEpoch = maxPerEpoch;
-        this.maxPerRound = maxPerRound;
+        this.quota = quota;
         this.hasBudget = hasBudget;
-        lead = new TimerLookahead(executor, maxPerEpoch);
+        lookahead = new TimerLookahead(executor);
     }
 
     public void beginRound() {
-        lead.adaptLead();
+        lookahead.adaptLookahead();
+        quota.refillTokens();
         roundCount = 0;
         hasRefusedTimer = false;
     }
 
-    /** {@code otherTimerCount} is the total of processing-time timers, and of event-time timers that timers have set. */
-    public void beginEpoch(long otherTimerCount) {
-        carriedCount = otherTimerCount - otherCountAtEpochStart;
-        otherCountAtEpochStart = otherTimerCount;
+    public void beginEpoch() {
         if (!wasHeldInEpoch) {
-            lead.shrinkLead();
+            lookahead.shrinkLookahead();
         }
         wasHeldInEpoch = false;
-        epochCount = 0;
-        dueCountAtEpochStart = executor.getDueTimersSet();
-        setCountAtEpochStart = executor.getTimersSetByRecords();
     }
 
-    /** Must be called once per epoch, with the sources' unread records and the total that they have read. */
-    public void observeSources(long lag, long sourceRecordCount) {
-        hasBacklog = lag / BACKLOG_EPOCH_COUNT > Math.max(maxPerEpoch, sourceRecordCount - sourceCountAtEpochStart);
-        sourceCountAtEpochStart = sourceRecordCount;
-    }
-
-    /** The quota keeps timers from delaying the output of records. After the end of the input, only the budgets apply. */
-    void removeQuota() {
-        hasQuota = false;
+    TimerQuota getQuota() {
+        return quota;
     }
 
     public int getRoundCount() {
@@ -90,22 +63,21 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
 
     @Override
     public long getHorizonMillis() {
-        return lead.getHorizonMillis();
+        return lookahead.getHorizonMillis();
     }
 
     @Override
     public void handleHorizon() {
-        lead.recordHold();
+        lookahead.recordHold();
         wasHeldInEpoch = true;
         hasRefusedTimer = true;
     }
 
     @Override
     public boolean canAcceptTimer() {
-        long firedCount = epochCount + executor.getDueTimersSet() - dueCountAtEpochStart;
-        long baseQuota = hasBacklog ? (long) BACKLOG_QUOTA_FACTOR * maxPerEpoch : maxPerEpoch;
-        long quota = baseQuota + carriedCount + executor.getTimersSetByRecords() - setCountAtEpochStart;
-        boolean canAccept = (firedCount < quota || !hasQuota) && roundCount < maxPerRound && hasBudget.getAsBoolean();
+        quota.consumeTokens(executor.getDueTimersSet() - chargedDueTimerCount);
+        chargedDueTimerCount = executor.getDueTimersSet();
+        boolean canAccept = roundCount < MAX_TIMERS_PER_ROUND && hasBudget.getAsBoolean() && quota.requestToken();
         hasRefusedTimer |= !canAccept;
         return canAccept;
     }
@@ -113,6 +85,6 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
     @Override
     public void acceptTimer(int shard, byte[] timerKey) {
         roundCount++;
-        epochCount += dispatcher.dispatchTimer(shard, timerKey) ? 1 : 0;
+        quota.consumeTokens(dispatcher.dispatchTimer(shard, timerKey) ? 1 : 0);
     }
 }

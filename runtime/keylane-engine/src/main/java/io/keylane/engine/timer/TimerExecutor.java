@@ -10,7 +10,4 @@ public interface TimerExecutor {
 
     /** Returns the number of timers that other timers have set below the cursor. */
     long getDueTimersSet();
-
-    /** Returns the number of event-time timers that records have set above the cursor. */
-    long getTimersSetByRecords();
 }

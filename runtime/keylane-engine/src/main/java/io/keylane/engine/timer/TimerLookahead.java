@@ -5,32 +5,31 @@ package io.keylane.engine.timer;
  * epoch, whatever the quota. After a jump of the watermark, a timer that keeps setting its successor would otherwise run
  * its whole chain before the next checkpoint.
  *
- * <p>The lead doubles while few such timers appear, so a jump costs a logarithmic number of round trips.
+ * <p>The lookahead doubles while few such timers appear, so a jump costs a logarithmic number of round trips.
  */
 final class TimerLookahead {
-    private static final long MIN_LEAD_MILLIS = 1000;
+    private static final long MIN_LOOKAHEAD_MILLIS = 1000;
+    private static final int MAX_DUE_TIMERS_PER_STEP = 1024;
     private static final long NOT_HELD = Long.MIN_VALUE;
 
     private final TimerExecutor executor;
-    private final int maxDueTimersPerStep;
-    private long leadMillis = MIN_LEAD_MILLIS;
+    private long lookaheadMillis = MIN_LOOKAHEAD_MILLIS;
 
     /** The horizon that ended the current step. The next step begins once all work below it has finished. */
     private long heldMillis = NOT_HELD;
 
     private long dueTimerCountAtStepStart;
 
-    TimerLookahead(TimerExecutor executor, int maxDueTimersPerStep) {
+    TimerLookahead(TimerExecutor executor) {
         this.executor = executor;
-        this.maxDueTimersPerStep = maxDueTimersPerStep;
     }
 
     /** Returns the latest time that the cursor may pass. Work from before the first watermark has no time to lead. */
     long getHorizonMillis() {
         long oldestMillis = executor.findOldestWatermark();
-        return oldestMillis == Long.MIN_VALUE || oldestMillis > Long.MAX_VALUE - leadMillis
+        return oldestMillis == Long.MIN_VALUE || oldestMillis > Long.MAX_VALUE - lookaheadMillis
                 ? Long.MAX_VALUE
-                : oldestMillis + leadMillis;
+                : oldestMillis + lookaheadMillis;
     }
 
     /** Records that the cursor has stopped at the horizon. */
@@ -40,20 +39,20 @@ final class TimerLookahead {
         }
     }
 
-    void adaptLead() {
+    void adaptLookahead() {
         if (heldMillis != NOT_HELD && executor.findOldestWatermark() >= heldMillis) {
-            boolean hasLongChains = executor.getDueTimersSet() - dueTimerCountAtStepStart > maxDueTimersPerStep;
-            startStep(hasLongChains ? leadMillis / 2 : Math.min(leadMillis, Long.MAX_VALUE / 2) * 2);
+            boolean hasLongChains = executor.getDueTimersSet() - dueTimerCountAtStepStart > MAX_DUE_TIMERS_PER_STEP;
+            startStep(hasLongChains ? lookaheadMillis / 2 : Math.min(lookaheadMillis, Long.MAX_VALUE / 2) * 2);
         }
     }
 
     /** Must be called once per epoch in which the cursor was not held. */
-    void shrinkLead() {
-        startStep(leadMillis / 2);
+    void shrinkLookahead() {
+        startStep(lookaheadMillis / 2);
     }
 
-    private void startStep(long newLeadMillis) {
-        leadMillis = Math.max(MIN_LEAD_MILLIS, newLeadMillis);
+    private void startStep(long newLookaheadMillis) {
+        lookaheadMillis = Math.max(MIN_LOOKAHEAD_MILLIS, newLookaheadMillis);
         heldMillis = NOT_HELD;
         dueTimerCountAtStepStart = executor.getDueTimersSet();
     }

@@ -113,6 +113,22 @@ public final class TimerService {
         return cursor;
     }
 
+    /** Returns the number of loaded timers between the cursor and the input watermark. */
+    public long countDueTimers() {
+        if (cursor.watermark() >= inputWatermark) {
+            return 0;
+        }
+        long count = 0;
+        for (ShardTimers timers : ownedShards) {
+            if (Arrays.compareUnsigned(timers.head, targetBound) < 0) {
+                long oldByteCount = timers.getByteCount();
+                count += timers.countDueTimers(inputWatermark);
+                updateShard(timers, oldByteCount);
+            }
+        }
+        return count;
+    }
+
     public long getLoadedBytes() {
         return loadedBytes;
     }

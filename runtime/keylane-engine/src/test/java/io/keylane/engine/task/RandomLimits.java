@@ -14,7 +14,7 @@ public final class RandomLimits {
                 chooseOne(random, 1, 3_000, 1 << 24),
                 chooseOne(random, 1, 5_000, 1 << 24, 1 << 24),
                 chooseOne(random, 1, 200, 1 << 24),
-                chooseOne(random, 1, 5, 10_000),
+                chooseOne(random, 20, 100, 200_000),
                 chooseOne(random, 0, 100_000, 2_000_000),
                 chooseOne(random, 0, 1_000_000, 15_000_000),
                 chooseOne(random, 1_000_000, 100_000_000),

@@ -62,7 +62,7 @@ class TaskTimerTest {
     @Test
     void firesExactlyRemainingTimersAfterRecoveryBetweenTimersOfOneTime() {
         int timerCount = 200;
-        int timersPerEpoch = 10;
+        int timersPerSecond = 100;
         LambdaFunction<String> function = new LambdaFunction<>(
                 List.of(),
                 (event, reader) -> context -> {
@@ -71,7 +71,7 @@ class TaskTimerTest {
                     }
                 },
                 (timer, reader) -> context -> context.emit(timer.tag()));
-        TaskLimits limits = new TaskLimits(256 << 10, 64 << 10, 1 << 20, 1 << 20, timersPerEpoch, 100_000, 1_000_000);
+        TaskLimits limits = new TaskLimits(256 << 10, 64 << 10, 1 << 20, 1 << 20, timersPerSecond, 100_000, 1_000_000);
         TaskScenario scenario = new TaskScenario(function, limits, TaskTiming.DEFAULT);
         List<String> tags =
                 IntStream.range(0, timerCount).mapToObj(Integer::toString).toList();
@@ -94,7 +94,7 @@ class TaskTimerTest {
     @Test
     void spreadsHundredThousandTimersOfOneKeyOverCheckpoints() {
         int timerCount = 100_000;
-        int timersPerEpoch = 2_000;
+        int timersPerSecond = 20_000;
         int[] startedCount = {0};
         int[] finishedCount = {0};
         LambdaFunction<String> function = new LambdaFunction<>(
@@ -108,7 +108,7 @@ class TaskTimerTest {
                         context.emit(timer.tag());
                     };
                 });
-        TaskLimits limits = new TaskLimits(256 << 10, 64 << 10, 1 << 20, 1 << 20, timersPerEpoch, 100_000, 1_000_000);
+        TaskLimits limits = new TaskLimits(256 << 10, 64 << 10, 1 << 20, 1 << 20, timersPerSecond, 100_000, 1_000_000);
         TaskScenario scenario = new TaskScenario(function, limits, TaskTiming.DEFAULT);
         List<String> tags = IntStream.range(timerCount, 2 * timerCount)
                 .mapToObj(Integer::toString)

@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Holds the watermark inside a burst of timers, by a quota of one timer per checkpoint. */
+/** Holds the watermark inside a burst of timers, by a quota of 20 timers per second. */
 class TimerBurstOrderTest {
-    private static final TaskLimits LIMITS = new TaskLimits(1 << 24, 1 << 24, 1 << 24, 1 << 24, 1, 0, 0);
+    private static final TaskLimits LIMITS = new TaskLimits(1 << 24, 1 << 24, 1 << 24, 1 << 24, 20, 0, 0);
     private static final Serializer<Event> EVENTS = Serializers.forRecord(Event.class);
     private static final SideOutput<Event> LATE = new SideOutput<>("late");
     private static final int KEY_COUNT = 200;

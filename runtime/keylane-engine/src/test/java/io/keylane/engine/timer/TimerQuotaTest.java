@@ -1,0 +1,94 @@
+package io.keylane.engine.timer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.protocol.testing.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TimerQuotaTest {
+    private static final int TIMERS_PER_SECOND = 25_000;
+    private static final int SLICE_MILLIS = 50;
+
+    private final SimulatedCluster simulation = new SimulatedCluster(1);
+    private long dueCount;
+    private long setCount;
+    private long sourceLag;
+    private final TimerQuota quota = new TimerQuota(
+            simulation.startNode("task").getMainLoop(),
+            TIMERS_PER_SECOND,
+            new TimerQuota.Load(() -> dueCount, () -> setCount, () -> 0, () -> sourceLag),
+            this::fireTimers);
+
+    @BeforeEach
+    void fillBucket() {
+        simulation.runFor(Duration.ofSeconds(1));
+        fireTimers();
+    }
+
+    @Test
+    void firesFewTimersAtOnce() {
+        dueCount = 200;
+
+        fireTimers();
+
+        assertThat(dueCount).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3_000, 25_000, 70_000})
+    void spreadsBurstEvenlyAndEndsItInTime(long burstCount) {
+        dueCount = burstCount;
+
+        List<Long> firedCounts = runSlices(13);
+
+        assertThat(dueCount).isZero();
+        assertThat(firedCounts.get(0)).isLessThan(burstCount / 12 + 300);
+        assertThat(firedCounts.subList(1, 11)).allMatch(count -> count > burstCount / 18 && count < burstCount / 9);
+    }
+
+    @Test
+    void firesOversizedBurstAtConfiguredRateUnlessSourcesHaveBacklog() {
+        dueCount = 5_000_000;
+
+        assertThat(runSlices(40)).allMatch(count -> count >= 1000 && count <= 1750);
+
+        sourceLag = 1_000_000;
+        assertThat(runSlices(10).subList(4, 10)).allMatch(count -> count >= 16_000);
+    }
+
+    @Test
+    void keepsPaceWithTimersThatAreBeingSet() {
+        for (int millis = 0; millis < 10_000; millis++) {
+            setCount += 400;
+            dueCount += 400;
+            fireTimers();
+            simulation.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(dueCount).isLessThan(400 * 20);
+    }
+
+    private List<Long> runSlices(int sliceCount) {
+        List<Long> firedCounts = new ArrayList<>();
+        while (firedCounts.size() < sliceCount) {
+            long oldDueCount = dueCount;
+            fireTimers();
+            simulation.runFor(Duration.ofMillis(SLICE_MILLIS));
+            firedCounts.add(oldDueCount - dueCount);
+        }
+        return firedCounts;
+    }
+
+    private void fireTimers() {
+        quota.refillTokens();
+        for (; dueCount > 0 && quota.requestToken(); dueCount--) {
+            quota.consumeTokens(1);
+        }
+    }
+}
