@@ -10,7 +10,6 @@ import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
-import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.testing.SimulatedNetwork;
 import io.keylane.storage.runtime.StorageSettings;
 import java.time.Duration;
@@ -56,10 +55,7 @@ class BandwidthScenarioTest {
         int recoverySeconds = 2 * stallSeconds + 2;
         runWithInput(recoverySeconds * STEPS_PER_SECOND);
 
-        long committedCount = cluster.getJobRecord().recoveryPoint().positions().stream()
-                .mapToLong(SourcePosition::offset)
-                .sum();
-        assertThat(recordCount - committedCount)
+        assertThat(recordCount - cluster.countCommittedRecords())
                 .as("uncommitted records")
                 .isLessThan(RECORDS_PER_STEP * STEPS_PER_SECOND / 3);
         assertThat(network.getSentBytes("worker-0") - startBytes)

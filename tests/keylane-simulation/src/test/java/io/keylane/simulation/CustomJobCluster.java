@@ -17,6 +17,7 @@ import io.keylane.engine.worker.PreparedJob;
 import io.keylane.engine.worker.Worker;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.storage.StorageNode;
@@ -131,6 +132,12 @@ final class CustomJobCluster implements Job {
     /** Returns the visible output of the first worker. */
     List<String> getOutputs() {
         return destination.getRecords(0);
+    }
+
+    long countCommittedRecords() {
+        return getJobRecord().recoveryPoint().positions().stream()
+                .mapToLong(SourcePosition::offset)
+                .sum();
     }
 
     void runUntil(BooleanSupplier condition) {

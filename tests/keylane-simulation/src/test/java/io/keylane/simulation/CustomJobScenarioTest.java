@@ -160,7 +160,7 @@ class CustomJobScenarioTest {
     }
 
     private static WorkerSettings createSettings(ClientSettings client) {
-        var exchange = new ExchangeSettings(4 << 10, 4 << 10, 2_000_000, 20_000_000);
+        var exchange = new ExchangeSettings(4 << 10, 2_000_000);
         return new WorkerSettings(SMALL_LIMITS, client, exchange, PublisherSettings.DEFAULT);
     }
 

@@ -64,7 +64,7 @@ class StorageScenarioTest extends Scenario {
         WorkerSettings smallBudgets = new WorkerSettings(
                 new TaskLimits(1 << 20, 16 << 10, 2 << 10, 200, 1000, 2 * MILLISECOND, 15 * MILLISECOND),
                 ClientSettings.DEFAULT,
-                new ExchangeSettings(200, 200, MILLISECOND, MILLISECOND),
+                new ExchangeSettings(200, MILLISECOND),
                 PublisherSettings.DEFAULT);
         cluster = new TestCluster(
                 new SimulatedCluster(1),

@@ -138,9 +138,9 @@ public final class StateCache {
         return true;
     }
 
-    /** Caches a cell from storage, unless the entry is cached already. */
+    /** Caches a cell from storage, unless the entry is cached already or pinned pages fill twice the budget. */
     public void addCleanEntry(int hash, int shard, byte[] key, byte[] cell, int cellOffset, int cellLength) {
-        if (findSlot(hash, key, 0, key.length) == CacheIndex.NO_SLOT) {
+        if (pages.getByteCount() <= 2 * budgetBytes && findSlot(hash, key, 0, key.length) == CacheIndex.NO_SLOT) {
             entryWriter.truncate(0);
             Entries.writeKey(entryWriter, key, 0, key.length);
             entryWriter.writeBytes(cell, cellOffset, cellLength);

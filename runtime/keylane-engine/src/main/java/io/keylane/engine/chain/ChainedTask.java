@@ -259,9 +259,9 @@ final class ChainedTask implements TaskInput {
         }
 
         @Override
-        public void setInputWindow(long byteCount) {
+        public void setInputLimit(long byteCount) {
             if (index > 0) {
-                listeners.get(index - 1).setInputWindow(EPOCHS_PER_WINDOW * byteCount);
+                listeners.get(index - 1).setInputLimit(EPOCHS_PER_WINDOW * byteCount);
             }
         }
 

@@ -4,6 +4,7 @@ import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.exchange.ExchangeReceiver;
+import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.engine.task.TaskListener;
 import io.keylane.protocol.message.ExchangeMessage;
@@ -21,7 +22,7 @@ import java.util.TreeMap;
  * epoch's watermark. A sender gets its credit back when the stage has finished the whole epoch.
  */
 final class StageInput {
-    private record ReceivedChunk(int senderIndex, byte[] records) {}
+    private record ReceivedChunk(int senderIndex, byte[] records, long pendingBytes) {}
 
     /** The origin of a record within {@code chunk}. The record follows it. */
     private record SortKey(byte[] chunk, int fromOffset, int toOffset) implements Comparable<SortKey> {
@@ -51,7 +52,7 @@ final class StageInput {
     void addChunk(int senderIndex, ExchangeMessage.RecordChunk chunk) {
         chunksByEpoch
                 .computeIfAbsent(chunk.epoch(), unused -> new ArrayList<>())
-                .add(new ReceivedChunk(senderIndex, chunk.records()));
+                .add(new ReceivedChunk(senderIndex, chunk.records(), PendingBytes.countChunk(chunk)));
     }
 
     void setWatermark(long newWatermark) {
@@ -68,7 +69,7 @@ final class StageInput {
         if (chunks != null) {
             deliverRecords(epoch, sortRecords(chunks), stage);
             Map<Integer, Long> bytesBySender = new TreeMap<>();
-            chunks.forEach(chunk -> bytesBySender.merge(chunk.senderIndex(), (long) chunk.records().length, Long::sum));
+            chunks.forEach(chunk -> bytesBySender.merge(chunk.senderIndex(), chunk.pendingBytes(), Long::sum));
             credits.addLast(new EpochCredit(deliveredBytes, bytesBySender));
         }
         isEnded |= WatermarkEncoding.decodeWatermark(watermark) == Timer.END_OF_INPUT_MILLIS;
@@ -100,6 +101,7 @@ final class StageInput {
     private void deliverRecords(long epoch, List<SortKey> keys, ExchangeReceiver stage) {
         ByteWriter writer = new ByteWriter();
         ByteReader reader = new ByteReader(new byte[0]);
+        int firstIndex = 0;
         for (int index = 0; index < keys.size(); index++) {
             SortKey key = keys.get(index);
             int recordLength = reader.reset(key.chunk(), key.toOffset(), key.chunk().length - key.toOffset())
@@ -107,8 +109,11 @@ final class StageInput {
             writer.writeBytes(key.chunk(), reader.getPosition(), recordLength);
             writer.writeSizedBytes(key.chunk(), key.fromOffset(), key.toOffset() - key.fromOffset());
             if (writer.getSize() >= StageRouter.MAX_CHUNK_BYTES || index == keys.size() - 1) {
-                deliveredBytes += writer.getSize();
-                stage.receiveChunk(0, new ExchangeMessage.RecordChunk(taskIndex, epoch, writer.toByteArray()));
+                var chunk =
+                        new ExchangeMessage.RecordChunk(taskIndex, epoch, writer.toByteArray(), index + 1 - firstIndex);
+                firstIndex = index + 1;
+                deliveredBytes += PendingBytes.countChunk(chunk);
+                stage.receiveChunk(0, chunk);
                 writer.truncate(0);
             }
         }

@@ -5,6 +5,7 @@ import io.keylane.api.connector.Sink;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.engine.routing.ChunkRecordEncoder;
@@ -34,6 +35,7 @@ final class StageOutput implements Stage {
     private final ChunkRecordEncoder encoder = new ChunkRecordEncoder();
     private int sourcePartition;
     private long sourceOffset;
+    private long routedBytes;
 
     StageOutput(int index, JobGraph graph, OperatorWatermarks watermarks, StageRouter router) {
         this.index = index;
@@ -82,6 +84,7 @@ final class StageOutput implements Stage {
                     cause == null ? sourceOffset : cause.getOffset());
             writer.endSized(start);
             writer.writeInt(encoder.getKeyHash());
+            routedBytes += PendingBytes.countRecords(1, writer.getSize() - start);
         };
     }
 
@@ -91,6 +94,11 @@ final class StageOutput implements Stage {
             writer.writeVarLong(SINK_TAG);
             sink.encodeRecord(record, writer);
         };
+    }
+
+    @Override
+    public long getRoutedBytes() {
+        return routedBytes;
     }
 
     @Override

@@ -108,25 +108,25 @@ final class StageRouter {
         Map<Integer, ByteWriter> writers =
                 waitingEpochs.get(stage).getLast().chunksByStage.get(stage);
         List<ExchangeMessage.RecordChunk> chunks = new ArrayList<>();
-        writers.forEach((task, writer) -> {
-            for (byte[] records : splitChunk(writer)) {
-                chunks.add(new ExchangeMessage.RecordChunk(task, epoch, records));
-            }
-        });
+        writers.forEach((task, writer) -> chunks.addAll(splitChunk(task, epoch, writer)));
         writers.clear();
         return chunks;
     }
 
     /** An epoch's records for one task may exceed the size of a message. */
-    private static List<byte[]> splitChunk(ByteWriter writer) {
-        List<byte[]> parts = new ArrayList<>();
+    private static List<ExchangeMessage.RecordChunk> splitChunk(int task, long epoch, ByteWriter writer) {
+        List<ExchangeMessage.RecordChunk> parts = new ArrayList<>();
         int partOffset = 0;
+        int recordCount = 0;
         for (ByteReader reader = new ByteReader(writer.getArray(), 0, writer.getSize());
                 reader.getRemainingBytes() > 0; ) {
             reader.skipBytes(reader.readVarInt());
             reader.skipBytes(reader.readVarInt());
+            recordCount++;
             if (reader.getPosition() - partOffset >= MAX_CHUNK_BYTES || reader.getRemainingBytes() == 0) {
-                parts.add(Arrays.copyOfRange(writer.getArray(), partOffset, reader.getPosition()));
+                byte[] records = Arrays.copyOfRange(writer.getArray(), partOffset, reader.getPosition());
+                parts.add(new ExchangeMessage.RecordChunk(task, epoch, records, recordCount));
+                recordCount = 0;
                 partOffset = reader.getPosition();
             }
         }

@@ -1,5 +1,8 @@
 package io.keylane.engine.exchange;
 
+import io.keylane.engine.flow.InputWindows;
+import io.keylane.engine.flow.OutputCredits;
+import io.keylane.engine.flow.PendingBytes;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
@@ -32,13 +35,11 @@ public final class Exchange {
      */
     public static final long NO_WATERMARK_INPUT = Long.MAX_VALUE;
 
-    /** The window of a task until it announces one. */
-    private static final long INITIAL_WINDOW_BYTES = 16 << 10;
+    private static final int MAX_FRAME_BYTES = 1 << 20;
 
     private final EventLoop loop;
     private final ExchangeSettings settings;
-    private final long earlyFlushDelayNanos;
-    private final InputWindows windows;
+    private final List<InputWindows> windows;
     private final List<ControlMessage.AssignedWorker> workers;
     private final int workerIndex;
     private final List<? extends ExchangeReceiver> localTasks;
@@ -51,12 +52,8 @@ public final class Exchange {
     private final EpochAligner receiveAligner;
     private long latestWatermark = Long.MIN_VALUE;
 
-    /** Follows {@code latestWatermark} at a bounded rate, and at each barrier. */
-    private long releasedWatermark = Long.MIN_VALUE;
-
-    private boolean isFlushScheduled;
-    private boolean isEarlyFlushScheduled;
-    private boolean isWatermarkScheduled;
+    private EventLoop.@Nullable ScheduledAction flushTimer;
+    private boolean isDueFlushScheduled;
     private boolean isClosed;
 
     /** {@code outputCreditBytes} is the credit with which each of {@code localTasks} starts. */
@@ -66,21 +63,24 @@ public final class Exchange {
             int workerIndex,
             int exchangeIndex,
             List<? extends ExchangeReceiver> localTasks,
-            ExchangeSettings baseSettings,
+            ExchangeSettings settings,
             long outputCreditBytes) {
         this.loop = environment.getMainLoop();
         this.workers = assignment.workers();
-        this.settings = baseSettings.scaleToWorkerCount(workers.size());
-        this.earlyFlushDelayNanos = baseSettings.flushDelayNanos();
-        this.windows = new InputWindows(
-                localTasks.size(), getInitialWindowBytes(), settings.windowBytes(), baseSettings.windowBytes());
+        this.settings = settings;
+        this.windows = localTasks.stream()
+                .map(task -> new InputWindows(workers.size()))
+                .toList();
         this.workerIndex = workerIndex;
         this.localTasks = localTasks;
         int taskCount =
                 workers.stream().mapToInt(worker -> worker.tasks().length).sum();
         workerIndexesByTask = new int[taskCount];
         localIndexesByTask = new int[taskCount];
-        credits = new OutputCredits(localTasks, taskCount, getInitialWindowBytes(), outputCreditBytes);
+        credits = new OutputCredits(
+                localTasks.size(), taskCount, workers.size(), outputCreditBytes, (localIndex, byteCount) -> localTasks
+                        .get(localIndex)
+                        .grantOutputCredit(byteCount));
         credits.adjustCredits();
         long firstEpoch = assignment.parent().epoch() + 1;
         sendAligner = new EpochAligner(localTasks.size(), firstEpoch, new SendListener());
@@ -96,21 +96,18 @@ public final class Exchange {
         sendAligner.addInput(localIndex, epoch, chunks, watermark, closesEpoch);
     }
 
-    /** Records that a local task has finished further chunk bytes from one worker. */
+    /** Records that a local task has finished further {@link PendingBytes} from one worker. */
     public void returnInputCredit(int localIndex, int senderIndex, long byteCount) {
-        PeerBuffer buffer = buffers.get(senderIndex);
-        windows.addFinishedBytes(localIndex, byteCount);
-        if (buffer.addFinishedBytes(localIndex, byteCount)) {
-            scheduleFlush();
-        }
-        updateWindow(buffer, localIndex);
-        scheduleEarlyFlush(buffer);
+        windows.get(localIndex).addFinishedBytes(senderIndex, byteCount);
+        checkGrant(localIndex, senderIndex);
     }
 
-    /** Sets how many unfinished chunk bytes each worker may have at a local task. */
-    public void setInputWindow(int localIndex, long byteCount) {
-        windows.setAnnouncedBytes(localIndex, byteCount);
-        buffers.forEach(buffer -> updateWindow(buffer, localIndex));
+    /** Sets how many unfinished {@link PendingBytes} a local task accepts from all workers. */
+    public void setInputLimit(int localIndex, long byteCount) {
+        windows.get(localIndex).setLimit(byteCount);
+        for (int senderIndex = 0; senderIndex < workers.size(); senderIndex++) {
+            checkGrant(localIndex, senderIndex);
+        }
     }
 
     /** Receives a message of this attempt. */
@@ -148,10 +145,6 @@ public final class Exchange {
         isClosed = true;
     }
 
-    private long getInitialWindowBytes() {
-        return Math.min(INITIAL_WINDOW_BYTES, settings.windowBytes());
-    }
-
     private void addPeer(Environment environment, ExchangeMessage.Sender sender, int peerIndex) {
         ControlMessage.AssignedWorker peer = workers.get(peerIndex);
         for (int localIndex = 0; localIndex < peer.tasks().length; localIndex++) {
@@ -165,56 +158,63 @@ public final class Exchange {
             streamsByWorkerIndex.put(peerIndex, stream);
             destination = stream::sendElement;
         }
-        buffers.add(new PeerBuffer(localTasks.size(), getInitialWindowBytes(), destination));
+        buffers.add(new PeerBuffer(
+                peer.tasks().length,
+                () -> windows.stream()
+                        .mapToLong(window -> window.announceGrant(peerIndex))
+                        .toArray(),
+                destination));
     }
 
     private void receiveElement(int senderIndex, StreamElement element) {
         for (RecordChunk chunk : element.chunks()) {
-            localTasks.get(localIndexesByTask[chunk.task()]).receiveChunk(senderIndex, chunk);
+            int localIndex = localIndexesByTask[chunk.task()];
+            localTasks.get(localIndex).receiveChunk(senderIndex, chunk);
+            windows.get(localIndex).addReceivedBytes(senderIndex, PendingBytes.countChunk(chunk));
+            checkGrant(localIndex, senderIndex);
         }
         int[] senderTasks = workers.get(senderIndex).tasks();
         for (int localIndex = 0; localIndex < senderTasks.length; localIndex++) {
-            credits.updateReceiver(
-                    senderTasks[localIndex], element.finishedBytes()[localIndex], element.windowBytes()[localIndex]);
+            credits.setGrant(senderTasks[localIndex], element.grants()[localIndex]);
         }
         credits.adjustCredits();
         receiveAligner.addInput(senderIndex, element.epoch(), List.of(), element.watermark(), element.closesEpoch());
     }
 
-    private void updateWindow(PeerBuffer buffer, int localIndex) {
-        if (buffer.setWindow(localIndex, windows.computeWindowBytes(localIndex, buffer.getFinishedBytes(localIndex)))) {
-            scheduleFlush();
+    private void checkGrant(int localIndex, int senderIndex) {
+        if (windows.get(localIndex).isGrantDue(senderIndex)) {
+            flushInBatch(buffers.get(senderIndex));
+        }
+    }
+
+    private void flushInBatch(PeerBuffer buffer) {
+        buffer.markDue();
+        if (!isDueFlushScheduled) {
+            isDueFlushScheduled = true;
+            loop.executeInBatch(() -> {
+                isDueFlushScheduled = false;
+                buffers.stream().filter(PeerBuffer::isDue).forEach(dueBuffer -> flushBuffer(dueBuffer, false));
+            });
         }
     }
 
     private void scheduleFlush() {
-        if (!isFlushScheduled) {
-            isFlushScheduled = true;
-            loop.schedule(settings.flushDelayNanos(), () -> {
-                isFlushScheduled = false;
-                flushBuffers(false);
-            });
-        }
-    }
-
-    /** With many workers, a busy stream such as a hot key's would otherwise move one window per two long delays. */
-    private void scheduleEarlyFlush(PeerBuffer buffer) {
-        if (!isEarlyFlushScheduled && earlyFlushDelayNanos < settings.flushDelayNanos() && buffer.isBusy()) {
-            isEarlyFlushScheduled = true;
-            loop.schedule(earlyFlushDelayNanos, () -> {
-                isEarlyFlushScheduled = false;
-                for (PeerBuffer candidate : buffers) {
-                    if (!isClosed && candidate.isBusy()) {
-                        candidate.flushElement(sendAligner.getOpenEpoch(), releasedWatermark, false);
-                    }
-                }
-            });
+        if (flushTimer == null) {
+            flushTimer = loop.schedule(settings.flushDelayNanos(), () -> flushBuffers(false));
         }
     }
 
     private void flushBuffers(boolean closesEpoch) {
+        if (flushTimer != null) {
+            flushTimer.cancel();
+            flushTimer = null;
+        }
+        buffers.forEach(buffer -> flushBuffer(buffer, closesEpoch));
+    }
+
+    private void flushBuffer(PeerBuffer buffer, boolean closesEpoch) {
         if (!isClosed) {
-            buffers.forEach(buffer -> buffer.flushElement(sendAligner.getOpenEpoch(), releasedWatermark, closesEpoch));
+            buffer.flushElement(sendAligner.getOpenEpoch(), latestWatermark, closesEpoch);
         }
     }
 
@@ -222,12 +222,15 @@ public final class Exchange {
         @Override
         public void handleChunks(int localIndex, List<RecordChunk> chunks) {
             for (RecordChunk chunk : chunks) {
-                credits.recordSentBytes(localIndex, chunk.task(), chunk.records().length);
+                credits.recordSentBytes(localIndex, chunk.task(), PendingBytes.countChunk(chunk));
                 PeerBuffer buffer = buffers.get(workerIndexesByTask[chunk.task()]);
-                if (buffer.addChunk(chunk) >= settings.maxFrameBytes()) {
-                    buffer.flushElement(sendAligner.getOpenEpoch(), releasedWatermark, false);
+                long bufferedBytes = buffer.addChunk(localIndexesByTask[chunk.task()], chunk);
+                if (buffer.getSerializedBytes() >= MAX_FRAME_BYTES) {
+                    flushBuffer(buffer, false);
+                } else if (buffer.getSerializedBytes() >= settings.flushBytes()
+                        || bufferedBytes >= credits.getFreeBytes(chunk.task())) {
+                    flushInBatch(buffer);
                 }
-                scheduleEarlyFlush(buffer);
             }
             credits.adjustCredits();
             scheduleFlush();
@@ -236,19 +239,12 @@ public final class Exchange {
         @Override
         public void handleWatermark(long watermark) {
             latestWatermark = watermark;
-            if (!isWatermarkScheduled) {
-                isWatermarkScheduled = true;
-                loop.schedule(settings.watermarkIntervalNanos(), () -> {
-                    isWatermarkScheduled = false;
-                    releasedWatermark = latestWatermark;
-                    scheduleFlush();
-                });
-            }
+            scheduleFlush();
         }
 
         @Override
         public void handleBarrier(long epoch) {
-            releasedWatermark = latestWatermark;
+
             flushBuffers(true);
         }
     }

@@ -1,79 +1,63 @@
 package io.keylane.engine.exchange;
 
+import io.keylane.engine.flow.PendingBytes;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
 import io.keylane.protocol.message.ExchangeMessage.StreamElement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** Collects the chunks and input credits for one worker, which may be the local one, into the next stream element. */
+/** Collects the chunks for one worker, which may be the local one, into the next stream element. */
 final class PeerBuffer {
-    /** The chunk and credit bytes that are worth a message of their own. */
-    private static final long BUSY_BYTES = 32 << 10;
-
     private final Consumer<StreamElement> stream;
-    private final long[] finishedBytes;
-    private final long[] windowBytes;
-    private long[] reportedFinishedBytes;
+    private final Supplier<long[]> grantSupplier;
+    private final long[] pendingBytesByLocalIndex;
     private List<RecordChunk> chunks = new ArrayList<>();
-    private long chunkBytes;
-    private long creditBytes;
+    private long serializedBytes;
     private long sentWatermark = Long.MIN_VALUE;
-    private boolean hasUrgentCredit;
+    private boolean isDue;
 
-    PeerBuffer(int localTaskCount, long initialWindowBytes, Consumer<StreamElement> stream) {
+    /** {@code grantSupplier} is called once per element. */
+    PeerBuffer(int peerTaskCount, Supplier<long[]> grantSupplier, Consumer<StreamElement> stream) {
         this.stream = stream;
-        finishedBytes = new long[localTaskCount];
-        reportedFinishedBytes = new long[localTaskCount];
-        windowBytes = new long[localTaskCount];
-        Arrays.fill(windowBytes, initialWindowBytes);
+        this.grantSupplier = grantSupplier;
+        pendingBytesByLocalIndex = new long[peerTaskCount];
     }
 
-    /** Returns the size of the buffered chunks. */
-    long addChunk(RecordChunk chunk) {
+    /** Returns the {@link PendingBytes} that are now buffered for the peer's task {@code localIndex}. */
+    long addChunk(int localIndex, RecordChunk chunk) {
         chunks.add(chunk);
-        chunkBytes += chunk.records().length;
-        return chunkBytes;
+        serializedBytes += chunk.records().length;
+        pendingBytesByLocalIndex[localIndex] += PendingBytes.countChunk(chunk);
+        return pendingBytesByLocalIndex[localIndex];
     }
 
-    /** Returns whether the peer must be told soon, because a good part of a window is unreported credit. */
-    boolean addFinishedBytes(int localIndex, long byteCount) {
-        finishedBytes[localIndex] += byteCount;
-        creditBytes += byteCount;
-        long unreportedBytes = finishedBytes[localIndex] - reportedFinishedBytes[localIndex];
-        hasUrgentCredit |= unreportedBytes > windowBytes[localIndex] / OutputCredits.BATCH_DIVISOR;
-        return hasUrgentCredit;
+    long getSerializedBytes() {
+        return serializedBytes;
     }
 
-    /** Returns whether the peer must be told soon. */
-    boolean setWindow(int localIndex, long byteCount) {
-        hasUrgentCredit |= byteCount != windowBytes[localIndex];
-        windowBytes[localIndex] = byteCount;
-        return hasUrgentCredit;
+    /** Requests an element before the next barrier, even if it has no chunks. */
+    void markDue() {
+        isDue = true;
     }
 
-    long getFinishedBytes(int localIndex) {
-        return finishedBytes[localIndex];
-    }
-
-    boolean isBusy() {
-        return chunkBytes + creditBytes >= BUSY_BYTES;
+    boolean isDue() {
+        return isDue;
     }
 
     /** Sends an element unless it would tell the peer nothing that it needs. */
     void flushElement(long epoch, long watermark, boolean closesEpoch) {
-        if (chunks.isEmpty() && watermark == sentWatermark && !closesEpoch && !hasUrgentCredit && !isBusy()) {
+        if (chunks.isEmpty() && watermark == sentWatermark && !closesEpoch && !isDue) {
             return;
         }
-        reportedFinishedBytes = finishedBytes.clone();
-        var element =
-                new StreamElement(epoch, chunks, watermark, closesEpoch, reportedFinishedBytes, windowBytes.clone());
+        var element = new StreamElement(epoch, chunks, watermark, closesEpoch, grantSupplier.get());
         chunks = new ArrayList<>();
-        chunkBytes = 0;
-        creditBytes = 0;
+        serializedBytes = 0;
+        Arrays.fill(pendingBytesByLocalIndex, 0);
         sentWatermark = watermark;
-        hasUrgentCredit = false;
+        isDue = false;
         stream.accept(element);
     }
 }

@@ -23,6 +23,7 @@ final class DeferredWork implements Callback<Object> {
     private final List<PendingAggregate<?, ?, ?>> aggregates = new ArrayList<>(0);
     private final List<PendingClear> clears = new ArrayList<>(0);
     private int completePageCount;
+    private int runningCallCount;
     private @Nullable Callback<Object> nextCallback;
 
     DeferredWork(Invocation invocation, StateLoader loader, FunctionServices services) {
@@ -37,6 +38,10 @@ final class DeferredWork implements Callback<Object> {
 
     void addCall(PendingCall<?, ?> call) {
         unstartedCalls.add(call);
+    }
+
+    boolean hasRunningCall() {
+        return runningCallCount > 0;
     }
 
     void addClear(PendingClear clear) {
@@ -105,7 +110,11 @@ final class DeferredWork implements Callback<Object> {
     private void startCalls() {
         for (PendingCall<?, ?> call : unstartedCalls) {
             invocation.outstandingReadCount++;
-            call.startCall(services.calls, this::finishWait);
+            runningCallCount++;
+            call.startCall(services.calls, () -> {
+                runningCallCount--;
+                finishWait();
+            });
         }
         unstartedCalls.clear();
     }

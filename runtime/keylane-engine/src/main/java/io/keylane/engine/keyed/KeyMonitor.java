@@ -62,7 +62,7 @@ public final class KeyMonitor {
         slowKeys.countRecord();
     }
 
-    void recordWait(KeyQueue queue) {
-        slowKeys.recordWait(queue);
+    void recordWait(KeyQueue queue, boolean isCall) {
+        slowKeys.recordWait(queue, isCall);
     }
 }

@@ -118,4 +118,8 @@ final class KeyQueue {
     void releaseKey() {
         owner = null;
     }
+
+    boolean awaitsCall() {
+        return owner != null && owner.deferredWork != null && owner.deferredWork.hasRunningCall();
+    }
 }

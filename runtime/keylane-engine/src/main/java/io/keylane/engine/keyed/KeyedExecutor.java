@@ -5,6 +5,7 @@ import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
+import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.engine.timer.TimerExecutor;
@@ -33,8 +34,6 @@ import java.util.Objects;
  * </ul>
  */
 public final class KeyedExecutor implements TimerExecutor {
-    /** The approximate heap size of an invocation with its reads, without its input and the fetched cells. */
-    public static final int INVOCATION_OVERHEAD_BYTES = 512;
 
     /** The records whose cache entries are prefetched together, and the callbacks of a key before the next has its turn. */
     private static final int BATCH_SIZE = 48;
@@ -72,6 +71,7 @@ public final class KeyedExecutor implements TimerExecutor {
     private long pendingCount;
     private long blockedCount;
     private long pendingInputBytes;
+    private long finishedBytes;
 
     public KeyedExecutor(
             EpochQueue epochs,
@@ -149,9 +149,14 @@ public final class KeyedExecutor implements TimerExecutor {
         return pendingCount + runAhead.getPendingCount();
     }
 
-    /** Returns the number of pending records and timers, without shadows. */
-    public long getUnfinishedCount() {
-        return pendingCount;
+    /** Returns the {@link PendingBytes} of the pending records and timers, without shadows and fetched cells. */
+    public long getUnfinishedBytes() {
+        return PendingBytes.countRecords(pendingCount, pendingInputBytes);
+    }
+
+    /** Returns the {@link PendingBytes} of all finished records and timers. */
+    public long getFinishedBytes() {
+        return finishedBytes;
     }
 
     @Override
@@ -175,7 +180,7 @@ public final class KeyedExecutor implements TimerExecutor {
     }
 
     public long getPendingBytes() {
-        return getPendingCount() * INVOCATION_OVERHEAD_BYTES + pendingInputBytes + loader.getFetchBytes();
+        return PendingBytes.countRecords(getPendingCount(), pendingInputBytes) + loader.getFetchBytes();
     }
 
     /** Estimates the part of the pending bytes that can finish without another barrier. */
@@ -263,6 +268,9 @@ public final class KeyedExecutor implements TimerExecutor {
         if (queue.isRegistered) {
             record.isBlocked = true;
             blockedCount++;
+            if (queue.getLength() == SlowKeys.MIN_QUEUE_LENGTH && queue.awaitsCall()) {
+                monitor.recordWait(queue, true);
+            }
             scheduleIfNext(record);
             if (queue.isRunningAhead) {
                 runAhead.startShadow(record);
@@ -338,7 +346,7 @@ public final class KeyedExecutor implements TimerExecutor {
     }
 
     private void handleDependentWait(KeyQueue queue, Invocation owner) {
-        monitor.recordWait(queue);
+        monitor.recordWait(queue, queue.awaitsCall());
         if (runner.isPrefetchEnabled && !queue.isRunningAhead && owner.hasRecentRead()) {
             queue.isRunningAhead = true;
             queue.forEachBlockedRecord(runAhead::startShadow);
@@ -370,6 +378,7 @@ public final class KeyedExecutor implements TimerExecutor {
         pendingCount--;
         blockedCount -= invocation.isBlocked ? 1 : 0;
         pendingInputBytes -= invocation.byteCount;
+        finishedBytes += PendingBytes.countRecords(1, invocation.byteCount);
         if (invocation.senderIndex != Invocation.NO_SENDER) {
             listener.handleFinishedRecord(invocation.senderIndex, invocation.byteCount);
         }

@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
  */
 final class SlowKeys {
     /** A short queue needs no limit, however slow its key is. */
-    private static final int MIN_QUEUE_LENGTH = 4;
+    static final int MIN_QUEUE_LENGTH = 4;
 
     /** A key is judged by its latest waits, and only after some of them, because the first ones start its run-ahead. */
     private static final int MAX_WAIT_COUNT = 8;
@@ -27,8 +27,12 @@ final class SlowKeys {
     /** A queue may always hold the records of this many round trips, so slow storage alone does not limit input. */
     private static final int MIN_ROUND_TRIP_COUNT = 16;
 
+    /** Run-ahead does not shorten external calls, and they may be long. So they count from the first, for fewer round trips. */
+    private static final int MIN_CALL_COUNT = 8;
+
     /** The counts at the start of one wait. */
-    private record Wait(long startNanos, long keyAddedCount, long keyFinishedCount, long taskAddedCount) {}
+    private record Wait(
+            long startNanos, long keyAddedCount, long keyFinishedCount, long taskAddedCount, boolean isCall) {}
 
     private final LongSupplier clock;
     private final long drainTimeNanos;
@@ -45,13 +49,13 @@ final class SlowKeys {
     }
 
     /** Records that the owner of {@code queue} starts to wait for a request of one of its callbacks. */
-    void recordWait(KeyQueue queue) {
+    void recordWait(KeyQueue queue, boolean isCall) {
         if (queue.getLength() >= MIN_QUEUE_LENGTH) {
             ArrayDeque<Wait> waits = waitsByQueue.computeIfAbsent(queue, unused -> new ArrayDeque<>());
             if (waits.size() == MAX_WAIT_COUNT) {
                 waits.removeFirst();
             }
-            waits.addLast(new Wait(clock.getAsLong(), queue.addedCount, queue.startedCount, taskAddedCount));
+            waits.addLast(new Wait(clock.getAsLong(), queue.addedCount, queue.startedCount, taskAddedCount, isCall));
         }
     }
 
@@ -64,7 +68,8 @@ final class SlowKeys {
         double limit = Double.MAX_VALUE;
         for (Map.Entry<KeyQueue, ArrayDeque<Wait>> entry : waitsByQueue.entrySet()) {
             KeyQueue queue = entry.getKey();
-            if (entry.getValue().size() >= MIN_WAIT_COUNT) {
+            if (entry.getValue().size() >= MIN_WAIT_COUNT
+                    || entry.getValue().getLast().isCall()) {
                 Wait first = entry.getValue().getFirst();
                 double share = (queue.addedCount - first.keyAddedCount() + 1.0)
                         / (taskAddedCount - first.taskAddedCount() + 1);
@@ -91,8 +96,10 @@ final class SlowKeys {
 
     private double computeMaxLength(KeyQueue queue, ArrayDeque<Wait> waits) {
         double recordsPerWait = (double) countFinishedRecords(queue, waits.getFirst()) / waits.size();
-        return Math.max(
-                MIN_ROUND_TRIP_COUNT * recordsPerWait, computeRecordsPerNano(queue, waits.getFirst()) * drainTimeNanos);
+        double minLength = recordsPerWait * (waits.getLast().isCall() ? MIN_CALL_COUNT : MIN_ROUND_TRIP_COUNT);
+        return waits.size() < MIN_WAIT_COUNT
+                ? minLength
+                : Math.max(minLength, computeRecordsPerNano(queue, waits.getFirst()) * drainTimeNanos);
     }
 
     private double computeRecordsPerNano(KeyQueue queue, Wait since) {

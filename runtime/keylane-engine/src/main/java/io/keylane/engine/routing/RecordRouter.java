@@ -4,6 +4,7 @@ import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.epoch.Epoch;
+import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.KeyedOperator;
 import io.keylane.engine.keyed.OperatorException;
@@ -43,6 +44,7 @@ public final class RecordRouter {
     private final ChunkRecordEncoder encoder = new ChunkRecordEncoder();
     private final boolean hasOrigins;
     private final ByteReader valueReader = new ByteReader(new byte[0]);
+    private final int[] chunkRecordCounts;
     private long bufferedBytes;
 
     public RecordRouter(
@@ -58,6 +60,7 @@ public final class RecordRouter {
         this.timerDispatcher = timerDispatcher;
         recordCountsByKeyGroup = new long[keyGroupOwners.length];
         chunkWriters = new ByteWriter[Arrays.stream(keyGroupOwners).max().orElseThrow() + 1];
+        chunkRecordCounts = new int[chunkWriters.length];
         Arrays.setAll(chunkWriters, task -> new ByteWriter(0));
     }
 
@@ -82,7 +85,8 @@ public final class RecordRouter {
             ByteWriter chunk = chunkWriters[owner];
             int oldSize = chunk.getSize();
             encoder.writeToChunk(chunk, route.index, partition, offset);
-            bufferedBytes += chunk.getSize() - oldSize;
+            chunkRecordCounts[owner]++;
+            bufferedBytes += PendingBytes.countRecords(1, chunk.getSize() - oldSize);
             return;
         }
         byte[] keyBytes = encoder.copyKey();
@@ -144,6 +148,7 @@ public final class RecordRouter {
         return recordCountsByKeyGroup[keyGroup];
     }
 
+    /** Returns the {@link PendingBytes} of the chunks that have not been taken. */
     public long getBufferedBytes() {
         return bufferedBytes;
     }
@@ -153,8 +158,10 @@ public final class RecordRouter {
         for (int task = 0; bufferedBytes > 0; task++) {
             ByteWriter writer = chunkWriters[task];
             if (writer.getSize() > 0) {
-                chunks.add(new ExchangeMessage.RecordChunk(task, epoch, writer.toByteArray()));
-                bufferedBytes -= writer.getSize();
+                var chunk = new ExchangeMessage.RecordChunk(task, epoch, writer.toByteArray(), chunkRecordCounts[task]);
+                chunks.add(chunk);
+                bufferedBytes -= PendingBytes.countChunk(chunk);
+                chunkRecordCounts[task] = 0;
                 writer.truncate(0);
             }
         }

@@ -1,8 +1,10 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.routing.RecordRouter;
 import io.keylane.engine.source.SourceDriver;
 import io.keylane.protocol.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a task reads its sources and how much, and passes the resulting chunks, watermarks and barriers to the
@@ -13,22 +15,20 @@ import io.keylane.protocol.runtime.EventLoop;
 final class SourcePolling {
     private static final int MAX_RECORDS_PER_POLL = 128;
 
-    /** Limits a poll to the records that the output credit probably covers. */
-    private static final int TYPICAL_RECORD_BYTES = 64;
-
     private final EventLoop loop;
     private final long batchDelayNanos;
     private final SourceDriver sources;
     private final RecordRouter router;
     private final TaskBudgets budgets;
     private final TaskListener listener;
-    private final boolean isSourceStage;
+    private final @Nullable Stage sourceStage;
+    private long closedEpochRoutedBytes;
     private boolean mayHaveRecords = true;
     private long nextPollNanos;
     private long creditBytes;
     private long emittedWatermark = Long.MIN_VALUE;
 
-    /** {@code isSourceStage} is true for the first stage of a chained job. */
+    /** {@code sourceStage} is null unless the task is the first stage of a chained job. */
     SourcePolling(
             EventLoop loop,
             TaskLimits limits,
@@ -36,13 +36,13 @@ final class SourcePolling {
             RecordRouter router,
             TaskBudgets budgets,
             TaskListener listener,
-            boolean isSourceStage) {
+            @Nullable Stage sourceStage) {
         this.loop = loop;
         this.sources = sources;
         this.router = router;
         this.budgets = budgets;
         this.listener = listener;
-        this.isSourceStage = isSourceStage;
+        this.sourceStage = sourceStage;
         batchDelayNanos = limits.batchDelayNanos();
         creditBytes = limits.outputCreditBytes();
     }
@@ -68,7 +68,7 @@ final class SourcePolling {
                 && sources.getRecordCount() - oldRecordCount < maxCount
                 && getFreeCreditBytes() > 0
                 && budgets.canAdmitNewWork()) {
-            long creditRecordCount = 1 + getFreeCreditBytes() / TYPICAL_RECORD_BYTES;
+            long creditRecordCount = 1 + getFreeCreditBytes() / PendingBytes.TYPICAL_RECORD_BYTES;
             int maxRecordCount =
                     (int) Math.min(creditRecordCount, Math.min(MAX_RECORDS_PER_POLL, budgets.getFreeRecordCount()));
             if (!sources.pollRecords(maxRecordCount)) {
@@ -80,6 +80,9 @@ final class SourcePolling {
     }
 
     void emitOutput(boolean closesEpoch) {
+        if (closesEpoch && sourceStage != null) {
+            closedEpochRoutedBytes = sourceStage.getRoutedBytes();
+        }
         long watermark = sources.getWatermark();
         if (closesEpoch || router.getBufferedBytes() > 0 || watermark != emittedWatermark) {
             long epoch = sources.getEpoch().getNumber();
@@ -101,6 +104,9 @@ final class SourcePolling {
 
     /** The sources of a chained job keep their records in the outbox until the barrier. */
     private long getFreeCreditBytes() {
-        return creditBytes - (isSourceStage ? sources.getEpoch().getOutbox().getSize() : router.getBufferedBytes());
+        return creditBytes
+                - (sourceStage != null
+                        ? sourceStage.getRoutedBytes() - closedEpochRoutedBytes
+                        : router.getBufferedBytes());
     }
 }

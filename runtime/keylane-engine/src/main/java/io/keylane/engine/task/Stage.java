@@ -27,4 +27,7 @@ public interface Stage {
 
     /** Takes the outbox of the next drained epoch, and returns the outbox to stage in its position. */
     byte[] splitOutbox(byte[] outbox);
+
+    /** Returns the {@link PendingBytes} of all records that the stage has encoded for later stages. */
+    long getRoutedBytes();
 }

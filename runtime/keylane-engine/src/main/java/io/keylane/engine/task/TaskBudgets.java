@@ -4,6 +4,8 @@ import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.EpochQueue;
+import io.keylane.engine.flow.FlowController;
+import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.timer.TimerService;
 import io.keylane.protocol.CheckpointId;
@@ -20,7 +22,7 @@ final class TaskBudgets {
     private static final int MAX_INCOMPLETE_EPOCH_BUDGETS = 4;
 
     private final TaskLimits limits;
-    private final InputLimit inputLimit;
+    private final FlowController flow;
     private final StateCache cache;
     private final CollectionCache collections;
     private final TimerService timers;
@@ -35,7 +37,7 @@ final class TaskBudgets {
     /** {@code floor} names the task's attempt and the epoch of its parent. */
     TaskBudgets(
             TaskLimits limits,
-            InputLimit inputLimit,
+            FlowController flow,
             CheckpointId floor,
             StateCache cache,
             CollectionCache collections,
@@ -44,7 +46,7 @@ final class TaskBudgets {
             KeyedExecutor executor,
             StateClient client) {
         this.limits = limits;
-        this.inputLimit = inputLimit;
+        this.flow = flow;
         this.floor = floor;
         this.cache = cache;
         this.collections = collections;
@@ -74,7 +76,7 @@ final class TaskBudgets {
 
     /** Returns whether sources may be read and timers may become due. */
     boolean canAdmitNewWork() {
-        return executor.getUnfinishedCount() < inputLimit.getRecordCount()
+        return executor.getUnfinishedBytes() < flow.getLimitBytes()
                 && executor.getPendingBytes() < limits.pendingRecordBytes()
                 && canReturnCredit();
     }
@@ -86,9 +88,10 @@ final class TaskBudgets {
 
     /** Returns how many records fit into the budget for pending records; at least 1. */
     int getFreeRecordCount() {
-        long freeBytes = limits.pendingRecordBytes() - executor.getPendingBytes();
-        long freeCount = inputLimit.getRecordCount() - executor.getUnfinishedCount();
-        return (int) Math.max(1, Math.min(freeCount, freeBytes / KeyedExecutor.INVOCATION_OVERHEAD_BYTES));
+        long freeBytes = Math.min(
+                limits.pendingRecordBytes() - executor.getPendingBytes(),
+                flow.getLimitBytes() - executor.getUnfinishedBytes());
+        return (int) Math.max(1, freeBytes / PendingBytes.TYPICAL_RECORD_BYTES);
     }
 
     /** Returns true once for each {@code sourceEpoch} in which only a checkpoint can free memory. */

@@ -16,11 +16,11 @@ public interface TaskListener {
      */
     void emitOutput(long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, boolean closesEpoch);
 
-    /** Reports that the task has finished {@code byteCount} further chunk bytes from one worker. */
+    /** Reports that the task has finished {@code byteCount} further {@link PendingBytes} from one worker. */
     void returnInputCredit(int senderIndex, long byteCount);
 
-    /** Announces how many unfinished chunk bytes each worker may have at the task. */
-    void setInputWindow(long byteCount);
+    /** Announces how many unfinished {@link PendingBytes} all workers together may have at the task. */
+    void setInputLimit(long byteCount);
 
     /** Hands over the next epoch, which has drained. The worker stages its segments. */
     void acknowledgeEpoch(TaskCheckpoint checkpoint);

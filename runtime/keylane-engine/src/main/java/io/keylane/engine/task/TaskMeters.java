@@ -1,5 +1,6 @@
 package io.keylane.engine.task;
 
+import io.keylane.api.function.RecordOutcome;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
@@ -48,14 +49,14 @@ final class TaskMeters {
     }
 
     /** {@code extraTags} are pairs of key and value. */
-    void addCounter(String name, LongSupplier supplier, String... extraTags) {
+    private void addCounter(String name, LongSupplier supplier, String... extraTags) {
         suppliers.add(supplier);
         meters.add(FunctionCounter.builder(name, supplier, value -> (double) value.getAsLong())
                 .tags(tags.and(extraTags))
                 .register(registry));
     }
 
-    void addGauge(String name, LongSupplier supplier) {
+    private void addGauge(String name, LongSupplier supplier) {
         suppliers.add(supplier);
         meters.add(Gauge.builder(name, supplier, value -> (double) value.getAsLong())
                 .tags(tags)
@@ -66,5 +67,30 @@ final class TaskMeters {
         meters.forEach(registry::remove);
         meters.clear();
         suppliers.clear();
+    }
+
+    void registerMeters(TaskComponents parts) {
+        addCounter("keylane.task.source.records", parts.sources::getRecordCount);
+        addGauge("keylane.task.source.lag", parts.sources::computeLag);
+        addCounter("keylane.task.keyed.records", parts.executor::getFinishedRecordCount);
+        addCounter("keylane.task.timers.fired", parts.executor::getFiredTimerCount);
+        addCounter("keylane.task.remote.writes", parts.epochs::getStagedEntryCount);
+        addGauge("keylane.task.records.pending", parts.executor::getPendingCount);
+        addGauge("keylane.task.records.limit", parts.flow::getLimitRecordCount);
+        addGauge("keylane.task.keys.active", parts.executor::getActiveKeyCount);
+        addGauge("keylane.task.records.blocked", parts.executor::getBlockedCount);
+        addGauge("keylane.task.cache.bytes", () -> parts.cache.getByteCount() + parts.budgets.getReservedCacheBytes());
+        addGauge("keylane.task.calls.in.flight", parts.services.getCalls()::getRunningCount);
+        addCounter("keylane.task.call.timeouts", parts.services.getCalls()::getTimeoutCount);
+        for (RecordOutcome outcome : RecordOutcome.values()) {
+            addCounter(
+                    "keylane.task.record.outcomes",
+                    () -> parts.counter.getTotal(outcome),
+                    "outcome",
+                    outcome.getLabel());
+        }
+        if (!parts.isSourceStage) {
+            addGauge("keylane.task.watermark", () -> parts.timers.getCursor().watermark());
+        }
     }
 }

@@ -36,8 +36,8 @@ final class TaskEventRelay implements TaskListener {
     }
 
     @Override
-    public void setInputWindow(long byteCount) {
-        executeUnlessClosed(() -> getExchange().setInputWindow(localIndex, byteCount));
+    public void setInputLimit(long byteCount) {
+        executeUnlessClosed(() -> getExchange().setInputLimit(localIndex, byteCount));
     }
 
     @Override

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.flow.InputWindows;
+import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.worker.TestAssignments;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage;
@@ -21,12 +23,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ExchangeTest {
-    private static final int CHUNK_BYTES = 16;
+    private static final int CHUNK_BYTES = PendingBytes.RECORD_OVERHEAD_BYTES + 16;
     private static final Duration SETTLE_TIME = Duration.ofSeconds(2);
 
     private final List<FakeTask> tasks = new ArrayList<>();
@@ -94,7 +97,8 @@ class ExchangeTest {
 
     @Test
     void withholdsCreditWhileReceiverIsOverItsWindowButPassesBarriers() {
-        startWorkers(2, 1, 10 * CHUNK_BYTES);
+        startWorkers(2, 1, 1 << 20);
+        tasks.forEach(task -> task.exchange.setInputLimit(0, 10 * CHUNK_BYTES));
         FakeTask sender = tasks.get(0);
         while (sender.creditBytes > 0) {
             assertThat(sender.eventTime).as("emitted chunks").isLessThan(20);
@@ -114,16 +118,17 @@ class ExchangeTest {
     @Test
     void sharesTheSmallestAnnouncedWindowAmongLocalTasks() {
         startWorkers(2, 2, 1 << 20);
-        tasks.forEach(task -> task.exchange.setInputWindow(task.localIndex, 1 << 20));
+        tasks.forEach(task -> task.exchange.setInputLimit(task.localIndex, 2 << 20));
         cluster.runFor(SETTLE_TIME);
         assertThat(tasks).allMatch(task -> task.creditBytes == 1 << 19);
 
         FakeTask slowTask = tasks.get(3);
-        slowTask.exchange.setInputWindow(slowTask.localIndex, 100);
+        slowTask.exchange.setInputLimit(slowTask.localIndex, 200);
         cluster.runFor(SETTLE_TIME);
         assertThat(tasks).allMatch(task -> task.creditBytes == 50);
 
-        slowTask.exchange.setInputWindow(slowTask.localIndex, 0);
+        slowTask.exchange.setInputLimit(slowTask.localIndex, 1);
+        tasks.forEach(task -> task.closeEpochs(1));
         cluster.runFor(SETTLE_TIME);
         assertThat(tasks).as("credit for one record").allMatch(task -> task.creditBytes == 1);
     }
@@ -131,7 +136,7 @@ class ExchangeTest {
     @Test
     void givesTheWholeWindowToTheOnlyLocalSender() {
         startWorkers(2, 4, 1 << 20);
-        tasks.forEach(task -> task.exchange.setInputWindow(task.localIndex, 1 << 18));
+        tasks.forEach(task -> task.exchange.setInputLimit(task.localIndex, 2 << 18));
         tasks.get(0).emitChunk(tasks.get(5), 1);
         cluster.runFor(SETTLE_TIME);
 
@@ -141,9 +146,9 @@ class ExchangeTest {
 
     @Test
     void flushesOnlyBusyStreamsEarlyAmongManyWorkers() {
-        startWorkers(80, 1, 1 << 20, 1 << 20);
+        startWorkers(80, 1, 1 << 20);
         cluster.runFor(SETTLE_TIME);
-        for (int index = 0; index < (32 << 10) / CHUNK_BYTES; index++) {
+        for (int index = 0; index < (32 << 10) / 16; index++) {
             tasks.get(0).emitChunk(tasks.get(1), 1);
         }
         tasks.get(0).emitChunk(tasks.get(2), 1);
@@ -155,15 +160,17 @@ class ExchangeTest {
     }
 
     @Test
-    void keepsTheWholeWindowForTheMainSenderAmongManyWorkers() {
-        InputWindows windows = new InputWindows(1, 10, 100, 1000);
-        windows.setAnnouncedBytes(0, 5000);
-        windows.addFinishedBytes(0, 80);
+    void movesWindowToNewMainSenderAmongManyWorkers() {
+        InputWindows windows = new InputWindows(50);
+        windows.setLimit(1_000_000);
+        IntStream.range(0, 100_000).forEach(index -> windows.addReceivedBytes(0, 100_000));
+        assertThat(windows.announceGrant(0)).isEqualTo(1_000_000);
+        assertThat(windows.announceGrant(1)).isEqualTo(20_000);
 
-        assertThat(windows.computeWindowBytes(0, 41)).isEqualTo(1000);
-        assertThat(windows.computeWindowBytes(0, 40)).isEqualTo(100);
-        windows.setAnnouncedBytes(0, 50);
-        assertThat(windows.computeWindowBytes(0, 41)).isEqualTo(50);
+        IntStream.range(0, 12).forEach(roundTrip -> windows.addReceivedBytes(1, windows.announceGrant(1)));
+
+        assertThat(windows.announceGrant(1)).isGreaterThan(800_000);
+        assertThat(windows.announceGrant(0)).isLessThan(200_000);
     }
 
     @Test
@@ -197,13 +204,7 @@ class ExchangeTest {
     }
 
     private void startWorkers(int workerCount, int tasksPerWorker, long budgetBytes) {
-        startWorkers(workerCount, tasksPerWorker, budgetBytes, 4096);
-    }
-
-    private void startWorkers(int workerCount, int tasksPerWorker, long budgetBytes, int maxFrameBytes) {
-        ExchangeSettings defaults = ExchangeSettings.DEFAULT;
-        var settings = new ExchangeSettings(
-                budgetBytes, maxFrameBytes, defaults.flushDelayNanos(), defaults.watermarkIntervalNanos());
+        ExchangeSettings settings = ExchangeSettings.DEFAULT;
         ControlMessage.Assignment assignment = TestAssignments.createAssignment(
                 1,
                 CheckpointId.INITIAL,
@@ -286,7 +287,7 @@ class ExchangeTest {
             records.writeLong(eventTime);
             receiver.expectedChunks.get(taskIndex).addLast(new SentChunk(epoch, eventTime));
             creditBytes -= CHUNK_BYTES;
-            var chunk = new RecordChunk(receiver.taskIndex, epoch, records.toByteArray());
+            var chunk = new RecordChunk(receiver.taskIndex, epoch, records.toByteArray(), 1);
             exchange.emitOutput(localIndex, epoch, List.of(chunk), eventTime, false);
         }
 

@@ -7,7 +7,6 @@ import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
-import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.task.TaskScenario.LambdaFunction;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -118,48 +117,5 @@ class InputLimitTest {
         assertThat(latency.totalTime(TimeUnit.MILLISECONDS) - oldMillis)
                 .as("the slowest of 100 reads")
                 .isGreaterThan(150);
-    }
-
-    @Test
-    void followsCpuTimePerRecord() {
-        InputLimit limit = new InputLimit(TaskScenario.DEFAULT_LIMITS, 0);
-        long nowNanos = runRounds(limit, 0, 1000);
-        assertThat(limit.getRecordCount()).as("70 ms at 10 us per record").isBetween(6_990L, 7_010L);
-
-        runRounds(limit, nowNanos, 10);
-        assertThat(limit.getRecordCount()).as("70 ms at 1 ms per record").isBetween(68L, 72L);
-    }
-
-    @Test
-    void doesNotThrottleSendersWhileNoRecordFinishes() {
-        InputLimit limit = new InputLimit(TaskScenario.DEFAULT_LIMITS, 0);
-
-        runRounds(limit, 0, 0);
-
-        assertThat(limit.getRecordCount())
-                .isEqualTo(TaskScenario.DEFAULT_LIMITS.pendingRecordBytes() / KeyedExecutor.INVOCATION_OVERHEAD_BYTES);
-    }
-
-    @Test
-    void recoversFromSlowRoundsWhileMostlyIdle() {
-        InputLimit limit = new InputLimit(TaskScenario.DEFAULT_LIMITS, 0);
-        long nowNanos = runRounds(limit, 0, 10);
-
-        for (long endNanos = nowNanos + 2000 * MILLISECOND; nowNanos < endNanos; nowNanos += 10 * MILLISECOND) {
-            limit.recordRound(MILLISECOND / 10, 20);
-            limit.updateLimit(Long.MAX_VALUE, nowNanos);
-        }
-
-        assertThat(limit.getRecordCount()).isGreaterThan(10_000);
-    }
-
-    private static long runRounds(InputLimit limit, long startNanos, int recordsPerRound) {
-        long nowNanos = startNanos;
-        for (int round = 0; round < 1000; round++) {
-            nowNanos += 10 * MILLISECOND;
-            limit.recordRound(10 * MILLISECOND, recordsPerRound);
-            limit.updateLimit(Long.MAX_VALUE, nowNanos);
-        }
-        return nowNanos;
     }
 }

@@ -24,8 +24,6 @@ final class TaskHost {
     final FakeStateClient client;
     final Map<Long, TaskCheckpoint> checkpoints = new HashMap<>();
 
-    long inputWindowBytes;
-
     private final int taskIndex;
     private final TaskCluster cluster;
     private final TaskInput task;
@@ -104,9 +102,7 @@ final class TaskHost {
         }
 
         @Override
-        public void setInputWindow(long byteCount) {
-            inputWindowBytes = byteCount;
-        }
+        public void setInputLimit(long byteCount) {}
 
         @Override
         public void acknowledgeEpoch(TaskCheckpoint checkpoint) {

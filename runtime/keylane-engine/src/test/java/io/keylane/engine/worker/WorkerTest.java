@@ -45,7 +45,7 @@ class WorkerTest {
     @ParameterizedTest
     @MethodSource("generateSeeds")
     void publishesEachRecordOnceWhenPausedWorkerIsReplacedAndResumes(long seed) {
-        ExchangeSettings tinyExchange = new ExchangeSettings(64, 256, 1_000_000, 1_000_000);
+        ExchangeSettings tinyExchange = new ExchangeSettings(256, 1_000_000);
         var tinyLimits = new TaskLimits(1 << 16, 2048, 4096, 64, 10, 1_000_000, 1_000_000);
         startCluster(
                 seed, new WorkerSettings(tinyLimits, ClientSettings.DEFAULT, tinyExchange, PublisherSettings.DEFAULT));

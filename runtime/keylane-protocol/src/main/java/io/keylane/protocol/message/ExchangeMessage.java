@@ -15,23 +15,16 @@ public sealed interface ExchangeMessage extends Message {
     record Sender(int jobId, int attempt, int workerIndex, int exchangeIndex) {}
 
     /** Serialized keyed records of one epoch for one task. */
-    record RecordChunk(int task, long epoch, byte[] records) {}
+    record RecordChunk(int task, long epoch, byte[] records, int recordCount) {}
 
     /**
      * One element of a stream: {@code chunks}, then the sender's watermark, then the barrier of {@code epoch} if
      * {@code closesEpoch}.
      *
-     * @param finishedBytes for each task of the sender, in task order, the chunk bytes from the receiver that it has
-     *     finished in this attempt
-     * @param windowBytes for each of those tasks, the unfinished bytes above which the receiver must pause its sources
+     * @param grants for each task of the sender, in task order, the pending bytes in this attempt above which the
+     *     receiver must pause its sources
      */
-    record StreamElement(
-            long epoch,
-            List<RecordChunk> chunks,
-            long watermark,
-            boolean closesEpoch,
-            long[] finishedBytes,
-            long[] windowBytes) {}
+    record StreamElement(long epoch, List<RecordChunk> chunks, long watermark, boolean closesEpoch, long[] grants) {}
 
     /**
      * Carries the element with index {@code sequenceNumber}, counted from 0.

@@ -2,7 +2,7 @@ package io.keylane.simulation.check;
 
 import static io.keylane.engine.model.PromiseViolation.Promise.P5;
 
-import io.keylane.engine.keyed.KeyedExecutor;
+import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.model.InputLog;
 import io.keylane.engine.model.PromiseViolation;
 import io.keylane.engine.task.TaskLimits;
@@ -16,7 +16,7 @@ import java.util.List;
  */
 public final class MemoryChecker {
     private static final int MIN_OUTPUT_BYTES = 20;
-    private static final int MIN_EXCHANGE_BYTES = 4;
+
     private static final int MAX_RECORDS_PER_POLL = 128;
     private static final int EPOCH_BUDGET_COUNT = 5;
 
@@ -29,13 +29,13 @@ public final class MemoryChecker {
             int workerCount,
             int taskCount) {
         TaskLimits limits = settings.taskLimits();
-        long pendingCount = 1 + limits.pendingRecordBytes() / KeyedExecutor.INVOCATION_OVERHEAD_BYTES;
-        long exchangeBytes =
-                limits.outputCreditBytes() + workerCount * settings.exchange().windowBytes();
+        long pendingCount = 1 + limits.pendingRecordBytes() / PendingBytes.RECORD_OVERHEAD_BYTES;
+        long exchangeBytes = limits.outputCreditBytes() + 2 * limits.pendingRecordBytes();
         long maxRecordCount = taskCount
                 * (pendingCount
                         + taskCount * Math.min(pendingCount, MAX_RECORDS_PER_POLL)
-                        + exchangeBytes / MIN_EXCHANGE_BYTES
+                        + workerCount
+                        + exchangeBytes / PendingBytes.RECORD_OVERHEAD_BYTES
                         + EPOCH_BUDGET_COUNT * (1 + limits.epochBytes() / MIN_OUTPUT_BYTES));
         long recordCount = positions.stream()
                 .mapToLong(position -> input.countReadRecords(position.partition(), position.offset()))

@@ -113,10 +113,7 @@ public record ClusterConfiguration(
                                 100 * MILLISECOND,
                                 chooseOne(random, 1, 1000, LARGE_BYTES)),
                         new ExchangeSettings(
-                                chooseOne(random, 1, 300, LARGE_BYTES),
-                                chooseOne(random, 1, 100, LARGE_BYTES),
-                                chooseOne(random, 0, 2) * MILLISECOND,
-                                chooseOne(random, 0, 20) * MILLISECOND),
+                                chooseOne(random, 1, 100, LARGE_BYTES), chooseOne(random, 0, 2, 60) * MILLISECOND),
                         new PublisherSettings(
                                 chooseOne(random, 1, 500, LARGE_BYTES),
                                 chooseOne(random, 1, 5000, LARGE_BYTES, LARGE_BYTES)))

@@ -1,0 +1,137 @@
+package io.keylane.engine.flow;
+
+/**
+ * Computes how many unfinished bytes one task may have. The limit is the lowest of:
+ *
+ * <ul>
+ *   <li>the memory for pending records;
+ *   <li>the input whose writes and output fill one epoch's budget;
+ *   <li>the input that each queue (the thread, a slow key, external calls) finishes in the drain time at its recent rate;
+ *   <li>the growth limit, which doubles per round trip while it is used, and shrinks in epochs that do not use it. An
+ *       emitted record cannot be taken back, so the task admits only a multiple of what it has recently measured.
+ * </ul>
+ *
+ * The latency of storage is no queue: more reads in flight overcome it.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+public final class FlowController {
+    /** While no record finishes, as on slow storage, the growth limit rises with time up to this. */
+    private static final long MAX_UNMEASURED_BYTES = 128L * PendingBytes.TYPICAL_RECORD_BYTES;
+
+    /** Each sending worker starts with at least this window at each task. */
+    static final long MIN_WINDOW_BYTES = 4L * PendingBytes.TYPICAL_RECORD_BYTES;
+
+    /** Queue delay alone never lowers the limit below this. */
+    private static final long MIN_QUEUE_BYTES = 2 * MIN_WINDOW_BYTES;
+
+    /** Measurements decay over this many drain times. That dilutes a collection pause, and soon forgets a cold JVM. */
+    private static final double MEASUREMENT_DRAIN_TIME_COUNT = 6;
+
+    private static final int GROWTH_DECAY_EPOCH_COUNT = 32;
+    private static final int MIN_USAGE_DIVISOR = 4;
+
+    private final long maxBytes;
+    private final long epochBytes;
+    private final long drainTimeNanos;
+    private final long initialBytes;
+    private long limitBytes;
+    private long growthLimitBytes;
+    private long peakUnfinishedBytes;
+    private boolean hasSlowQueue;
+    private long lastRoundNanos;
+    private double recentRoundNanos;
+    private double recentFinishedBytes;
+    private double recentFinishedCount;
+    private double effectBytesPerInputByte;
+
+    /**
+     * What one round of the task has done.
+     *
+     * @param durationNanos includes the wait for the thread, behind the rounds of other tasks
+     * @param effectBytes the writes and output that the round has added
+     */
+    public record Round(long durationNanos, long finishedCount, long finishedBytes, long effectBytes) {}
+
+    public FlowController(long maxBytes, long epochBytes, long drainTimeNanos, int workerCount, long nowNanos) {
+        this.maxBytes = maxBytes;
+        this.epochBytes = epochBytes;
+        this.drainTimeNanos = drainTimeNanos;
+        initialBytes = computeInitialBytes(workerCount);
+        growthLimitBytes = initialBytes;
+        limitBytes = Math.min(maxBytes, initialBytes);
+        lastRoundNanos = nowNanos;
+    }
+
+    static long computeInitialBytes(int workerCount) {
+        return Math.max(MIN_QUEUE_BYTES, workerCount * MIN_WINDOW_BYTES);
+    }
+
+    /** Returns a positive number, so that a task without unfinished records admits one. */
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+
+    /** Returns the limit in records of the recent mean size. */
+    public long getLimitRecordCount() {
+        return (long) Math.ceil(limitBytes / getMeanRecordBytes());
+    }
+
+    public void recordRound(Round round, long nowNanos) {
+        // Otherwise a task without keys would reach the lowest limit, and throttle all senders.
+        if (round.finishedCount() == 0) {
+            return;
+        }
+        double weight = Math.exp((lastRoundNanos - nowNanos) / (MEASUREMENT_DRAIN_TIME_COUNT * drainTimeNanos));
+        lastRoundNanos = nowNanos;
+        recentRoundNanos = weight * recentRoundNanos + round.durationNanos();
+        recentFinishedBytes = weight * recentFinishedBytes + round.finishedBytes();
+        recentFinishedCount = weight * recentFinishedCount + round.finishedCount();
+        // Large values take effect at once, and are forgotten over one limit's worth of input.
+        double roundRatio = (double) round.effectBytes() / round.finishedBytes();
+        double roundWeight = Math.max(
+                (double) round.effectBytes() / epochBytes,
+                (double) round.finishedBytes() / (round.finishedBytes() + limitBytes));
+        effectBytesPerInputByte += Math.min(1, roundWeight) * (roundRatio - effectBytesPerInputByte);
+        growthLimitBytes += round.finishedBytes();
+    }
+
+    /** {@code queueRecordCount} is the input that keeps the queues of slow keys and external calls within their bounds. */
+    public void updateLimit(long unfinishedBytes, long queueRecordCount) {
+        peakUnfinishedBytes = Math.max(peakUnfinishedBytes, unfinishedBytes);
+        hasSlowQueue = queueRecordCount < Long.MAX_VALUE;
+        double queueBytes = queueRecordCount * getMeanRecordBytes();
+        if (recentRoundNanos > drainTimeNanos) {
+            queueBytes = Math.min(queueBytes, recentFinishedBytes * drainTimeNanos / recentRoundNanos);
+        }
+        double memoryBytes = Math.min((double) maxBytes, epochBytes / effectBytesPerInputByte);
+        long boundBytes = (long) Math.max(1, Math.min(memoryBytes, Math.max((double) MIN_QUEUE_BYTES, queueBytes)));
+        growthLimitBytes = Math.min(growthLimitBytes, Math.max(initialBytes, 2 * boundBytes));
+        limitBytes = Math.min(boundBytes, growthLimitBytes);
+    }
+
+    /** Returns whether {@link #handleStall} could admit more input. */
+    public boolean canGrowUnmeasured(long unfinishedBytes) {
+        return limitBytes == growthLimitBytes
+                && limitBytes < MAX_UNMEASURED_BYTES
+                && !hasSlowQueue
+                && unfinishedBytes >= limitBytes / MIN_USAGE_DIVISOR;
+    }
+
+    /** Called if no record has finished for half of the drain time. */
+    public void handleStall() {
+        growthLimitBytes *= 2;
+    }
+
+    /** Input arrives once per epoch at least, so usage is judged per epoch and not per unit of time. */
+    public void finishEpoch() {
+        if (peakUnfinishedBytes < growthLimitBytes / MIN_USAGE_DIVISOR) {
+            growthLimitBytes -= (growthLimitBytes - initialBytes) / GROWTH_DECAY_EPOCH_COUNT;
+        }
+        peakUnfinishedBytes = 0;
+    }
+
+    private double getMeanRecordBytes() {
+        return recentFinishedCount == 0 ? PendingBytes.TYPICAL_RECORD_BYTES : recentFinishedBytes / recentFinishedCount;
+    }
+}

@@ -1,0 +1,60 @@
+package io.keylane.engine.flow;
+
+import java.util.Arrays;
+
+/**
+ * Divides the limit of one local task among the sending workers. A sender's window follows its share of the recent input,
+ * and is at least an equal part, so the windows sum to less than twice the limit. Its grant is the total that it may
+ * have sent in this attempt: its finished bytes plus its window.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+public final class InputWindows {
+    private final long[] receivedBytes;
+    private final long[] finishedBytes;
+    private final long[] announcedGrants;
+    private final RecentShares shares;
+    private long limitBytes;
+
+    public InputWindows(int workerCount) {
+        receivedBytes = new long[workerCount];
+        finishedBytes = new long[workerCount];
+        announcedGrants = new long[workerCount];
+        shares = new RecentShares(workerCount);
+        limitBytes = FlowController.computeInitialBytes(workerCount);
+        Arrays.fill(announcedGrants, limitBytes / workerCount);
+    }
+
+    public void setLimit(long byteCount) {
+        limitBytes = byteCount;
+    }
+
+    public void addReceivedBytes(int senderIndex, long byteCount) {
+        receivedBytes[senderIndex] += byteCount;
+        shares.addBytes(senderIndex, byteCount, limitBytes);
+    }
+
+    public void addFinishedBytes(int senderIndex, long byteCount) {
+        finishedBytes[senderIndex] += byteCount;
+    }
+
+    /** Returns the sender's grant, which the caller must send to it. */
+    public long announceGrant(int senderIndex) {
+        announcedGrants[senderIndex] = finishedBytes[senderIndex] + computeWindowBytes(senderIndex);
+        return announcedGrants[senderIndex];
+    }
+
+    /** Returns whether the grant needs a frame of its own, because the sender is running out or has far too much. */
+    public boolean isGrantDue(int senderIndex) {
+        long windowBytes = computeWindowBytes(senderIndex);
+        long announcedFreeBytes = announcedGrants[senderIndex] - receivedBytes[senderIndex];
+        long increaseBytes = finishedBytes[senderIndex] + windowBytes - announcedGrants[senderIndex];
+        return announcedFreeBytes < windowBytes / 2
+                ? increaseBytes > windowBytes / 4
+                : announcedFreeBytes > 2 * windowBytes + FlowController.MIN_WINDOW_BYTES;
+    }
+
+    private long computeWindowBytes(int senderIndex) {
+        return Math.max(limitBytes / receivedBytes.length, (long) (limitBytes * shares.computeShare(senderIndex, 0)));
+    }
+}

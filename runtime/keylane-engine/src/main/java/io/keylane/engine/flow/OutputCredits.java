@@ -1,0 +1,86 @@
+package io.keylane.engine.flow;
+
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Turns the grants of all tasks into credit for the local sources. A record's receiver is unknown until it has been read,
+ * so the sources may emit what would exhaust the first grant if it were spread like their recent records.
+ *
+ * <p>Thread ownership: the main loop.
+ */
+public final class OutputCredits {
+    /** Receives the changes of credit. */
+    public interface Listener {
+        /** {@code byteCount} is negative if credit is withdrawn. */
+        void grantCredit(int localIndex, long byteCount);
+    }
+
+    private final Listener listener;
+    private final long maxCreditBytes;
+    private final long[] sentBytes;
+    private final long[] grants;
+    private final RecentShares shares;
+
+    /** The credit of each local task, including the chunks that it has emitted and that have not arrived here. */
+    private final long[] creditBytes;
+
+    /** The local tasks that have sent a chunk. With fewer partitions than tasks, most never do. */
+    private final BitSet senders = new BitSet();
+
+    /** Each local task starts with {@code maxCreditBytes}. */
+    public OutputCredits(int localTaskCount, int taskCount, int workerCount, long maxCreditBytes, Listener listener) {
+        this.listener = listener;
+        this.maxCreditBytes = maxCreditBytes;
+        sentBytes = new long[taskCount];
+        grants = new long[taskCount];
+        shares = new RecentShares(taskCount);
+        creditBytes = new long[localTaskCount];
+        Arrays.fill(grants, FlowController.computeInitialBytes(workerCount) / workerCount);
+        Arrays.fill(creditBytes, maxCreditBytes);
+    }
+
+    public boolean isExhausted() {
+        return computeTotalCredit() < 0;
+    }
+
+    public void recordSentBytes(int localIndex, int receivingTask, long byteCount) {
+        senders.set(localIndex);
+        creditBytes[localIndex] -= byteCount;
+        sentBytes[receivingTask] += byteCount;
+        shares.addBytes(receivingTask, byteCount, maxCreditBytes);
+    }
+
+    public void setGrant(int receivingTask, long totalBytes) {
+        grants[receivingTask] = totalBytes;
+    }
+
+    /** Returns the unused part of one task's grant, which is negative if that is exceeded. */
+    public long getFreeBytes(int receivingTask) {
+        return grants[receivingTask] - sentBytes[receivingTask];
+    }
+
+    /** Corrects each credit that is off by a factor of 2. Unless a grant is exceeded, there is credit for one record. */
+    public void adjustCredits() {
+        long totalBytes = computeTotalCredit();
+        int senderCount = senders.cardinality();
+        for (int localIndex = 0; localIndex < creditBytes.length; localIndex++) {
+            long shareBytes = totalBytes / (senders.get(localIndex) ? senderCount : creditBytes.length);
+            long targetBytes = totalBytes < 0 ? 0 : Math.max(1, Math.min(maxCreditBytes, shareBytes));
+            long changeBytes = targetBytes - creditBytes[localIndex];
+            if (changeBytes > targetBytes / 2 || changeBytes < -targetBytes) {
+                creditBytes[localIndex] = targetBytes;
+                listener.grantCredit(localIndex, changeBytes);
+            }
+        }
+    }
+
+    private long computeTotalCredit() {
+        double totalBytes = Double.MAX_VALUE;
+        for (int task = 0; task < grants.length; task++) {
+            totalBytes = Math.min(
+                    totalBytes, getFreeBytes(task) / shares.computeShare(task, FlowController.MIN_WINDOW_BYTES));
+        }
+        return (long) totalBytes;
+    }
+}

@@ -1,0 +1,213 @@
+package io.keylane.engine.task;
+
+import io.keylane.api.JobGraph;
+import io.keylane.api.graph.Operation;
+import io.keylane.engine.cache.StateCache;
+import io.keylane.engine.call.CallScheduler;
+import io.keylane.engine.client.StateClient;
+import io.keylane.engine.collection.CollectionCache;
+import io.keylane.engine.epoch.Epoch;
+import io.keylane.engine.epoch.EpochQueue;
+import io.keylane.engine.epoch.RecordCounter;
+import io.keylane.engine.flow.FlowController;
+import io.keylane.engine.keyed.FunctionServices;
+import io.keylane.engine.keyed.KeyMonitor;
+import io.keylane.engine.keyed.KeyedExecutor;
+import io.keylane.engine.keyed.OutboxTarget;
+import io.keylane.engine.keyed.TimerDispatcher;
+import io.keylane.engine.routing.ExchangeInput;
+import io.keylane.engine.routing.PrefetchWindow;
+import io.keylane.engine.routing.RecordRouter;
+import io.keylane.engine.source.IdlePartitions;
+import io.keylane.engine.source.SourceDriver;
+import io.keylane.engine.timer.OperatorWatermarks;
+import io.keylane.engine.timer.ProcessingTimers;
+import io.keylane.engine.timer.TaskClock;
+import io.keylane.engine.timer.TimerAdmission;
+import io.keylane.engine.timer.TimerCursor;
+import io.keylane.engine.timer.TimerQuota;
+import io.keylane.engine.timer.TimerService;
+import io.keylane.engine.timer.WatermarkLatency;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.EpochSummary;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.StorageMessage.Segment;
+import io.keylane.protocol.runtime.EventLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Creates and connects the components of one task. They belong to the task's loop. */
+final class TaskComponents {
+
+    final int attempt;
+    final boolean isLastStage;
+    final List<Operation.Process<?, ?, ?>> operators;
+    final boolean isSourceStage;
+    final TaskLimits limits;
+    final EventLoop loop;
+    final StateClient client;
+    final TaskListener listener;
+    final TaskMeters meters;
+    final StateCache cache;
+    final TimerService timers;
+    final OperatorWatermarks watermarks;
+    final RecordCounter counter;
+    final EpochQueue epochs;
+    final FunctionServices services;
+    final KeyedExecutor executor;
+    final PrefetchWindow window;
+    final RecordRouter router;
+    final KeyMonitor keyMonitor;
+    final FlowController flow;
+    final TaskBudgets budgets;
+    final WatermarkLatency watermarkLatency;
+    final SourceDriver sources;
+    final SourcePolling polling;
+    final InputCredits inputCredits;
+    final TimerAdmission timerAdmission;
+    final ProcessingTimers processingTimers;
+    final IdlePartitions idlePartitions;
+    final ExchangeInput inputs;
+    final Pipeline pipeline;
+
+    /** {@code onProgress} runs when a component may have work for another round. */
+    TaskComponents(
+            int taskIndex,
+            ControlMessage.Assignment assignment,
+            JobGraph graph,
+            TaskLimits limits,
+            EventLoop loop,
+            StateClient client,
+            TaskListener listener,
+            TaskEnvironment environment,
+            @Nullable Stage stage,
+            MeterRegistry registry,
+            Runnable onProgress) {
+        this.limits = limits;
+        this.loop = loop;
+        this.client = client;
+        this.listener = listener;
+        isSourceStage = stage != null && stage.getIndex() == 0;
+        int keyedDepth = stage == null ? 1 : stage.getIndex();
+        isLastStage = graph.getKeyedOperators(keyedDepth + 1).isEmpty();
+        operators = graph.getKeyedOperators(keyedDepth).stream()
+                .<Operation.Process<?, ?, ?>>map(node -> (Operation.Process<?, ?, ?>) node.operation())
+                .toList();
+        attempt = assignment.attempt();
+        long completedEpoch = assignment.parent().epoch();
+
+        int[] owners = assignment.keyGroupOwners();
+        int[] shards = IntStream.range(0, owners.length)
+                .filter(shard -> owners[shard] == taskIndex)
+                .toArray();
+        OutboxTarget outboxTarget = new OutboxTarget();
+        watermarks = stage == null
+                ? new OperatorWatermarks(taskIndex, owners, assignment.keyGroupWatermarks(), assignment.eventTime())
+                : stage.getWatermarks();
+        counter = new RecordCounter(environment.wallClockMillis());
+        meters = new TaskMeters(registry, taskIndex, stage);
+        inputCredits = new InputCredits(assignment.workers().size(), listener);
+        cache = new StateCache(limits.stateCacheBytes(), completedEpoch);
+        timers = new TimerService(
+                client,
+                shards,
+                assignment.keyGroupWatermarks(),
+                assignment.parent(),
+                limits.stateCacheBytes() / 4,
+                onProgress);
+        TaskClock clock = new TaskClock(environment.wallClockMillis(), timers);
+        epochs = new EpochQueue(
+                completedEpoch, shards, cache, timers, watermarks::getExpiryLimit, this::acknowledgeEpoch);
+        if (stage != null) {
+            epochs.setOutboxFilter(stage::splitOutbox);
+        }
+        services = new FunctionServices(
+                new CollectionCache(cache, client, assignment.parent(), limits.stateCacheBytes() / 4),
+                new CallScheduler(loop, !environment.isWarmUp()),
+                clock,
+                watermarks,
+                counter,
+                environment.isWarmUp());
+        keyMonitor = new KeyMonitor(loop::getNanos, limits.drainTimeNanos());
+        executor = new KeyedExecutor(
+                epochs, cache, timers, client, services, outboxTarget, keyMonitor, new ExecutorListener(onProgress));
+        if (!limits.isPrefetchEnabled()) {
+            executor.disablePrefetch();
+        }
+        flow = new FlowController(
+                limits.pendingRecordBytes(),
+                limits.epochBytes(),
+                limits.drainTimeNanos(),
+                assignment.workers().size(),
+                loop.getNanos());
+        watermarkLatency = new WatermarkLatency(executor, meters::recordWatermarkLatency);
+        window = new PrefetchWindow(loop, limits.prefetchWindowNanos(), executor, onProgress);
+        budgets = new TaskBudgets(
+                limits,
+                flow,
+                new CheckpointId(attempt, completedEpoch),
+                cache,
+                services.getCollections(),
+                timers,
+                epochs,
+                executor,
+                client);
+        TimerDispatcher timerDispatcher = new TimerDispatcher(executor, epochs, owners.length);
+        router = new RecordRouter(taskIndex, owners, timerDispatcher, window, stage != null);
+        inputs = new ExchangeInput(epochs, executor, router, window, limits.pendingRecordBytes());
+        idlePartitions = new IdlePartitions(loop);
+        sources = new SourceDriver(
+                taskIndex, assignment, idlePartitions, epochs.getOpenEpoch(), outboxTarget, clock, counter);
+        var timerLoad = new TimerQuota.Load(
+                timers::countDueTimers,
+                () -> executor.getTimersSetByRecords() + services.getOtherTimerCount(),
+                sources::getRecordCount,
+                sources::computeLag);
+        timerAdmission = new TimerAdmission(
+                executor,
+                timerDispatcher::dispatchTimer,
+                new TimerQuota(loop, limits.timersPerSecond(), timerLoad, onProgress),
+                budgets::canAdmitNewWork);
+        processingTimers = new ProcessingTimers(
+                loop, shards, services.getCollections(), clock, timers, executor, timerAdmission, onProgress);
+
+        polling = new SourcePolling(loop, limits, sources, router, budgets, listener, isSourceStage ? stage : null);
+        pipeline = new Pipeline(graph, assignment.catalog(), stage, sources, router, outboxTarget, watermarks, counter);
+    }
+
+    private void acknowledgeEpoch(Epoch epoch, long expiryWatermark, List<Segment> segments, byte[] outbox) {
+        TimerCursor cursor = epoch.getEndCursor();
+        var summary = new EpochSummary(
+                watermarks.describeWatermarks(operators, cursor, isLastStage),
+                epoch.getHighestSourceWatermark(),
+                counter.finishEpoch(epoch));
+        listener.acknowledgeEpoch(new TaskCheckpoint(
+                epoch.getNumber(),
+                epoch.getPositions(),
+                cursor.watermark(),
+                expiryWatermark,
+                segments,
+                outbox,
+                summary));
+    }
+
+    private final class ExecutorListener implements KeyedExecutor.Listener {
+        private final Runnable onProgress;
+
+        ExecutorListener(Runnable onProgress) {
+            this.onProgress = onProgress;
+        }
+
+        @Override
+        public void handleProgress() {
+            onProgress.run();
+        }
+
+        @Override
+        public void handleFinishedRecord(int senderIndex, int byteCount) {
+            inputCredits.addFinishedRecord(senderIndex, byteCount);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.keylane.engine.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class FlowControllerTest {
+    private static final long MILLISECOND = 1_000_000;
+    private static final long RECORD_BYTES = PendingBytes.TYPICAL_RECORD_BYTES;
+
+    private final FlowController flow = new FlowController(10 << 20, 16 << 20, 70 * MILLISECOND, 16, 0);
+    private long nowNanos;
+
+    @Test
+    void followsRoundTimePerRecord() {
+        runRounds(1000, 10 * MILLISECOND, 1000, 0);
+        assertThat(flow.getLimitRecordCount()).as("70 ms at 10 us per record").isBetween(6_990L, 7_010L);
+
+        runRounds(1000, 10 * MILLISECOND, 10, 0);
+        assertThat(flow.getLimitRecordCount()).as("70 ms at 1 ms per record").isBetween(68L, 72L);
+    }
+
+    @Test
+    void keepsInitialLimitWhileNoRecordFinishes() {
+        runRounds(1000, 10 * MILLISECOND, 0, 0);
+
+        assertThat(flow.getLimitRecordCount()).isEqualTo(64);
+    }
+
+    @Test
+    void recoversFromSlowRoundsWhileMostlyIdle() {
+        runRounds(1000, 10 * MILLISECOND, 10, 0);
+        runRounds(200, MILLISECOND / 5, 60, 0);
+
+        assertThat(flow.getLimitRecordCount()).isGreaterThan(10_000);
+    }
+
+    @Test
+    void shrinksOnlyInEpochsThatDoNotUseTheLimit() {
+        runRounds(10, 0, 1000, 0);
+        long limitBytes = flow.getLimitBytes();
+        for (int epoch = 0; epoch < 200; epoch++) {
+            flow.updateLimit(limitBytes, Long.MAX_VALUE);
+            flow.finishEpoch();
+        }
+        assertThat(flow.getLimitBytes()).isEqualTo(limitBytes);
+
+        for (int epoch = 0; epoch < 200; epoch++) {
+            flow.updateLimit(0, Long.MAX_VALUE);
+            flow.finishEpoch();
+        }
+        assertThat(flow.getLimitRecordCount()).isLessThan(100);
+    }
+
+    @Test
+    void admitsOneEpochOfLargeWritesAndRecoversAfterThem() {
+        runRounds(100, 0, 1000, 100_000);
+        runRounds(1, 0, 1, 12 << 20);
+        assertThat(flow.getLimitRecordCount()).isLessThanOrEqualTo(2);
+
+        for (int roundTrip = 0; roundTrip < 20; roundTrip++) {
+            runRounds(1, 0, flow.getLimitRecordCount(), 100 * flow.getLimitRecordCount());
+        }
+        assertThat(flow.getLimitRecordCount()).isGreaterThan(10_000);
+    }
+
+    private void runRounds(int roundCount, long durationNanos, long recordCount, long effectBytes) {
+        for (int round = 0; round < roundCount; round++) {
+            nowNanos += 10 * MILLISECOND;
+            flow.recordRound(
+                    new FlowController.Round(durationNanos, recordCount, recordCount * RECORD_BYTES, effectBytes),
+                    nowNanos);
+            flow.updateLimit(0, Long.MAX_VALUE);
+        }
+    }
+}
