@@ -38,6 +38,18 @@
       <artifactId>keylane-protobuf</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>fraud-checker</artifactId>
+      <version>${project.version}</version>
+      <exclusions>
+        <!-- Only the event generator is used. -->
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -28,6 +28,7 @@ public final class EventGenerator {
     private final TypeSchedule schedule;
     private final ReferencePlanner planner;
     private final KeyDistribution merchants;
+ private final KeyDistribution favoriteRanks;
 
     public EventGenerator(Workload workload) {
         this.workload = workload;
@@ -39,6 +40,7 @@ public final class EventGenerator {
                 workload.merchantZipfExponent(),
                 workload.zipfRankOffset(),
                 workload.hotMerchantShare());
+ this.favoriteRanks = new KeyDistribution(workload.favoriteMerchantCount(), 1, 1, 0);
     }
 
     public long getNominalTime(long index) {
@@ -89,7 +91,7 @@ public final class EventGenerator {
         long eventTime = drawEventTime(index);
         if (plan.targetIndex() == ReferencePlanner.NO_TARGET) {
             String merchantId = Identifiers.formatMerchantId(
-                    merchants.selectKey(random.drawDouble(Stream.MERCHANT, index), workload.getHotKey(index)));
+                    drawMerchant(index, plan.card()));
             String referenceId = plan.type().requiresReference() ? "unknown-" + index : null;
             return new Payment(
                     eventId, plan.type(), cardId, merchantId, country, drawAmount(index), eventTime, referenceId);
@@ -108,6 +110,16 @@ public final class EventGenerator {
         }
         return new Payment(
                 eventId, plan.type(), cardId, target.merchantId(), country, amount, eventTime, target.eventId());
+    }
+
+    /** A card's favorite of each rank is a fixed draw from the merchants' distribution, which therefore stays the same. */
+    private int drawMerchant(long index, int card) {
+        double uniform = random.drawDouble(Stream.MERCHANT, index);
+        if (random.drawDouble(Stream.FAVORITE_CHOICE, index) < workload.favoriteMerchantShare()) {
+            int rank = favoriteRanks.selectKey(uniform, 0);
+            uniform = random.drawDouble(Stream.FAVORITE_MERCHANT, (long) card * workload.favoriteMerchantCount() + rank);
+        }
+        return merchants.selectKey(uniform, workload.getHotKey(index));
     }
 
     private long drawEventTime(long index) {

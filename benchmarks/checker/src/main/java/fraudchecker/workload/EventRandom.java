@@ -16,8 +16,7 @@ final class EventRandom {
         REFUND_AMOUNT,
         BOUNDARY_OFFSET,
         INVALID,
-        ENCODING
-    }
+        ENCODING, FAVORITE_CHOICE, FAVORITE_MERCHANT }
 
     private final long[] streamSeeds = new long[Stream.values().length];
 

@@ -35,4 +35,17 @@ final class PreloadLayout {
         long ordinal = purchaseIndex * workload.cardCount() + card;
         return ordinal + Math.min(hotCount, ordinal / (hotStride - 1) + 1);
     }
+
+    long countPurchasesBefore(int card, long eventIndex) {
+        long low = 0;
+        for (long high = eventIndex == 0 ? 0 : getPurchaseCount(card); low < high; ) {
+            long middle = (low + high) / 2;
+            if (getEventIndex(card, middle) < eventIndex) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
 }

@@ -66,16 +66,19 @@ final class ReferencePlanner {
             long upperIndex = index - random.drawLong(Stream.TARGET, index, 16);
             return planReference(PaymentType.REFUND, index, findPreceding(PaymentType.PURCHASE, upperIndex));
         }
+        long oldestIndex = workload.maxRefundAgeMs() == 0 ? 0 : Math.max(0, index - 1 - (long) (workload.maxRefundAgeMs() / 1000.0 * workload.eventTimeRate()));
         if (scenario < 67) { // The purchase is in the preload phase.
             int card = drawCard(index);
-            long purchaseCount = preloadLayout.getPurchaseCount(card);
+            long skippedCount = preloadLayout.countPurchasesBefore(card, oldestIndex);
+ long purchaseCount = preloadLayout.getPurchaseCount(card) - skippedCount;
             if (purchaseCount > 0) {
-                long purchaseIndex = random.drawLong(Stream.TARGET, index, purchaseCount);
+                long purchaseIndex = skippedCount + random.drawLong(Stream.TARGET, index, purchaseCount);
                 return new Plan(PaymentType.REFUND, card, preloadLayout.getEventIndex(card, purchaseIndex));
             }
         }
         // The target is any earlier PURCHASE or CAPTURE of the measured phase, or, for 1%, any earlier event.
-        long target = preloadCount - 1 + random.drawLong(Stream.TARGET, index, index - preloadCount);
+        long firstTarget = Math.max(preloadCount, oldestIndex);
+ long target = firstTarget - 1 + random.drawLong(Stream.TARGET, index, index - firstTarget);
         while (scenario < 99 && !isSettlement(schedule.getType(target))) {
             target--;
         }

@@ -176,7 +176,7 @@ public final class StoreBenchmark implements Callable<Integer> {
     }
 
     /** Also waits until compaction has stopped writing, so that no deferred work escapes the measurement. */
-    private static void flushStore(StateStore store) {
+    static void flushStore(StateStore store) {
         store.requestFlush();
         long writtenBytes;
         do {
