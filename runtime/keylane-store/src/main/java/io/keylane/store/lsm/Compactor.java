@@ -1,5 +1,7 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.BackgroundTask;
+import java.time.Duration;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.store.RunExchange.Role;
 import io.keylane.store.run.Run;
@@ -23,6 +25,8 @@ final class Compactor {
 
     private static final int URGENT_RUN_COUNT = CompactionPolicy.MAX_RUN_COUNT / 2;
 
+    private static final Duration MAX_STEP_LAG = Duration.ofMillis(10);
+
     record Merge(Shard shard, List<Run> inputs, Run[] olderRuns, long watermark, boolean isLarge, boolean isPurge) {}
 
     private final StoreContext context;
@@ -32,7 +36,9 @@ final class Compactor {
     private final Set<Shard> candidates = new LinkedHashSet<>();
     private final Set<Shard> urgentCandidates = new LinkedHashSet<>();
     private final Set<Shard> waitingShards = new LinkedHashSet<>();
-    private int smallMergeCount;
+    private final Pacer smallMergePacer = new Pacer(MAX_STEP_LAG);
+ private final Pacer largeMergePacer = new Pacer(MAX_STEP_LAG);
+ private int smallMergeCount;
     private int largeMergeCount;
 
     Compactor(StoreContext context, Committer committer) {
@@ -59,6 +65,31 @@ final class Compactor {
                 urgentCandidates.add(shard);
             }
         }
+    }
+
+    /** The caller holds the lock, as for the next two methods. */
+    void recordFlush(long byteCount) {
+        smallMergePacer.recordFlush(byteCount, context.runtime().getNanos());
+        largeMergePacer.recordFlush(byteCount, context.runtime().getNanos());
+    }
+
+    void recordStep(Merge merge, long byteCount) {
+        if (isPaced(merge)) {
+            getPacer(merge).recordWork(byteCount, context.runtime().getNanos());
+        }
+    }
+
+    long getNextStepNanos(Merge merge) {
+        return isPaced(merge) ? getPacer(merge).getDueNanos() : BackgroundTask.NOW;
+    }
+
+    /** Pacing must not lead to a write stall. */
+    private boolean isPaced(Merge merge) {
+        return urgentCandidates.isEmpty() && merge.shard().view.runs().length < URGENT_RUN_COUNT;
+    }
+
+    private Pacer getPacer(Merge merge) {
+        return merge.isLarge() ? largeMergePacer : smallMergePacer;
     }
 
     private boolean waitsForCopy(Shard shard) {

@@ -62,7 +62,7 @@ final class Flusher implements BackgroundTask {
             currentFlush = null;
             Run run = flush.merger().finishRun(flushedBytes);
             try (var unused = lock.acquire()) {
-                installRun(flush.sealed(), List.of(), run);
+                compactor.recordFlush(flush.merger().getWorkBytes()); installRun(flush.sealed(), List.of(), run);
             }
             recycleMemtable(flush.sealed());
         }

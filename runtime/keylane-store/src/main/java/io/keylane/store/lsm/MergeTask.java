@@ -30,7 +30,11 @@ final class MergeTask implements BackgroundTask {
 
     @Override
     public long getDueNanos() {
-        return currentMerge != null || compactor.canBeginMerge() ? NOW : NEVER;
+        Compactor.Merge merge = currentMerge;
+        if (merge != null) {
+            return compactor.getNextStepNanos(merge);
+        }
+        return compactor.canBeginMerge() ? NOW : NEVER;
     }
 
     @Override
@@ -61,7 +65,12 @@ final class MergeTask implements BackgroundTask {
                     .toList();
             merger = new RunMerger(context, sources, merge.olderRuns(), merge.watermark(), scratch);
         }
-        if (merger.mergeNextEntries()) {
+        long previousBytes = merger.getWorkBytes();
+        boolean isFinished = merger.mergeNextEntries();
+        try (var unused = context.lock().acquire()) {
+            compactor.recordStep(merge, merger.getWorkBytes() - previousBytes);
+        }
+        if (isFinished) {
             Run output = merger.finishRun(compactedBytes);
             merger = null;
             compactor.installOutput(merge, output);

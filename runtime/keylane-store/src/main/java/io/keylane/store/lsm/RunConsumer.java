@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import java.time.Duration;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.Availability;
@@ -27,7 +28,12 @@ import org.slf4j.LoggerFactory;
 final class RunConsumer {
     private static final Logger LOG = LoggerFactory.getLogger(RunConsumer.class);
 
-    private record Transfer(Shard shard, RunSpan span, long runId, RunCopy copy) {}
+    private record Transfer(Shard shard, RunSpan span, long runId, RunCopy copy) {
+        /** The caller holds the lock. */
+        boolean replacesMemtable() {
+            return span.end().isAfter(shard.flushedPosition.checkpoint());
+        }
+    }
 
     private final StoreContext context;
     private final FlushQueue flushQueue;
@@ -37,6 +43,9 @@ final class RunConsumer {
     private final Counter copiedBytes;
     private final List<Transfer> transfers = new ArrayList<>();
     private final ByteWriter buffer = new ByteWriter();
+
+    /** For copies of merged runs. The caller asks for queries about every 50 ms. */
+    private final Pacer pacer = new Pacer(Duration.ofMillis(60));
 
     RunConsumer(
             StoreContext context, FlushQueue flushQueue, Flusher flusher, Compactor compactor, Committer committer) {
@@ -66,19 +75,22 @@ final class RunConsumer {
     List<RunQuery> createQueries(long shardId) {
         List<Transfer> shardTransfers = listTransfers(shardId);
         List<RunQuery> queries = new ArrayList<>();
+        List<Transfer> dueTransfers;
         try (var unused = context.lock().acquire()) {
+            boolean isMergeDue = pacer.getDueNanos() <= context.runtime().getNanos();
+            dueTransfers = shardTransfers.stream().filter(transfer -> isMergeDue || transfer.replacesMemtable()).toList();
             Shard shard = context.shards().findShard(shardId);
             if (shard != null
                     && shardTransfers.stream()
-                            .noneMatch(transfer -> transfer.span().end().isAfter(shard.flushedPosition.checkpoint()))) {
+                            .noneMatch(Transfer::replacesMemtable)) {
                 boolean hasMemtable = flushQueue.findWaitingMemtable(shard) != null;
-                if (hasMemtable || (shardTransfers.isEmpty() && compactor.postponeWaitingShard(shard))) {
+                if (hasMemtable || (isMergeDue && shardTransfers.isEmpty() && compactor.postponeWaitingShard(shard))) {
                     int runCount = shardTransfers.isEmpty() ? shard.countIdleRuns() : 0;
                     queries.add(new RunQuery(shardId, listBoundaries(shard, runCount), hasMemtable, 0, 0));
                 }
             }
         }
-        for (Transfer transfer : shardTransfers.stream()
+        for (Transfer transfer : dueTransfers.stream()
                 .sorted((left, right) ->
                         right.span().end().compareTo(left.span().end()))
                 .toList()) {
@@ -143,6 +155,13 @@ final class RunConsumer {
             return;
         }
         RunPages.listLaterParts(query, page).forEach(transfer.copy()::addPart);
+        try (var unused = context.lock().acquire()) {
+            if (transfer.replacesMemtable()) {
+                pacer.recordFlush(page.countBytes(), context.runtime().getNanos());
+            } else {
+                pacer.recordWork(page.countBytes(), context.runtime().getNanos());
+            }
+        }
         if (transfer.copy().isComplete()) {
             Run run = RunPages.finishCopy(
                     context, transfer.copy(), transfer.span().end());

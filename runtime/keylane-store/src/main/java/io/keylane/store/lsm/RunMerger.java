@@ -23,12 +23,15 @@ final class RunMerger {
         private ByteWriter buffer = new ByteWriter();
     }
 
-    private final StoreContext context;
+    private static final int DROPPED_ENTRY_WORK_BYTES = 8;
+
+ private final StoreContext context;
     private final Run[] olderRuns;
     private final long watermark;
     private final Scratch scratch;
     private final RunWriter writer;
     private final CursorMerger merger;
+ private long workBytes;
 
     /**
      * @param olderRuns all runs of the shard that are older than {@code sources}; only their filters are used
@@ -75,6 +78,11 @@ final class RunMerger {
         return run;
     }
 
+    /** Returns the bytes that have been written, and an equivalent for the entries that were only read. */
+    long getWorkBytes() {
+        return workBytes;
+    }
+
     void abortRun() {
         writer.abortRun();
     }
@@ -84,11 +92,14 @@ final class RunMerger {
         long expiry = entry.getExpiry();
         if (!entry.isTombstone() && (expiry > watermark || expiry == State.NO_EXPIRY)) {
             int entryBytes = writer.addEntry(entry, hash, expiry);
-            int weight = KeySample.getWeight(hash, entry.getCellLength());
+            workBytes += entryBytes;
+ int weight = KeySample.getWeight(hash, entry.getCellLength());
             if (weight != 0 && mayContainSampledKey(olderRuns, hash)) {
                 writer.addOverwrittenBytes((long) weight * entryBytes);
             }
-        } else if (mayContainKey(olderRuns, entry, hash)) {
+        return; }
+ workBytes += DROPPED_ENTRY_WORK_BYTES;
+ if (mayContainKey(olderRuns, entry, hash)) {
             // A deleted or expired entry must go on hiding older values of its key.
             writer.addTombstone(entry, hash);
         }
