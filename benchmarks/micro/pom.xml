@@ -44,7 +44,7 @@
       <exclusions>
         <!-- Only the event generator is used. -->
         <exclusion>
-          <groupId>*</groupId>
+          <groupId>org.apache.kafka</groupId>
           <artifactId>*</artifactId>
         </exclusion>
       </exclusions>

@@ -28,7 +28,7 @@ public final class EventGenerator {
     private final TypeSchedule schedule;
     private final ReferencePlanner planner;
     private final KeyDistribution merchants;
- private final KeyDistribution favoriteRanks;
+    private final KeyDistribution favoriteRanks;
 
     public EventGenerator(Workload workload) {
         this.workload = workload;
@@ -40,7 +40,7 @@ public final class EventGenerator {
                 workload.merchantZipfExponent(),
                 workload.zipfRankOffset(),
                 workload.hotMerchantShare());
- this.favoriteRanks = new KeyDistribution(workload.favoriteMerchantCount(), 1, 1, 0);
+        this.favoriteRanks = new KeyDistribution(workload.favoriteMerchantCount(), 1, 1, 0);
     }
 
     public long getNominalTime(long index) {
@@ -90,8 +90,7 @@ public final class EventGenerator {
         String country = drawCountry(index, plan.card());
         long eventTime = drawEventTime(index);
         if (plan.targetIndex() == ReferencePlanner.NO_TARGET) {
-            String merchantId = Identifiers.formatMerchantId(
-                    drawMerchant(index, plan.card()));
+            String merchantId = Identifiers.formatMerchantId(drawMerchant(index, plan.card()));
             String referenceId = plan.type().requiresReference() ? "unknown-" + index : null;
             return new Payment(
                     eventId, plan.type(), cardId, merchantId, country, drawAmount(index), eventTime, referenceId);
@@ -117,7 +116,8 @@ public final class EventGenerator {
         double uniform = random.drawDouble(Stream.MERCHANT, index);
         if (random.drawDouble(Stream.FAVORITE_CHOICE, index) < workload.favoriteMerchantShare()) {
             int rank = favoriteRanks.selectKey(uniform, 0);
-            uniform = random.drawDouble(Stream.FAVORITE_MERCHANT, (long) card * workload.favoriteMerchantCount() + rank);
+            uniform =
+                    random.drawDouble(Stream.FAVORITE_MERCHANT, (long) card * workload.favoriteMerchantCount() + rank);
         }
         return merchants.selectKey(uniform, workload.getHotKey(index));
     }

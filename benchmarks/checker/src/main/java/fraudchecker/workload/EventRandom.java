@@ -16,7 +16,10 @@ final class EventRandom {
         REFUND_AMOUNT,
         BOUNDARY_OFFSET,
         INVALID,
-        ENCODING, FAVORITE_CHOICE, FAVORITE_MERCHANT }
+        ENCODING,
+        FAVORITE_CHOICE,
+        FAVORITE_MERCHANT
+    }
 
     private final long[] streamSeeds = new long[Stream.values().length];
 

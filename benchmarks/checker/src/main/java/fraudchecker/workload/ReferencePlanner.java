@@ -66,11 +66,13 @@ final class ReferencePlanner {
             long upperIndex = index - random.drawLong(Stream.TARGET, index, 16);
             return planReference(PaymentType.REFUND, index, findPreceding(PaymentType.PURCHASE, upperIndex));
         }
-        long oldestIndex = workload.maxRefundAgeMs() == 0 ? 0 : Math.max(0, index - 1 - (long) (workload.maxRefundAgeMs() / 1000.0 * workload.eventTimeRate()));
+        long oldestIndex = workload.maxRefundAgeMs() == 0
+                ? 0
+                : Math.max(0, index - 1 - (long) (workload.maxRefundAgeMs() / 1000.0 * workload.eventTimeRate()));
         if (scenario < 67) { // The purchase is in the preload phase.
             int card = drawCard(index);
             long skippedCount = preloadLayout.countPurchasesBefore(card, oldestIndex);
- long purchaseCount = preloadLayout.getPurchaseCount(card) - skippedCount;
+            long purchaseCount = preloadLayout.getPurchaseCount(card) - skippedCount;
             if (purchaseCount > 0) {
                 long purchaseIndex = skippedCount + random.drawLong(Stream.TARGET, index, purchaseCount);
                 return new Plan(PaymentType.REFUND, card, preloadLayout.getEventIndex(card, purchaseIndex));
@@ -78,7 +80,7 @@ final class ReferencePlanner {
         }
         // The target is any earlier PURCHASE or CAPTURE of the measured phase, or, for 1%, any earlier event.
         long firstTarget = Math.max(preloadCount, oldestIndex);
- long target = firstTarget - 1 + random.drawLong(Stream.TARGET, index, index - firstTarget);
+        long target = firstTarget - 1 + random.drawLong(Stream.TARGET, index, index - firstTarget);
         while (scenario < 99 && !isSettlement(schedule.getType(target))) {
             target--;
         }

@@ -32,7 +32,11 @@ public record Workload(
         Partitioner partitioner,
         long hotKeyPeriodEvents,
         long timeJumpAfterEvents,
-        long timeJumpMs, long maxRefundAgeMs, double favoriteMerchantShare, int favoriteMerchantCount, JobParameters job) {
+        long timeJumpMs,
+        long maxRefundAgeMs,
+        double favoriteMerchantShare,
+        int favoriteMerchantCount,
+        JobParameters job) {
 
     public Workload {
         if (authorizationShare + captureShare + refundShare > 0.99) {
@@ -91,7 +95,10 @@ public record Workload(
                 reader.readPartitioner("partitioner"),
                 reader.readLong("hot_key_period_events", 0, 0),
                 reader.readLong("time_jump_after_events", 0, 0),
-                reader.readLong("time_jump_ms", 0, 0), reader.readLong("max_refund_age_ms", 0, 0), reader.readDouble("favorite_merchant_share", 0, 1), reader.readInt("favorite_merchants", 200, 1),
+                reader.readLong("time_jump_ms", 0, 0),
+                reader.readLong("max_refund_age_ms", 0, 0),
+                reader.readDouble("favorite_merchant_share", 0, 1),
+                reader.readInt("favorite_merchants", 200, 1),
                 job);
         reader.rejectUnknownProperties();
         return workload;

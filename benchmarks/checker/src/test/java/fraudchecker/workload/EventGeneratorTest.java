@@ -46,12 +46,15 @@ class EventGeneratorTest {
 
     @Test
     void refundsOnlyPurchasesWithinMaximumAge() {
-        EventGenerator generator = new EventGenerator(Workload.parseProperties(Map.of("cards", 100, "preload", 100, "event_time_rate", 1000, "max_refund_age_ms", 5000)));
+        EventGenerator generator = new EventGenerator(Workload.parseProperties(
+                Map.of("cards", 100, "preload", 100, "event_time_rate", 1000, "max_refund_age_ms", 5000)));
         long maxDistance = 0;
         for (long index = 10_000; index < 30_000; index++) {
             Payment payment = generator.generatePayment(index);
             if (payment.type() == PaymentType.REFUND && payment.referenceId().startsWith("e")) {
-                maxDistance = Math.max(maxDistance, index - Long.parseLong(payment.referenceId().substring(1)));
+                maxDistance = Math.max(
+                        maxDistance,
+                        index - Long.parseLong(payment.referenceId().substring(1)));
             }
         }
         assertEquals(5000, (double) maxDistance, 50);
@@ -59,12 +62,15 @@ class EventGeneratorTest {
 
     @Test
     void keepsEachCardAtItsFavoriteMerchants() {
-        EventGenerator generator = new EventGenerator(Workload.parseProperties(Map.of("cards", 10, "favorite_merchant_share", 1, "favorite_merchants", 5)));
+        EventGenerator generator = new EventGenerator(
+                Workload.parseProperties(Map.of("cards", 10, "favorite_merchant_share", 1, "favorite_merchants", 5)));
         Map<String, Set<String>> merchantsByCard = LongStream.range(0, 5000)
                 .mapToObj(generator::generatePayment)
                 .filter(payment -> payment.type() == PaymentType.PURCHASE)
-                .collect(Collectors.groupingBy(Payment::cardId, Collectors.mapping(Payment::merchantId, Collectors.toSet())));
-        assertEquals(5, merchantsByCard.values().stream().mapToInt(Set::size).max().orElseThrow());
+                .collect(Collectors.groupingBy(
+                        Payment::cardId, Collectors.mapping(Payment::merchantId, Collectors.toSet())));
+        assertEquals(
+                5, merchantsByCard.values().stream().mapToInt(Set::size).max().orElseThrow());
         assertEquals(10, Set.copyOf(merchantsByCard.values()).size());
     }
 

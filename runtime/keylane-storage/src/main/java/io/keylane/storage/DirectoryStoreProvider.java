@@ -5,6 +5,7 @@ import io.keylane.protocol.DiskUsage;
 import io.keylane.storage.runtime.StoreProvider;
 import io.keylane.store.StateStore;
 import io.keylane.store.StateStores;
+import io.keylane.store.StoreMemory;
 import io.keylane.store.disk.FileStoreDisk;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -15,13 +16,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Opens the production store in {@code directory}. */
-record DirectoryStoreProvider(Path directory, long cacheBytes, long hashSeed, MeterRegistry meters)
+record DirectoryStoreProvider(Path directory, StoreMemory memory, long hashSeed, MeterRegistry meters)
         implements StoreProvider {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryStoreProvider.class);
 
     @Override
     public StateStore openStore() {
-        return StateStores.open(directory, cacheBytes, hashSeed, meters);
+        return StateStores.open(directory, memory, hashSeed, meters);
     }
 
     /** The store reuses the free extents of its data file. */

@@ -10,11 +10,13 @@ import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.runtime.FileDisk;
 import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.store.StoreMemory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,8 +26,13 @@ public final class StorageRole implements NodeRole {
     public static final Setting<Long> CACHE = new Setting<>(
             "storage.cache",
             "680MiB",
-            "Memory for the store's memtables, caches, indexes and filters.",
+            "Heap memory for the store's memtables, and for the filters and indexes of its first gigabytes.",
             SettingParsers.createByteSizeParser("16MiB", "4096GiB"));
+    public static final Setting<Optional<Long>> OFF_HEAP_CACHE = new Setting<>(
+            "storage.off-heap-cache",
+            "auto",
+            "The most memory outside the heap for entries, filters and indexes; auto is 80% of what the JVM leaves of the memory limit.",
+            SettingParsers.createOptionalParser("auto", SettingParsers.createByteSizeParser("16MiB", "4096GiB")));
     public static final Setting<LatencyProfile> LATENCY = new Setting<>(
             "storage.latency",
             "none",
@@ -126,7 +133,9 @@ public final class StorageRole implements NodeRole {
                 disk,
                 new DirectoryStoreProvider(
                         context.getDataDirectory().resolve("store"),
-                        configuration.get(CACHE),
+                        new StoreMemory(
+                                configuration.get(CACHE),
+                                configuration.get(OFF_HEAP_CACHE).orElseGet(StoreMemory::deriveOffHeapBytes)),
                         UUID.nameUUIDFromBytes(context.getClusterId().getBytes(StandardCharsets.UTF_8))
                                 .getLeastSignificantBits(),
                         context.getMeterRegistry()),

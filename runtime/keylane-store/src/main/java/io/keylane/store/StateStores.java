@@ -12,11 +12,17 @@ public final class StateStores {
     /**
      * Opens or creates a store that owns {@code directory}.
      *
-     * @param cacheBytes the heap memory for memtables, indexes and filters together
+     *
      * @param hashSeed for the key hashes of a new store; stores can share runs only if they have the same
      * @throws StoreException if the directory is unusable or its data is corrupt
      */
-    public static StateStore open(Path directory, long cacheBytes, long hashSeed, MeterRegistry meters) {
-        return LsmStateStore.open(new FileStoreDisk(directory), cacheBytes, hashSeed, meters);
+    public static StateStore open(Path directory, StoreMemory memory, long hashSeed, MeterRegistry meters) {
+        return LsmStateStore.open(
+                new FileStoreDisk(directory),
+                memory,
+                hashSeed,
+                StoreSizes.DEFAULT,
+                StoreRuntime.createThreaded(),
+                meters);
     }
 }

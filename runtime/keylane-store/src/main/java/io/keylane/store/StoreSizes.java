@@ -8,6 +8,8 @@ import java.util.concurrent.TimeUnit;
  *
  * @param minRunBytes smaller runs count as this large in the choice of a merge, because their cost is mostly fixed
  * @param largeMergeBytes merges of this size leave one thread to smaller ones
+ * @param compactDataRatio merges write compact runs once the data has this many times the bytes of the heap budget
+ * @param cachedDataRatio entries are cached once the data has this many times the bytes of the off-heap budget
  * @param stepEntryCount the entries that one step of a flush or merge handles
  * @param syncIntervalNanos how long written runs may stay unsynced; commits and maintenance take a multiple of it
  */
@@ -18,6 +20,8 @@ public record StoreSizes(
         long maxShardMemtableBytes,
         long minRunBytes,
         long largeMergeBytes,
+        double compactDataRatio,
+        double cachedDataRatio,
         int stepEntryCount,
         int mergeThreadCount,
         long syncIntervalNanos) {
@@ -28,6 +32,8 @@ public record StoreSizes(
             64 << 20,
             16 << 10,
             256 << 20,
+            12,
+            1,
             16 << 10,
             Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 4)),
             TimeUnit.MILLISECONDS.toNanos(250));

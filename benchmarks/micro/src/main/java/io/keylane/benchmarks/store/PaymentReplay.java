@@ -1,26 +1,26 @@
 package io.keylane.benchmarks.store;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.api.serialization.ByteWriter;
-import io.keylane.protocol.CheckpointId;
-import io.keylane.protocol.format.Entries;
-import io.keylane.protocol.format.EntryCursor;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.HexFormat;
-import java.util.List;
-import io.keylane.store.ReadBatch;
-import io.keylane.store.ShardPosition;
-import java.nio.charset.StandardCharsets;
-import io.keylane.api.state.State;
-import io.keylane.store.StateStore;
-import io.keylane.protocol.format.StorageKeys;
 import fraudchecker.model.Payment;
 import fraudchecker.model.PaymentType;
 import fraudchecker.workload.EventGenerator;
 import fraudchecker.workload.Identifiers;
 import fraudchecker.workload.Workload;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.state.State;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.StorageKeys;
+import io.keylane.store.ReadBatch;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.StateStore;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
 
 /**
  * Turns the checker's events into the reads and writes that the fraud job sends to one of three storage nodes, when the
@@ -101,10 +101,11 @@ final class PaymentReplay {
         String card = payment.cardId();
         long expiry = payment.eventTime() + workload.job().retentionMs();
         if (!Identifiers.isHotKey(card)) {
-            Access read = index < workload.getPreloadEventCount() + EVENTS_PER_CHECKPOINT ? Access.READ : Access.READ_PRESENT;
+            Access read =
+                    index < workload.getPreloadEventCount() + EVENTS_PER_CHECKPOINT ? Access.READ : Access.READ_PRESENT;
             operations.add(createOperation(index, read, FraudState.PROFILE, card, "", 0));
             operations.add(createOperation(index, Access.PUT, FraudState.PROFILE, card, "", State.NO_EXPIRY));
-            operations.add(createOperation(index, Access.PUT_IF_ABSENT, FraudState.SEEN_CARD, payment.merchantId(), card, expiry));
+            addSeenCard(index, payment, expiry, operations);
         }
         if (payment.type() == PaymentType.AUTHORIZATION) {
             long holdExpiry = payment.eventTime() + workload.job().holdTimeoutMs();
@@ -120,20 +121,40 @@ final class PaymentReplay {
             if (index - target > EVENTS_PER_CHECKPOINT) {
                 operations.add(createOperation(index, Access.READ, state, card, reference, 0));
             }
-            long targetExpiry = generator.getNominalTime(target) + workload.job().retentionMs();
-            operations.add(createOperation(index, isRefund ? Access.PUT : Access.DELETE, state, card, reference, targetExpiry));
+            long targetExpiry =
+                    generator.getNominalTime(target) + workload.job().retentionMs();
+            operations.add(createOperation(
+                    index, isRefund ? Access.PUT : Access.DELETE, state, card, reference, targetExpiry));
         }
     }
 
-    private Operation createOperation(long index, Access access, FraudState state, String key, String mapKey, long expiry) {
+    private void addSeenCard(long index, Payment payment, long expiry, List<Operation> operations) {
+        String merchant = payment.merchantId();
+        boolean isFirstReplica = getShard(merchant) % REPLICA_COUNT == 0;
+        Access access = isFirstReplica ? Access.PUT_IF_ABSENT : Access.READ;
+        operations.add(createOperation(index, access, FraudState.SEEN_CARD, merchant, payment.cardId(), expiry));
+        // Another replica gets the lookup, so this one stores new keys at about the rate at which it finds none.
+        if (!isFirstReplica && index % 10 < 7 && !Identifiers.isHotKey(merchant)) {
+            operations.add(createOperation(
+                    index, Access.PUT, FraudState.SEEN_CARD, merchant, Identifiers.formatCardId((int) index), expiry));
+        }
+    }
+
+    private int getShard(String key) {
+        return Math.floorMod(HashCommon.murmurHash3(key.hashCode()), segments.length);
+    }
+
+    private Operation createOperation(
+            long index, Access access, FraudState state, String key, String mapKey, long expiry) {
         ByteWriter writer = new ByteWriter(48);
         StorageKeys.writeStatePrefix(writer, state.id, key.getBytes(StandardCharsets.UTF_8));
         writer.writeBytes(mapKey.getBytes(StandardCharsets.UTF_8));
         byte[] keyBytes = writer.toByteArray();
-        int shard = Math.floorMod(HashCommon.murmurHash3(key.hashCode()), segments.length);
+        int shard = getShard(key);
         boolean isServed = shard % REPLICA_COUNT == 0 || (shard % REPLICA_COUNT == 1 && index % HEDGE_INTERVAL == 0);
         byte[] value = FraudEntries.createValue(state.valueBytes, Arrays.hashCode(keyBytes));
-        return new Operation(access, shard, keyBytes, value, expiry, isServed && access != Access.PUT && access != Access.DELETE);
+        return new Operation(
+                access, shard, keyBytes, value, expiry, isServed && access != Access.PUT && access != Access.DELETE);
     }
 
     private void replayOperations(List<Operation> operations, ShardPosition position) {
@@ -141,7 +162,7 @@ final class PaymentReplay {
         for (int start = 0; start < reads.size(); start += batchSize) {
             executeReads(reads.subList(start, Math.min(reads.size(), start + batchSize)), position.watermark());
         }
-        // Without the lookup, which another replica gets, a seen card is written even if it is present.
+
         operations.stream().filter(operation -> !operation.isRead()).forEach(this::addWrite);
         long startNanos = OperationCost.getThreadCpuNanos();
         for (int shard = 0; shard < segments.length; shard++) {
@@ -182,10 +203,12 @@ final class PaymentReplay {
     private void verifyCell(Operation read, EntryCursor cell) {
         int offset = cell.getValueOffset();
         boolean isCorrect = cell.isPresent()
-                ? Arrays.equals(cells.getArray(), offset, offset + cell.getValueLength(), read.value(), 0, read.value().length)
+                ? Arrays.equals(
+                        cells.getArray(), offset, offset + cell.getValueLength(), read.value(), 0, read.value().length)
                 : read.access() != Access.READ_PRESENT;
         if (!isCorrect) {
-            throw new IllegalStateException("Wrong result for key=" + HexFormat.of().formatHex(read.key()));
+            throw new IllegalStateException(
+                    "Wrong result for key=" + HexFormat.of().formatHex(read.key()));
         }
     }
 

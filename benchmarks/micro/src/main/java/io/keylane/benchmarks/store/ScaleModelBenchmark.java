@@ -1,24 +1,25 @@
 package io.keylane.benchmarks.store;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.concurrent.Callable;
-import picocli.CommandLine;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.lang.management.ManagementFactory;
-import java.util.Map;
-import io.micrometer.core.instrument.MeterRegistry;
-import java.util.Objects;
-import java.nio.file.Path;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import fraudchecker.workload.Workload;
 import io.keylane.store.StateStore;
 import io.keylane.store.StateStores;
-import fraudchecker.workload.Workload;
+import io.keylane.store.StoreMemory;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -75,11 +76,15 @@ public final class ScaleModelBenchmark implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Workload workload = Workload.loadFile(workloadFile, overrides);
-        try (StateStore store = StateStores.open(directory, cacheMib << 20, workload.seed(), meters)) {
-            replayEvents(new PaymentReplay(workload, store, shardCount, batchSize), store.getPosition(0).checkpoint().epoch());
+        try (StateStore store = StateStores.open(
+                directory, new StoreMemory(cacheMib << 20, offHeapMib << 20), workload.seed(), meters)) {
+            replayEvents(
+                    new PaymentReplay(workload, store, shardCount, batchSize),
+                    store.getPosition(0).checkpoint().epoch());
             StoreBenchmark.flushStore(store);
             if (printsLiveSize) {
-                store.purgeShards(Arrays.stream(store.listShards()).boxed().toList()).join();
+                store.purgeShards(Arrays.stream(store.listShards()).boxed().toList())
+                        .join();
                 System.out.printf("merged_mb=%.0f%n", readMeter("disk.used.bytes") / 1e6);
             }
         }
@@ -98,7 +103,10 @@ public final class ScaleModelBenchmark implements Callable<Integer> {
             long replayedCount = count * PaymentReplay.EVENTS_PER_CHECKPOINT;
             LockSupport.parkNanos((long) (1e9 * replayedCount / rate) - (System.nanoTime() - startNanos));
             if (replayedCount % intervalEventCount == 0) {
-                printInterval(replay, (startEpoch + count) * PaymentReplay.EVENTS_PER_CHECKPOINT, System.nanoTime() - startNanos);
+                printInterval(
+                        replay,
+                        (startEpoch + count) * PaymentReplay.EVENTS_PER_CHECKPOINT,
+                        System.nanoTime() - startNanos);
             }
         }
     }
@@ -108,15 +116,17 @@ public final class ScaleModelBenchmark implements Callable<Integer> {
         double nodeEventCount = (double) intervalEventCount / NODE_COUNT;
         double flushedBytes = takeIncrease("flushed.bytes");
         StringBuilder line = new StringBuilder(
-                "events=%.1fM s=%.0f device_reads=%.3f lookup_us=%.2f apply_us=%.2f background_us=%.2f stall_s=%.2f write_amplification=%.1f".formatted(
-                        endEvent / 1e6,
-                        elapsedNanos / 1e9,
-                        takeIncrease("device.reads") / nodeEventCount,
-                        takeIncrease("lookup", replay.getLookupCpuNanos() / 1e3) / nodeEventCount,
-                        takeIncrease("apply", replay.getApplyCpuNanos() / 1e3) / nodeEventCount,
-                        takeIncrease("background", sumBackgroundCpuNanos() / 1e3) / intervalEventCount,
-                        takeIncrease("write.stall.seconds"),
-                        1 + takeIncrease("compacted.bytes") / flushedBytes));
+                "events=%.1fM s=%.0f reads=%.3f device_reads=%.3f lookup_us=%.2f apply_us=%.2f background_us=%.2f stall_s=%.2f write_amplification=%.1f"
+                        .formatted(
+                                endEvent / 1e6,
+                                elapsedNanos / 1e9,
+                                takeIncrease("disk.reads") / nodeEventCount,
+                                takeIncrease("device.reads") / nodeEventCount,
+                                takeIncrease("lookup", replay.getLookupCpuNanos() / 1e3) / nodeEventCount,
+                                takeIncrease("apply", replay.getApplyCpuNanos() / 1e3) / nodeEventCount,
+                                takeIncrease("background", sumBackgroundCpuNanos() / 1e3) / intervalEventCount,
+                                takeIncrease("write.stall.seconds"),
+                                1 + takeIncrease("compacted.bytes") / flushedBytes));
         for (String name : List.of("disk.used", "disk.file", "metadata", "filter", "index", "entry.cache")) {
             line.append(" %s_mb=%.1f".formatted(name, readMeter(name + ".bytes") / 1e6));
         }

@@ -9,6 +9,7 @@ import io.keylane.store.ScanRange;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.StateStore;
 import io.keylane.store.StateStores;
+import io.keylane.store.StoreMemory;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.File;
@@ -49,6 +50,9 @@ public final class StoreBenchmark implements Callable<Integer> {
     @Option(names = "--cache-mib", description = "The store's memory budget.")
     private long cacheMib = 680;
 
+    @Option(names = "--off-heap-mib", description = "The store's off-heap budget.")
+    private long offHeapMib = 16 << 10;
+
     @Option(names = "--cards", description = "Preloaded cards, with three entries each.")
     private int cardCount = 10_000_000;
 
@@ -85,7 +89,8 @@ public final class StoreBenchmark implements Callable<Integer> {
     @Override
     public Integer call() {
         FraudTraffic traffic = new FraudTraffic(seed, cardCount, retentionMillis);
-        try (StateStore store = StateStores.open(directory, cacheMib << 20, seed, meters)) {
+        try (StateStore store =
+                StateStores.open(directory, new StoreMemory(cacheMib << 20, offHeapMib << 20), seed, meters)) {
             while (traffic.getEventCount() < cardCount) {
                 applySegments(store, traffic.generateCheckpoint(), traffic.getPosition());
             }

@@ -2,6 +2,7 @@ package io.keylane.benchmarks.store;
 
 import io.keylane.store.StateStore;
 import io.keylane.store.StateStores;
+import io.keylane.store.StoreMemory;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.File;
 import java.io.IOException;
@@ -53,7 +54,7 @@ public class StoreReadBenchmark {
     @Setup
     public void loadStore() throws IOException {
         directory = Files.createTempDirectory("keylane-store-benchmark");
-        store = StateStores.open(directory, 160 << 20, 1, new SimpleMeterRegistry());
+        store = StateStores.open(directory, new StoreMemory(160 << 20, 16L << 30), 1, new SimpleMeterRegistry());
         FraudTraffic traffic = new FraudTraffic(
                 new SecureRandom().nextLong(), CARD_COUNT, Duration.ofDays(120).toMillis());
         while (traffic.getEventCount() < CARD_COUNT) {

@@ -31,7 +31,9 @@ public final class FileStoreDisk implements StoreDisk {
 
     private final FileChannel writeChannel;
     private final @Nullable BatchedReads batchedReads;
+    private final @Nullable DirectWrites directWrites;
     private volatile FileChannel readChannel;
+    private volatile boolean isCacheBypassed;
 
     public FileStoreDisk(Path directory) {
         this.directory = directory.toAbsolutePath();
@@ -48,10 +50,20 @@ public final class FileStoreDisk implements StoreDisk {
             throw createFailure("open", e);
         }
         batchedReads = BatchedReads.tryOpen(dataPath, this).orElse(null);
+        directWrites = DirectWrites.tryOpen(dataPath);
+    }
+
+    @Override
+    public void setCacheBypassed(boolean isBypassed) {
+        isCacheBypassed = isBypassed;
+        if (batchedReads != null) {
+            batchedReads.setCacheBypassed(isBypassed);
+        }
     }
 
     @Override
     public int readRanges(RangeBatch batch, RangeBatch.Handler handler) {
+
         try {
             return batchedReads == null
                     ? StoreDisk.super.readRanges(batch, handler)
@@ -130,7 +142,11 @@ public final class FileStoreDisk implements StoreDisk {
     @Override
     public void writeData(long address, byte[] source, int offset, int length) {
         try {
-            writeFully(writeChannel, address, source, offset, length);
+            if (isCacheBypassed && directWrites != null && length >= DirectWrites.MIN_WRITE_BYTES) {
+                directWrites.writePages(address, source, offset, length);
+            } else {
+                writeFully(writeChannel, address, source, offset, length);
+            }
         } catch (IOException e) {
             throw createFailure("write", e);
         }
@@ -230,6 +246,9 @@ public final class FileStoreDisk implements StoreDisk {
         try {
             writeChannel.close();
             readChannel.close();
+            if (directWrites != null) {
+                directWrites.close();
+            }
         } catch (IOException e) {
             throw createFailure("close", e);
         }

@@ -29,6 +29,9 @@ public interface StoreDisk extends AutoCloseable {
 
     void writeData(long address, byte[] source, int offset, int length);
 
+    /** A hint that the data is far larger than the page cache, so that writes and reads should not fill it. */
+    default void setCacheBypassed(boolean isBypassed) {}
+
     /** Makes all completed writes durable. */
     void syncData();
 

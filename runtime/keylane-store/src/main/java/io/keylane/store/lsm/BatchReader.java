@@ -7,7 +7,6 @@ import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.LookupGroup;
 import io.keylane.store.run.RunGroup;
 import io.keylane.store.run.RunLookups;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up the keys of a batch. Each reading thread has its own.
@@ -22,6 +21,7 @@ final class BatchReader {
     private static final long BLOCK_BYTES_PER_CELL_BYTE = 4;
 
     private final LookupGroup keys = new LookupGroup();
+    private final CachedLookups cachedLookups = new CachedLookups();
     private final RunLookups runLookups = new RunLookups();
 
     /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
@@ -64,7 +64,13 @@ final class BatchReader {
         for (int key = 0; key < count; key++) {
             keys.hashes[key] = context.hasher().hashKey(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]);
         }
-        ShardView[] views = findViews(context.shards(), batch.shards(), start, count);
+        Shard[] shards = context.shards().findShards(batch.shards(), start, count);
+        CachedLookups.Version[] versions = new CachedLookups.Version[count];
+        ShardView[] views = new ShardView[count];
+        for (int key = 0; key < count; key++) {
+            versions[key] = shards[key].cacheVersion;
+            views[key] = shards[key].getReadableView();
+        }
         RunGroup[] groups = new RunGroup[count];
         for (int key = 0; key < count; key++) {
             groups[key] = RunGroup.selectGroup(
@@ -72,17 +78,15 @@ final class BatchReader {
         }
         prefetchMemtables(views);
         readMemtables(views, maxBytes);
-        runLookups.findCells(context.file(), context.indexes(), keys, groups, BLOCK_BYTES_PER_CELL_BYTE * maxBytes);
-    }
-
-    private ShardView[] findViews(ShardTable table, long[] shardIds, int start, int count) {
-        @Nullable Shard[] shards = table.findShards(shardIds, start, count);
-        ShardView[] views = new ShardView[count];
-        for (int key = 0; key < count; key++) {
-            Shard shard = shards[key];
-            views[key] = shard == null ? ShardView.EMPTY : shard.getReadableView();
-        }
-        return views;
+        cachedLookups.readCells(context.cache(), keys, versions);
+        runLookups.findCells(
+                context.file(),
+                context.indexes(),
+                keys,
+                groups,
+                key -> shards[key].demand,
+                BLOCK_BYTES_PER_CELL_BYTE * maxBytes);
+        cachedLookups.addCells(context.cache(), keys, shards, versions);
     }
 
     private void prefetchMemtables(ShardView[] views) {

@@ -20,6 +20,9 @@ final class Committer implements BackgroundTask {
     /** A longer wait saves manifests, but holds more obsolete runs. */
     private static final int SYNC_INTERVALS_PER_COMMIT = 4;
 
+    /** Replaced compact runs hold off-heap memory in proportion to their data. */
+    private static final int DATA_BYTES_PER_OBSOLETE_BYTE = 128;
+
     private record ShardState(Shard shard, Manifest.ShardEntry entry) {
         ShardState(Shard shard) {
             this(shard, new Manifest.ShardEntry(shard.id, shard.flushedPosition, listRuns(shard)));
@@ -41,6 +44,7 @@ final class Committer implements BackgroundTask {
     private final StoreLock lock;
     private final List<Run> obsoleteRuns = new ArrayList<>();
     private long obsoleteMemoryBytes;
+    private long obsoleteDataBytes;
     private long changeCount;
     private long awaitedChangeCount;
     private long committedChangeCount;
@@ -60,9 +64,11 @@ final class Committer implements BackgroundTask {
             scheduleSync();
         }
         for (Run run : removedRuns) {
+            obsoleteDataBytes += run.isCompact() ? run.getStatistics().dataBytes() : 0;
             obsoleteMemoryBytes += run.getDirectoryMemoryBytes() + run.getFilterBytes();
         }
-        if (obsoleteMemoryBytes > context.budget().getMaxObsoleteBytes()) {
+        if (obsoleteMemoryBytes > context.budget().getMaxObsoleteBytes()
+                || obsoleteDataBytes > context.runs().getDataBytes() / DATA_BYTES_PER_OBSOLETE_BYTE) {
             requestCommit();
         }
     }
@@ -126,6 +132,7 @@ final class Committer implements BackgroundTask {
             releasedRuns = List.copyOf(obsoleteRuns);
             obsoleteRuns.clear();
             obsoleteMemoryBytes = 0;
+            obsoleteDataBytes = 0;
             capturedChangeCount = changeCount;
             syncCount = 0;
             nextSyncNanos = NEVER;

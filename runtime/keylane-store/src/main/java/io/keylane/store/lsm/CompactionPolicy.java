@@ -2,22 +2,26 @@ package io.keylane.store.lsm;
 
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunStatistics;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Chooses how many of a shard's newest runs to merge. Runs are tiered: an entry is rewritten only when that puts it
- * into a run several times as large, or when a merge of all runs frees much space.
+ * Chooses the adjacent runs of a shard to merge. Runs are tiered: an entry is rewritten only when that puts it
+ * into a run several times as large, when it completes one of the {@link TimePartitions}, or when that frees much space.
  */
 final class CompactionPolicy {
     /** Flushes of a shard wait while it has this many runs. */
-    static final int MAX_RUN_COUNT = 48;
+    static final int MAX_RUN_COUNT = 60;
 
     private static final int MIN_SIZE_RATIO = 6;
     private static final int SIZE_RATIO_COUNT = 5;
+    private static final double MIN_PARTITION_COUNT = 3.5;
+    private static final double PARTITION_COUNT_STEP = 0.125;
+    private static final int PARTITION_COUNT_VARIANTS = 13;
 
     /** From this many runs on, the newer half is merged whatever their sizes. */
-    private static final int FORCED_MERGE_RUN_COUNT = 32;
+    private static final int FORCED_MERGE_RUN_COUNT = 38;
 
     /** Below this count, a shard is only a few memtables large, and overwritten values do not justify a merge. */
     private static final int MIN_SPACE_MERGE_RUN_COUNT = 4;
@@ -30,37 +34,89 @@ final class CompactionPolicy {
 
     private static final double MAX_GARBAGE_FRACTION = 0.4;
 
-    private CompactionPolicy() {}
+    enum Purpose {
+        /** The runs have mostly expired, so the merge writes little. */
+        EXPIRY,
+        SPACE,
+        RUN_COUNT
+    }
 
-    /**
-     * Returns the lowest ratio of a merge's input to its largest run, which is 8 on average. It differs between shards, or
-     * all of them would merge in the same round of flushes.
-     */
-    static int getSizeRatio(long shardId) {
-        return MIN_SIZE_RATIO + (int) (shardId % SIZE_RATIO_COUNT);
+    /** A merge of the runs {@code [start, end)}. */
+    record Choice(int start, int end, Purpose purpose) {}
+
+    /** The lowest ratio of a merge's input to its largest run. */
+    private final int sizeRatio;
+
+    private final TimePartitions partitions;
+    private final long minRunBytes;
+
+    /** The parameters differ between shards, or all of them would merge in the same round of flushes. */
+    CompactionPolicy(long shardId, long minRunBytes) {
+        this.minRunBytes = minRunBytes;
+        sizeRatio = getSizeRatio(shardId);
+        partitions = new TimePartitions(
+                MIN_PARTITION_COUNT + PARTITION_COUNT_STEP * (int) (shardId % PARTITION_COUNT_VARIANTS));
     }
 
     /**
-     * Returns the number of newest runs to merge, which may be zero.
+     * Returns the merges that are due, the most useful first. They may overlap.
      *
-     * @param idleCount how many of the newest runs are not inputs of another merge
+     * @param runs newest first
      */
-    static int chooseRunCount(
-            List<RunStatistics> runs, int idleCount, long watermark, int sizeRatio, long minRunBytes) {
-        if (idleCount == runs.size() && (hasExcessGarbage(runs, watermark) || hasExcessOverwrites(runs))) {
-            return idleCount;
+    List<Choice> listChoices(List<RunStatistics> runs, long watermark) {
+        List<Choice> choices = new ArrayList<>();
+        addExpiredRuns(runs, watermark, choices);
+        if (choices.isEmpty() && (hasExcessGarbage(runs, watermark) || hasExcessOverwrites(runs))) {
+            choices.add(new Choice(0, runs.size(), Purpose.SPACE));
         }
-        int chosenCount = 0;
+        for (int start = 0, end = 0; start < runs.size(); start = ++end) {
+            while (end < runs.size() && !partitions.isClosed(runs.get(end))) {
+                end++;
+            }
+            addOpenRuns(runs, start, end, choices);
+        }
+        if (runs.size() >= FORCED_MERGE_RUN_COUNT) {
+            choices.add(new Choice(0, runs.size() / 2, Purpose.RUN_COUNT));
+        }
+        return choices;
+    }
+
+    private static void addExpiredRuns(List<RunStatistics> runs, long watermark, List<Choice> choices) {
+        int end = runs.size();
+        while (end > 0 && !TimePartitions.isMostlyExpired(runs.get(end - 1), watermark)) {
+            end--;
+        }
+        int start = end;
+        while (start > 0 && TimePartitions.isMostlyExpired(runs.get(start - 1), watermark)) {
+            start--;
+        }
+        if (start < end) {
+            // Without older runs, no expired entry needs a tombstone.
+            boolean includesOlderRuns =
+                    sumDataBytes(runs.subList(end, runs.size())) <= sumDataBytes(runs.subList(start, end));
+            choices.add(new Choice(start, includesOlderRuns ? runs.size() : end, Purpose.EXPIRY));
+        }
+    }
+
+    /** Adds the merges of the first runs of {@code [start, end)}, of which none is closed, the longest first. */
+    private void addOpenRuns(List<RunStatistics> runs, int start, int end, List<Choice> choices) {
+        int position = choices.size();
         long totalBytes = 0;
         long largestBytes = minRunBytes;
-        for (int index = 0; index < idleCount; index++) {
+        for (int index = start; index < end; index++) {
             totalBytes += Math.max(minRunBytes, runs.get(index).dataBytes());
             largestBytes = Math.max(largestBytes, runs.get(index).dataBytes());
-            if (totalBytes >= sizeRatio * largestBytes) {
-                chosenCount = index + 1;
+            if (index > start
+                    && partitions.isComplete(runs.get(index), runs.get(start).endWatermark())) {
+                choices.add(position, new Choice(start, index + 1, Purpose.SPACE));
+            } else if (totalBytes >= sizeRatio * largestBytes) {
+                choices.add(position, new Choice(start, index + 1, Purpose.RUN_COUNT));
             }
         }
-        return chosenCount == 0 && idleCount >= FORCED_MERGE_RUN_COUNT ? idleCount / 2 : chosenCount;
+    }
+
+    static int getSizeRatio(long shardId) {
+        return MIN_SIZE_RATIO + (int) (shardId % SIZE_RATIO_COUNT);
     }
 
     static boolean isRarelyRead(long readCount, long writeCount) {
@@ -68,8 +124,8 @@ final class CompactionPolicy {
     }
 
     /** Returns whether a merge would only speed up reads. Merging more runs at once rewrites each entry less often. */
-    static boolean canDeferMerge(List<RunStatistics> runs, long watermark) {
-        return runs.size() < MAX_DEFERRED_RUN_COUNT && !hasExcessGarbage(runs, watermark) && !hasExcessOverwrites(runs);
+    static boolean canDeferMerge(Choice choice, int runCount) {
+        return choice.purpose() == Purpose.RUN_COUNT && runCount < MAX_DEFERRED_RUN_COUNT;
     }
 
     /** Returns whether expired entries, and the entries that tombstones hide, take too much of the space. */

@@ -1,14 +1,17 @@
 package io.keylane.store.lsm;
 
-import io.keylane.store.BackgroundTask;
-import java.time.Duration;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.store.BackgroundTask;
 import io.keylane.store.RunExchange.Role;
+import io.keylane.store.lsm.CompactionPolicy.Choice;
+import io.keylane.store.lsm.CompactionPolicy.Purpose;
 import io.keylane.store.run.Run;
-import io.keylane.store.run.RunStatistics;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +40,8 @@ final class Compactor {
     private final Set<Shard> urgentCandidates = new LinkedHashSet<>();
     private final Set<Shard> waitingShards = new LinkedHashSet<>();
     private final Pacer smallMergePacer = new Pacer(MAX_STEP_LAG);
- private final Pacer largeMergePacer = new Pacer(MAX_STEP_LAG);
- private int smallMergeCount;
+    private final Pacer largeMergePacer = new Pacer(MAX_STEP_LAG);
+    private int smallMergeCount;
     private int largeMergeCount;
 
     Compactor(StoreContext context, Committer committer) {
@@ -54,12 +57,12 @@ final class Compactor {
             shard.isFullMergeRequested = false;
             shard.purgeCount++;
         }
-        if (waitsForCopy(shard) && chooseInputCount(shard, false) > 0) {
+        if (waitsForCopy(shard) && listChoices(shard).anyMatch(choice -> choice.purpose() != Purpose.EXPIRY)) {
             waitingShards.add(shard);
-            return;
+        } else {
+            waitingShards.remove(shard);
         }
-        waitingShards.remove(shard);
-        if (chooseLocalInputCount(shard) > 0) {
+        if (chooseLocalMerge(shard).isPresent()) {
             candidates.add(shard);
             if (shard.view.runs().length >= URGENT_RUN_COUNT) {
                 urgentCandidates.add(shard);
@@ -99,7 +102,7 @@ final class Compactor {
                 && shard.view.runs().length < URGENT_RUN_COUNT;
     }
 
-    /** Returns the consumers that need a merge. The caller holds the lock, as for the next three methods. */
+    /** Returns the consumers that need a merge. The caller holds the lock, as for the next four methods. */
     List<Shard> listWaitingShards() {
         waitingShards.removeIf(shard -> shard.isDeleted);
         return List.copyOf(waitingShards);
@@ -116,7 +119,15 @@ final class Compactor {
     }
 
     boolean hasPendingMerge(Shard shard) {
-        return candidates.contains(shard) || !shard.compactingRuns.isEmpty();
+        return candidates.contains(shard)
+                || !shard.compactingRuns.isEmpty()
+                || (largeMergeCount > 0 && listChoices(shard).findAny().isPresent());
+    }
+
+    boolean isRemovingExpiredRuns(Shard shard, List<Run> runs) {
+        return runs.stream()
+                .anyMatch(
+                        run -> TimePartitions.isMostlyExpired(run.getStatistics(), shard.flushedPosition.watermark()));
     }
 
     /** The caller holds the lock. */
@@ -136,7 +147,9 @@ final class Compactor {
                     .next();
             urgentCandidates.remove(shard);
             candidates.remove(shard);
-            return beginMerge(shard, chooseLocalInputCount(shard));
+            return chooseLocalMerge(shard)
+                    .map(choice -> beginMerge(shard, choice))
+                    .orElse(null);
         }
     }
 
@@ -146,63 +159,59 @@ final class Compactor {
         addCandidate(shard);
     }
 
-    private int chooseLocalInputCount(Shard shard) {
-        return waitsForCopy(shard) ? 0 : chooseInputCount(shard, shard.isRarelyRead);
+    /** A consumer removes expired runs itself, because there is nearly nothing to copy. */
+    private Optional<Choice> chooseLocalMerge(Shard shard) {
+        int runCount = shard.view.runs().length;
+        return listChoices(shard)
+                .filter(choice -> choice.purpose() == Purpose.EXPIRY || !waitsForCopy(shard))
+                .filter(choice -> !(shard.isRarelyRead && CompactionPolicy.canDeferMerge(choice, runCount)))
+                .filter(choice -> largeMergeCount < threadCount - 1 || !isLarge(selectInputs(shard, choice)))
+                .findFirst();
     }
 
-    private int chooseInputCount(Shard shard, boolean mayDefer) {
+    /** Returns the due merges whose inputs are idle. */
+    private Stream<Choice> listChoices(Shard shard) {
         if (shard.isDeleted || shard.corruption != null) {
-            return 0;
+            return Stream.empty();
         }
         Run[] runs = shard.view.runs();
+        int barrierIndex = MergeBarrier.countMergeableRuns(runs, shard.mergeBarrierEpoch);
+        Stream<Choice> choices = new CompactionPolicy(
+                        shard.id, context.getSizes().minRunBytes())
+                .listChoices(CompactionPolicy.getStatistics(runs), shard.flushedPosition.watermark()).stream()
+                        .filter(choice -> choice.end() <= barrierIndex
+                                || (choice.start() >= barrierIndex && choice.purpose() == Purpose.EXPIRY));
         if (shard.isFullMergeRequested) {
-            boolean isPossible = shard.compactingRuns.isEmpty() && largeMergeCount < threadCount - 1;
-            if (isPossible || runs.length < URGENT_RUN_COUNT) {
-                return isPossible ? runs.length : 0;
-            }
+            choices = Stream.concat(
+                    Stream.of(new Choice(0, runs.length, Purpose.SPACE)),
+                    choices.filter(choice -> runs.length >= URGENT_RUN_COUNT));
         }
-        List<RunStatistics> statistics = CompactionPolicy.getStatistics(runs);
-        boolean isLargeMergeAllowed = largeMergeCount < threadCount - 1;
-        int mergeableCount = MergeBarrier.countMergeableRuns(runs, shard.mergeBarrierEpoch);
-        int idleCount = 0;
-        for (long bytes = 0;
-                idleCount < mergeableCount && !shard.compactingRuns.contains(runs[idleCount]);
-                idleCount++) {
-            bytes += statistics.get(idleCount).dataBytes();
-            if (bytes >= context.getSizes().largeMergeBytes() && !isLargeMergeAllowed) {
-                break;
-            }
-        }
-        long watermark = shard.flushedPosition.watermark();
-        return mayDefer && CompactionPolicy.canDeferMerge(statistics, watermark)
-                ? 0
-                : CompactionPolicy.chooseRunCount(
-                        statistics,
-                        idleCount,
-                        watermark,
-                        CompactionPolicy.getSizeRatio(shard.id),
-                        context.getSizes().minRunBytes());
+        return choices.filter(choice -> Collections.disjoint(shard.compactingRuns, selectInputs(shard, choice)));
     }
 
-    private @Nullable Merge beginMerge(Shard shard, int inputCount) {
+    private static List<Run> selectInputs(Shard shard, Choice choice) {
+        return Arrays.asList(shard.view.runs()).subList(choice.start(), choice.end());
+    }
+
+    private boolean isLarge(List<Run> inputs) {
+        return inputs.stream().mapToLong(run -> run.getStatistics().dataBytes()).sum()
+                >= context.getSizes().largeMergeBytes();
+    }
+
+    private Merge beginMerge(Shard shard, Choice choice) {
         Run[] runs = shard.view.runs();
-        if (inputCount == 0) {
-            return null;
-        }
-        List<Run> inputs = List.of(Arrays.copyOf(runs, inputCount));
+        List<Run> inputs = selectInputs(shard, choice);
         inputs.forEach(Run::addReference);
-        boolean isPurge = shard.isFullMergeRequested && inputCount == runs.length;
+        boolean isPurge = shard.isFullMergeRequested && inputs.size() == runs.length;
         shard.isFullMergeRequested &= !isPurge;
         shard.compactingRuns.addAll(inputs);
-        boolean isLarge = CompactionPolicy.sumDataBytes(
-                        CompactionPolicy.getStatistics(runs).subList(0, inputCount))
-                >= context.getSizes().largeMergeBytes();
+        boolean isLarge = isLarge(inputs);
         largeMergeCount += isLarge ? 1 : 0;
         smallMergeCount += isLarge ? 0 : 1;
         return new Merge(
                 shard,
                 inputs,
-                Arrays.copyOfRange(runs, inputCount, runs.length),
+                Arrays.copyOfRange(runs, choice.end(), runs.length),
                 shard.flushedPosition.watermark(),
                 isLarge,
                 isPurge);
@@ -222,6 +231,7 @@ final class Compactor {
                 merge.shard().extendNewestRun();
                 merge.shard().purgeCount += merge.isPurge() ? 1 : 0;
                 committer.recordChange(inputs);
+                context.requestMetadata(merge.shard(), output);
                 return;
             }
         }

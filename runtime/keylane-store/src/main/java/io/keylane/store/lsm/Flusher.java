@@ -1,8 +1,6 @@
 package io.keylane.store.lsm;
 
 import io.keylane.store.BackgroundTask;
-import io.keylane.store.key.Keys;
-import io.keylane.store.key.SortedCursor;
 import io.keylane.store.lsm.FlushQueue.SealedMemtable;
 import io.keylane.store.run.Run;
 import io.micrometer.core.instrument.Counter;
@@ -62,7 +60,8 @@ final class Flusher implements BackgroundTask {
             currentFlush = null;
             Run run = flush.merger().finishRun(flushedBytes);
             try (var unused = lock.acquire()) {
-                compactor.recordFlush(flush.merger().getWorkBytes()); installRun(flush.sealed(), List.of(), run);
+                compactor.recordFlush(flush.merger().getWorkBytes());
+                installRun(flush.sealed(), List.of(), run);
             }
             recycleMemtable(flush.sealed());
         }
@@ -70,21 +69,15 @@ final class Flusher implements BackgroundTask {
 
     private @Nullable Flush beginFlush() {
         SealedMemtable sealed;
+        long previousWatermark;
         try (var unused = lock.acquire()) {
             sealed = writeBuffer.getFlushQueue().findFlushableMemtable();
+            if (sealed == null) {
+                return null;
+            }
+            previousWatermark = sealed.shard().flushedPosition.watermark();
         }
-        if (sealed == null) {
-            return null;
-        }
-        List<SortedCursor> sources = List.of(sealed.memtable().openCursor(Keys.EMPTY, Keys.EMPTY));
-        return new Flush(
-                sealed,
-                new RunMerger(
-                        context,
-                        sources,
-                        sealed.shard().view.runs(),
-                        sealed.position().watermark(),
-                        scratch));
+        return new Flush(sealed, RunMerger.createFlush(context, sealed, previousWatermark, scratch));
     }
 
     /**

@@ -11,6 +11,7 @@ import io.keylane.store.ShardImport;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
+import io.keylane.store.StoreMemory;
 import io.keylane.store.StoreRuntime;
 import io.keylane.store.StoreSizes;
 import io.keylane.store.disk.StoreDisk;
@@ -75,20 +76,30 @@ public final class LsmStateStore implements StateStore {
 
     /** Opens the store on {@code disk}, or creates it with {@code hashSeed}. It closes the disk with itself, or if it fails to open. */
     public static LsmStateStore open(StoreDisk disk, long cacheBytes, long hashSeed, MeterRegistry meters) {
-        return open(disk, cacheBytes, hashSeed, StoreSizes.DEFAULT, StoreRuntime.createThreaded(), meters);
+        return open(
+                disk,
+                new StoreMemory(cacheBytes, cacheBytes),
+                hashSeed,
+                StoreSizes.DEFAULT,
+                StoreRuntime.createThreaded(),
+                meters);
     }
 
     /** Opens a store with the given sizes, clock and threads. */
     public static LsmStateStore open(
             StoreDisk disk,
-            long cacheBytes,
+            StoreMemory memory,
             long hashSeed,
             StoreSizes sizes,
             StoreRuntime runtime,
             MeterRegistry meters) {
         try {
-            LsmStateStore store = new LsmStateStore(
-                    StoreLoader.loadStore(disk, new MemoryBudget(cacheBytes, sizes), runtime, hashSeed, meters));
+            LsmStateStore store = new LsmStateStore(StoreLoader.loadStore(
+                    disk,
+                    new MemoryBudget(memory.heapBytes(), memory.offHeapBytes(), sizes),
+                    runtime,
+                    hashSeed,
+                    meters));
             store.committer.commitLoadedState();
             store.registerGauges();
             store.startThreads();
@@ -106,6 +117,7 @@ public final class LsmStateStore implements StateStore {
         for (int index = 0; index < context.getSizes().mergeThreadCount(); index++) {
             threads.startTask("compaction-" + index, new MergeTask(context, compactor));
         }
+        threads.startTask("memory", new MemoryBalancer(context));
         threads.startTask("flush", flusher);
         threads.startTask("purge", purger);
         threads.startTask("commit", committer);
@@ -114,9 +126,14 @@ public final class LsmStateStore implements StateStore {
 
     private void registerGauges() {
         registerGauge("memtable.bytes", this::getMemtableBytes);
-        registerGauge("metadata.bytes", context.runs()::getMetadataBytes);
-        registerGauge("filter.bytes", context.runs()::getFilterBytes);
-        registerGauge("index.bytes", context.indexes()::getResidentBytes);
+        RunRegistry runs = context.runs();
+        registerGauge(
+                "metadata.bytes",
+                () -> runs.getMetadataBytes() + runs.getOffHeapFilterBytes() + runs.getOffHeapIndexBytes());
+        registerGauge("off.heap.bytes", context.pages()::getUsedBytes);
+        registerGauge("entry.cache.bytes", this::getEntryCacheBytes);
+        registerGauge("filter.bytes", () -> runs.getFilterBytes() + runs.getOffHeapFilterBytes());
+        registerGauge("index.bytes", () -> context.indexes().getResidentBytes() + runs.getOffHeapIndexBytes());
         registerGauge("runs", context.runs()::getRunCount);
         registerGauge("disk.used.bytes", context.file()::getAllocatedBytes);
         registerGauge("disk.file.bytes", context.disk()::getDataBytes);
@@ -124,6 +141,12 @@ public final class LsmStateStore implements StateStore {
 
     private void registerGauge(String name, Supplier<Number> value) {
         gauges.add(Gauge.builder("keylane.store." + name, value).register(context.meters()));
+    }
+
+    private long getEntryCacheBytes() {
+        synchronized (context.cache()) {
+            return context.cache().getUsedBytes();
+        }
     }
 
     private long getMemtableBytes() {
@@ -312,6 +335,7 @@ public final class LsmStateStore implements StateStore {
         // The registry would otherwise keep this store reachable, and ignore the gauges of the next one.
         gauges.forEach(context.meters()::remove);
         threads.stopThreads();
+        context.pages().close();
         context.disk().close();
     }
 }

@@ -1,11 +1,9 @@
 package io.keylane.store.lsm;
 
 import io.keylane.store.BackgroundTask;
-import io.keylane.store.run.Run;
 import io.keylane.store.run.RunStatistics;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 
 /** The periodic work that no write triggers: expiry in shards that get few writes, metadata memory, and the file's end. */
 final class Maintenance implements BackgroundTask {
@@ -29,7 +27,9 @@ final class Maintenance implements BackgroundTask {
 
     @Override
     public void runStep() {
-        context.runs().balanceFilters(lock::isStopped, this::refreshViews);
+        context.disk()
+                .setCacheBypassed(
+                        context.budget().bypassesPageCache(context.runs().getDataBytes()));
         context.runs()
                 .interleaveFilters(context.shards().listShards().stream()
                         .flatMap(shard -> Arrays.stream(shard.view.runGroups()))
@@ -37,22 +37,14 @@ final class Maintenance implements BackgroundTask {
 
         context.runs().evictUnusedIndexes();
         context.file().truncateFreeSpace();
+        if (context.budget().exceedsPageCache(context.runs().getDataBytes())) {
+            try (var unused = lock.acquire()) {
+                context.shards().listShards().forEach(writeBuffer::startCachingIfOftenRead);
+            }
+        }
         context.shards().listShards().forEach(this::flushWatermarkIfEntriesExpired);
         dueNanos = context.runtime().getNanos()
                 + SYNC_INTERVALS_PER_ROUND * context.getSizes().syncIntervalNanos();
-    }
-
-    private void refreshViews(Set<Run> changedRuns) {
-        if (changedRuns.isEmpty()) {
-            return;
-        }
-        for (Shard shard : context.shards().listShards()) {
-            try (var unused = lock.acquire()) {
-                if (Arrays.stream(shard.view.runs()).anyMatch(changedRuns::contains)) {
-                    shard.view = new ShardView(shard.view.memtables(), shard.view.runs());
-                }
-            }
-        }
     }
 
     /** Compaction uses the flushed watermark, because a restart returns to it. The flush then triggers the merge. */

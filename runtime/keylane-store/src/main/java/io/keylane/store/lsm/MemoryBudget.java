@@ -5,10 +5,11 @@ import io.keylane.store.memtable.ChunkPool;
 import io.keylane.store.run.RunLayout;
 
 /**
- * Divides a store's memory. Filters may take 50% and indexes 20%; 10% is for buffers, and memtables get the rest. As the
- * data grows, new runs get larger blocks, so that their indexes still fit.
+ * Divides a store's memory. Of {@code totalBytes} on the heap, Bloom filters may take 50% and indexes 20%; 10% is for
+ * buffers, and memtables get the rest. Once the data outgrows those, merges write compact runs, whose filters and indexes
+ * share {@code offHeapBytes} with the entry cache. Blocks grow with the data, so that their indexes still fit.
  */
-record MemoryBudget(long totalBytes, StoreSizes sizes) {
+record MemoryBudget(long totalBytes, long offHeapBytes, StoreSizes sizes) {
     private static final long MIN_TOTAL_BYTES = 64 << 10;
 
     /** Up to this size, a block costs the device no more than a smaller one. */
@@ -16,6 +17,10 @@ record MemoryBudget(long totalBytes, StoreSizes sizes) {
 
     private static final int MAX_BLOCK_BYTES = 16 << 10;
     private static final int INDEX_BYTES_PER_BLOCK = 20;
+    private static final int COMPACT_INDEX_BYTES_PER_BLOCK = 7;
+    private static final double COMPACT_INDEX_FRACTION = 0.07;
+    private static final int MAX_SAMPLE_SHIFT = 5;
+    private static final int MAX_DATA_BYTES_PER_CACHED_BYTE = 8;
 
     /** A node gets the reads of a third of its shards, or half after a failure. The rest is a margin for growth. */
     private static final double RESIDENT_INDEX_FRACTION = 0.6;
@@ -29,11 +34,6 @@ record MemoryBudget(long totalBytes, StoreSizes sizes) {
 
     long getMaxFilterBytes() {
         return totalBytes / 2;
-    }
-
-    /** Returns the limit for filters that save few reads now, but would after the failure of another replica. */
-    long getMaxIdleFilterBytes() {
-        return totalBytes / 4;
     }
 
     long getMaxIndexBytes() {
@@ -70,14 +70,43 @@ record MemoryBudget(long totalBytes, StoreSizes sizes) {
         return totalBytes / 64;
     }
 
-    RunLayout planLayout(long storeDataBytes) {
-        double requiredBytes = RESIDENT_INDEX_FRACTION * storeDataBytes * INDEX_BYTES_PER_BLOCK / getMaxIndexBytes();
-        // While larger blocks cost little, two thirds of the indexes' memory are left to memtables.
-        double blockBytes = Math.max(requiredBytes, Math.min(PAGE_BLOCK_BYTES, 3 * requiredBytes));
+    /** Small pages waste less at the end of each filter, and large ones hold larger entries and need fewer references. */
+    int getPageBytes() {
+        return Integer.highestOneBit(
+                (int) Math.min(PAGE_BLOCK_BYTES, Math.max(Math.max(256, sizes.minBlockBytes()), offHeapBytes >> 15)));
+    }
+
+    /** The off-heap budget is most of the memory that the page cache would otherwise have. */
+    boolean exceedsPageCache(long storeDataBytes) {
+        return storeDataBytes > sizes.cachedDataRatio() * offHeapBytes;
+    }
+
+    /** Returns whether the page cache would evict nearly all written and loaded pages before their first read. */
+    boolean bypassesPageCache(long storeDataBytes) {
+        return storeDataBytes / MAX_DATA_BYTES_PER_CACHED_BYTE > offHeapBytes;
+    }
+
+    /** {@code inputBytes} is the size of the runs that are merged, or 0 for a flush, whose run is soon replaced. */
+    RunLayout planLayout(long storeDataBytes, long inputBytes) {
+        boolean isCompact = inputBytes > 0 && storeDataBytes > sizes.compactDataRatio() * totalBytes;
+        double blockBytes;
+        if (isCompact) {
+            double indexBytes = RESIDENT_INDEX_FRACTION * storeDataBytes * COMPACT_INDEX_BYTES_PER_BLOCK;
+            blockBytes = Math.max(2.0 * sizes.minBlockBytes(), indexBytes / (COMPACT_INDEX_FRACTION * offHeapBytes));
+        } else {
+            double heapDataBytes = Math.min((double) storeDataBytes, sizes.compactDataRatio() * totalBytes);
+            // While larger blocks cost little, two thirds of the indexes' memory are left to memtables.
+            blockBytes = 3 * RESIDENT_INDEX_FRACTION * heapDataBytes * INDEX_BYTES_PER_BLOCK / getMaxIndexBytes();
+        }
+        // Large runs get larger tables and a smaller key sample, because both stay on the heap.
+        int sampleShift =
+                Long.SIZE - Long.numberOfLeadingZeros((inputBytes << MAX_SAMPLE_SHIFT) / 2 / sizes.largeMergeBytes());
         return new RunLayout(
                 (int) Math.max(sizes.minBlockBytes(), Math.min(MAX_BLOCK_BYTES, blockBytes)),
-                sizes.tableBytes(),
+                sizes.tableBytes() * (isCompact && inputBytes >= sizes.largeMergeBytes() ? 4 : 1),
                 sizes.sectionKeyCount(),
-                getMaxNewFilterBytes());
+                getMaxNewFilterBytes(),
+                isCompact,
+                Math.min(MAX_SAMPLE_SHIFT, sampleShift));
     }
 }

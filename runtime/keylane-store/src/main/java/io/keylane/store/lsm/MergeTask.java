@@ -2,11 +2,8 @@ package io.keylane.store.lsm;
 
 import io.keylane.store.BackgroundTask;
 import io.keylane.store.StoreException;
-import io.keylane.store.key.Keys;
-import io.keylane.store.key.SortedCursor;
 import io.keylane.store.run.Run;
 import io.micrometer.core.instrument.Counter;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,10 +57,7 @@ final class MergeTask implements BackgroundTask {
 
     private void continueMerge(Compactor.Merge merge) {
         if (merger == null) {
-            List<SortedCursor> sources = merge.inputs().stream()
-                    .map(run -> run.openCursor(Keys.EMPTY))
-                    .toList();
-            merger = new RunMerger(context, sources, merge.olderRuns(), merge.watermark(), scratch);
+            merger = RunMerger.createMerge(context, merge, scratch);
         }
         long previousBytes = merger.getWorkBytes();
         boolean isFinished = merger.mergeNextEntries();

@@ -1,6 +1,7 @@
 package io.keylane.store.lsm;
 
 import java.time.Duration;
+
 /**
  * Spreads merges, or copies of merged runs, over time. Flushes cause that work, so its rate is a multiple of theirs: high
  * enough to keep up, and far below the bursts in which it would delay the log, reads and the network. Callers hold the

@@ -1,6 +1,5 @@
 package io.keylane.store.lsm;
 
-import java.time.Duration;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.Availability;
@@ -11,6 +10,7 @@ import io.keylane.store.lsm.FlushQueue.SealedMemtable;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunCopy;
 import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -78,11 +78,11 @@ final class RunConsumer {
         List<Transfer> dueTransfers;
         try (var unused = context.lock().acquire()) {
             boolean isMergeDue = pacer.getDueNanos() <= context.runtime().getNanos();
-            dueTransfers = shardTransfers.stream().filter(transfer -> isMergeDue || transfer.replacesMemtable()).toList();
+            dueTransfers = shardTransfers.stream()
+                    .filter(transfer -> isMergeDue || transfer.replacesMemtable())
+                    .toList();
             Shard shard = context.shards().findShard(shardId);
-            if (shard != null
-                    && shardTransfers.stream()
-                            .noneMatch(Transfer::replacesMemtable)) {
+            if (shard != null && shardTransfers.stream().noneMatch(Transfer::replacesMemtable)) {
                 boolean hasMemtable = flushQueue.findWaitingMemtable(shard) != null;
                 if (hasMemtable || (isMergeDue && shardTransfers.isEmpty() && compactor.postponeWaitingShard(shard))) {
                     int runCount = shardTransfers.isEmpty() ? shard.countIdleRuns() : 0;
@@ -186,6 +186,11 @@ final class RunConsumer {
             if (!hasBoundaries(shard, transfer.span())) {
                 return null;
             }
+            // A run's span grows when the producer drops the expired runs before it. This store will drop them too.
+            if (!transfer.replacesMemtable()
+                    && compactor.isRemovingExpiredRuns(shard, transfer.span().selectRuns(shard.view.runs()))) {
+                return null;
+            }
             shard.openCopyCount++;
         }
         transfers.add(transfer);
@@ -216,6 +221,7 @@ final class RunConsumer {
                     || (replacedRuns.isEmpty() && runs.length >= CompactionPolicy.MAX_RUN_COUNT)) {
                 return false;
             }
+            context.requestMetadata(shard, run);
             sealed = span.end().isAfter(shard.flushedPosition.checkpoint())
                     ? flushQueue.findWaitingMemtable(shard)
                     : null;

@@ -3,13 +3,15 @@ package io.keylane.store.lsm;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.state.State;
 import io.keylane.store.key.CursorMerger;
+import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
+import io.keylane.store.memory.EntryCache;
 import io.keylane.store.run.KeySample;
 import io.keylane.store.run.Run;
+import io.keylane.store.run.RunStatistics;
 import io.keylane.store.run.RunWriter;
 import io.micrometer.core.instrument.Counter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,35 +27,99 @@ final class RunMerger {
 
     private static final int DROPPED_ENTRY_WORK_BYTES = 8;
 
- private final StoreContext context;
+    private final StoreContext context;
+    private final Shard shard;
+    private final int cacheOwner;
+
+    /** All runs of the shard that are older than the sources. Only their filters are used. */
     private final Run[] olderRuns;
+
+    private final long startWatermark;
+    private final long endWatermark;
+
+    /** It is durable whenever the new run is. */
     private final long watermark;
+
     private final Scratch scratch;
     private final RunWriter writer;
     private final CursorMerger merger;
- private long workBytes;
+    private long workBytes;
 
-    /**
-     * @param olderRuns all runs of the shard that are older than {@code sources}; only their filters are used
-     * @param watermark a watermark that is durable whenever the new run is
-     */
-    RunMerger(StoreContext context, List<SortedCursor> sources, Run[] olderRuns, long watermark, Scratch scratch) {
+    private RunMerger(
+            StoreContext context,
+            Shard shard,
+            List<SortedCursor> sources,
+            long inputBytes,
+            Run[] olderRuns,
+            long startWatermark,
+            long endWatermark,
+            long watermark,
+            Scratch scratch) {
         this.context = context;
+        this.shard = shard;
         this.olderRuns = olderRuns;
+        this.startWatermark = startWatermark;
+        this.endWatermark = endWatermark;
         this.watermark = watermark;
         this.scratch = scratch;
+        // An owner that the shard gets later has no key of this memtable, because lookups find those in the memtable.
+        cacheOwner = inputBytes == 0 ? shard.cacheVersion.owner : EntryCache.NO_OWNER;
         merger = new CursorMerger(sources);
         writer = new RunWriter(
                 context.file(),
                 context.indexes(),
-                context.runs().planLayout(),
+                context.runs().planLayout(inputBytes),
                 context.runtime().drawRandomInt(),
                 scratch.buffer,
                 scratch.hashes);
     }
 
+    /** {@code previousWatermark} is that of the shard's flushed position. */
+    static RunMerger createFlush(
+            StoreContext context, FlushQueue.SealedMemtable sealed, long previousWatermark, Scratch scratch) {
+        long watermark = sealed.position().watermark();
+        List<SortedCursor> sources = List.of(sealed.memtable().openCursor(Keys.EMPTY, Keys.EMPTY));
+        long startWatermark = previousWatermark == RunStatistics.UNKNOWN_WATERMARK ? watermark : previousWatermark;
+        return new RunMerger(
+                context,
+                sealed.shard(),
+                sources,
+                0,
+                sealed.shard().view.runs(),
+                startWatermark,
+                watermark,
+                watermark,
+                scratch);
+    }
+
+    static RunMerger createMerge(StoreContext context, Compactor.Merge merge, Scratch scratch) {
+        List<RunStatistics> inputs =
+                merge.inputs().stream().map(Run::getStatistics).toList();
+        List<SortedCursor> sources =
+                merge.inputs().stream().map(Run::openCursor).toList();
+        return new RunMerger(
+                context,
+                merge.shard(),
+                sources,
+                CompactionPolicy.sumDataBytes(inputs),
+                merge.olderRuns(),
+                TimePartitions.findStartWatermark(inputs),
+                inputs.get(0).endWatermark(),
+                merge.watermark(),
+                scratch);
+    }
+
     /** Merges the next entries, and returns whether they were the last. */
     boolean mergeNextEntries() {
+        ReadEpochs.Epoch epoch = context.readEpochs().beginRead();
+        try {
+            return copyNextEntries();
+        } finally {
+            context.readEpochs().endRead(epoch);
+        }
+    }
+
+    private boolean copyNextEntries() {
         for (int count = context.getSizes().stepEntryCount(); count > 0; count--) {
             SortedCursor entry = merger.findNext();
             if (entry == null) {
@@ -67,7 +133,7 @@ final class RunMerger {
     /** Returns the registered run, or null if no entry remains. Adds its size to {@code writtenBytes}. */
     @Nullable
     Run finishRun(Counter writtenBytes) {
-        Run run = writer.finishRun();
+        Run run = writer.finishRun(startWatermark, endWatermark);
         if (scratch.buffer.getArray().length > Scratch.MAX_RETAINED_BYTES) {
             scratch.buffer = new ByteWriter();
         }
@@ -89,24 +155,38 @@ final class RunMerger {
 
     private void copyEntry(SortedCursor entry) {
         long hash = context.hasher().hashKey(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
+        if (cacheOwner != EntryCache.NO_OWNER) {
+            synchronized (context.cache()) {
+                context.cache().updateCell(cacheOwner, hash, entry);
+            }
+        }
         long expiry = entry.getExpiry();
         if (!entry.isTombstone() && (expiry > watermark || expiry == State.NO_EXPIRY)) {
             int entryBytes = writer.addEntry(entry, hash, expiry);
             workBytes += entryBytes;
- int weight = KeySample.getWeight(hash, entry.getCellLength());
-            if (weight != 0 && mayContainSampledKey(olderRuns, hash)) {
-                writer.addOverwrittenBytes((long) weight * entryBytes);
+            if (KeySample.getWeight(hash, entry.getCellLength(), 0) != 0) {
+                writer.addOverwrittenBytes((long) findSampleWeight(hash, entry.getCellLength()) * entryBytes);
             }
-        return; }
- workBytes += DROPPED_ENTRY_WORK_BYTES;
- if (mayContainKey(olderRuns, entry, hash)) {
+            return;
+        }
+        workBytes += DROPPED_ENTRY_WORK_BYTES;
+        if (olderRuns.length > 0) {
+            shard.demand.countMergeQuery(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength(), hash);
+        }
+        if (mayContainKey(olderRuns, entry, hash)) {
             // A deleted or expired entry must go on hiding older values of its key.
             writer.addTombstone(entry, hash);
         }
     }
 
-    private static boolean mayContainSampledKey(Run[] runs, long hash) {
-        return Arrays.stream(runs).anyMatch(run -> run.mayContainSampledKey(hash));
+    private int findSampleWeight(long hash, int cellLength) {
+        for (Run run : olderRuns) {
+            int weight = run.getSampleWeight(hash, cellLength);
+            if (weight != 0) {
+                return weight;
+            }
+        }
+        return 0;
     }
 
     private static boolean mayContainKey(Run[] runs, SortedCursor entry, long hash) {

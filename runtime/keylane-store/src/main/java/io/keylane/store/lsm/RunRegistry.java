@@ -5,13 +5,13 @@ import io.keylane.store.run.IndexCache;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunGroup;
 import io.keylane.store.run.RunLayout;
+import io.keylane.store.run.RunSlice;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
  * All runs that are still referenced, and the memory of their metadata. A run is referenced by its shard until a
@@ -34,7 +34,7 @@ final class RunRegistry {
         this.budget = budget;
         this.indexes = indexes;
         this.readEpochs = readEpochs;
-        filters = new FilterCache(budget.getMaxFilterBytes(), budget.getMaxIdleFilterBytes());
+        filters = new FilterCache(budget.getMaxFilterBytes());
     }
 
     /** Returns the runs whose extents have not been freed. */
@@ -66,8 +66,8 @@ final class RunRegistry {
         directoryBytes.addAndGet(sign * run.getDirectoryMemoryBytes());
     }
 
-    RunLayout planLayout() {
-        return budget.planLayout(dataBytes.get());
+    RunLayout planLayout(long inputBytes) {
+        return budget.planLayout(dataBytes.get(), inputBytes);
     }
 
     long getMetadataBytes() {
@@ -109,8 +109,27 @@ final class RunRegistry {
         }
     }
 
-    /** See {@link FilterCache#balanceFilters}. */
-    void balanceFilters(BooleanSupplier isCancelled, Consumer<Set<Run>> onChange) {
-        filters.balanceFilters(isCancelled, onChange);
+    FilterCache getFilters() {
+        return filters;
+    }
+
+    long getDataBytes() {
+        return dataBytes.get();
+    }
+
+    long getOffHeapFilterBytes() {
+        return sumOverSlices(RunSlice::getOffHeapFilterBytes);
+    }
+
+    long getOffHeapIndexBytes() {
+        return sumOverSlices(RunSlice::getOffHeapIndexBytes);
+    }
+
+    private long sumOverSlices(ToLongFunction<RunSlice> function) {
+        return allocatedRuns.stream()
+                .filter(Run::isCompact)
+                .flatMap(run -> run.getSlices().stream())
+                .mapToLong(function)
+                .sum();
     }
 }

@@ -4,6 +4,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.StoreException;
 import io.keylane.store.memtable.Memtable;
+import io.keylane.store.run.LookupDemand;
 import io.keylane.store.run.Run;
 import java.util.HashSet;
 import java.util.Set;
@@ -65,6 +66,11 @@ final class Shard {
 
     /** Whether the shard had few reads per write while its last sealed memtable was active. */
     boolean isRarelyRead;
+
+    final LookupDemand demand = new LookupDemand();
+
+    /** Replaced at each seal. See {@link CachedLookups}. */
+    volatile CachedLookups.Version cacheVersion = CachedLookups.Version.UNCACHED;
 
     volatile boolean isDeleted;
 

@@ -4,10 +4,13 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The shards of a store. Changes hold the {@link StoreLock}. */
 final class ShardTable {
+    private final Shard emptyShard = new Shard(-1);
+
     /** Copied on write, so that readers take no lock. */
     @SuppressWarnings("NonApiType") // Only the implementation class has a typed clone().
     private volatile Long2ObjectOpenHashMap<Shard> shards = new Long2ObjectOpenHashMap<>();
@@ -20,18 +23,16 @@ final class ShardTable {
         return shards.get(id);
     }
 
-    /** Finds the shards of {@code ids[start..start + count)} together, so that their cache misses overlap. */
-    @Nullable
+    /** Finds the shards of {@code ids[start..start + count)} together, so that their cache misses overlap. A missing one is empty. */
     Shard[] findShards(long[] ids, int start, int count) {
         @Nullable Shard[] cache = shardsBySlot;
-        @Nullable Shard[] results = new Shard[count];
+        Shard[] results = new Shard[count];
         for (int index = 0; index < count; index++) {
-            results[index] = cache[getSlot(ids[start + index], cache)];
+            results[index] = Objects.requireNonNullElse(cache[getSlot(ids[start + index], cache)], emptyShard);
         }
         for (int index = 0; index < count; index++) {
-            Shard shard = results[index];
-            if (shard == null || shard.id != ids[start + index]) {
-                results[index] = findShard(ids[start + index]);
+            if (results[index].id != ids[start + index]) {
+                results[index] = Objects.requireNonNullElse(findShard(ids[start + index]), emptyShard);
             }
         }
         return results;

@@ -7,11 +7,17 @@ import io.keylane.store.StoreSizes;
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.disk.StoreDisk;
 import io.keylane.store.key.KeyHasher;
+import io.keylane.store.memory.EntryCache;
+import io.keylane.store.memory.PagePool;
 import io.keylane.store.run.IndexCache;
+import io.keylane.store.run.Run;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a store that its components share. */
 record StoreContext(
@@ -25,6 +31,9 @@ record StoreContext(
         ShardTable shards,
         RunRegistry runs,
         ReadEpochs readEpochs,
+        PagePool pages,
+        EntryCache cache,
+        Set<Shard> shardsWithNewRuns,
         Map<Long, Role> roles,
         Map<Long, ImportedRuns> imports,
         MeterRegistry meters) {
@@ -33,6 +42,7 @@ record StoreContext(
         DataFile file = new DataFile(disk, meters);
         IndexCache indexes = new IndexCache(file, budget.getMaxIndexBytes());
         ReadEpochs readEpochs = new ReadEpochs();
+        PagePool pages = new PagePool(budget.offHeapBytes(), budget.getPageBytes(), readEpochs::runAfterCurrentReads);
         RunRegistry runs = new RunRegistry(budget, indexes, readEpochs);
         return new StoreContext(
                 disk,
@@ -45,6 +55,9 @@ record StoreContext(
                 new ShardTable(),
                 runs,
                 readEpochs,
+                pages,
+                new EntryCache(pages, hasher),
+                new LinkedHashSet<>(),
                 new ConcurrentHashMap<>(),
                 new ConcurrentSkipListMap<>(),
                 meters);
@@ -60,5 +73,12 @@ record StoreContext(
 
     RunFormat getRunFormat() {
         return new RunFormat(hasher.seed(), Manifest.FORMAT_VERSION);
+    }
+
+    /** Has the metadata of a run that the shard has just got loaded without delay. The caller holds the lock. */
+    void requestMetadata(Shard shard, @Nullable Run run) {
+        if (run != null && run.isCompact()) {
+            shardsWithNewRuns.add(shard);
+        }
     }
 }

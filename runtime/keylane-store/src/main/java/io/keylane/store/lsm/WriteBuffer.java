@@ -3,6 +3,7 @@ package io.keylane.store.lsm;
 import io.keylane.store.RunExchange.Role;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.lsm.FlushQueue.SealedMemtable;
+import io.keylane.store.memory.EntryCache;
 import io.keylane.store.memtable.ChunkPool;
 import io.keylane.store.memtable.Memtable;
 import io.keylane.store.memtable.ParsedSegment;
@@ -21,6 +22,7 @@ import java.util.function.BooleanSupplier;
  * out, the store waits neither for that epoch nor for a copy. Callers hold the {@link StoreLock}.
  */
 final class WriteBuffer {
+    private static final int MIN_CACHED_SHARD_READ_COUNT = 4;
 
     private final StoreContext context;
     private final StoreLock lock;
@@ -39,6 +41,7 @@ final class WriteBuffer {
     private final Counter stallSeconds;
     private long growingBytes;
     private long dueBytes;
+    private int lastCacheOwner = EntryCache.NO_OWNER;
 
     /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
@@ -212,10 +215,12 @@ final class WriteBuffer {
 
     private void sealAtAgreedEpoch(Shard shard) {
         waitReserve.recordAgreedSeal();
-        if (context.getRole(shard) == Role.CONSUMER) {
-            flushQueue.waitForCopy(detachMemtable(shard, List.of()));
+        SealedMemtable sealed = detachMemtable(shard, List.of());
+        // Only a local flush updates the entry cache.
+        if (context.getRole(shard) == Role.CONSUMER && shard.cacheVersion.owner == EntryCache.NO_OWNER) {
+            flushQueue.waitForCopy(sealed);
         } else {
-            sealMemtable(shard);
+            flushQueue.queueMemtable(sealed);
         }
     }
 
@@ -246,8 +251,29 @@ final class WriteBuffer {
         shard.previousEntryCount = memtable.getEntryCount();
         shard.isRarelyRead = CompactionPolicy.isRarelyRead(shard.readCount, shard.previousEntryCount);
         shard.readCount = 0;
+        renewCacheVersion(shard);
         return new SealedMemtable(
                 shard, memtable, shard.position, snapshots, context.runtime().getNanos());
+    }
+
+    private void renewCacheVersion(Shard shard) {
+        int owner = shard.cacheVersion.owner;
+        if (shard.isRarelyRead && context.getRole(shard) == Role.CONSUMER) {
+            shard.cacheVersion = CachedLookups.Version.UNCACHED;
+        } else if (owner != EntryCache.NO_OWNER) {
+            shard.cacheVersion = new CachedLookups.Version(owner);
+        }
+    }
+
+    /** Starts to cache the entries of a shard that gets more than hedged reads. */
+    void startCachingIfOftenRead(Shard shard) {
+        int writeCount = shard.activeMemtable == null ? 0 : shard.activeMemtable.getEntryCount();
+        if (shard.cacheVersion.owner == EntryCache.NO_OWNER
+                && shard.readCount >= MIN_CACHED_SHARD_READ_COUNT
+                && !CompactionPolicy.isRarelyRead(shard.readCount, writeCount)
+                && lastCacheOwner < Integer.MAX_VALUE) {
+            shard.cacheVersion = new CachedLookups.Version(++lastCacheOwner);
+        }
     }
 
     /** Returns a condition that is true once the shard's current memtables are in runs. */

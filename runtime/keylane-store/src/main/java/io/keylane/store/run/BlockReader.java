@@ -36,7 +36,7 @@ final class BlockReader {
 
     /** Returns the buffer, with room for {@code length} bytes. */
     byte[] prepareBuffer(int length) {
-        if (length > buffer.length || buffer.length > MAX_RETAINED_BYTES) {
+        if (length > buffer.length || buffer.length > Math.max(MAX_RETAINED_BYTES, 2L * length)) {
             buffer = new byte[length + length / 8];
         }
         return buffer;

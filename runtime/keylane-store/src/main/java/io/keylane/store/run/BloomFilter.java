@@ -15,9 +15,10 @@ final class BloomFilter {
     /** The false positive rate is 0.3% with all 16 bits per key, 3% with half and 24% with a quarter of them. */
     static final int MAX_FOLD_COUNT = 2;
 
+    static final int MAX_LEVEL = MAX_FOLD_COUNT + 1;
     static final int MAX_SMALL_WORD_COUNT = 8 << 10;
 
-    private static final int KEYS_PER_WORD = 4;
+    static final int KEYS_PER_WORD = 4;
     private static final int WORD_COUNT_UNIT = 2 << MAX_FOLD_COUNT;
     private static final int INDEX_BITS = 6;
 
@@ -61,6 +62,11 @@ final class BloomFilter {
 
     static long getSecondMask(long hash) {
         return getFirstMask(hash >>> (3 * INDEX_BITS));
+    }
+
+    /** Returns the version of a filter with {@code wholeWordCount} words that a section has at {@code level}. */
+    static long[] foldToLevel(long[] words, int wholeWordCount, int level) {
+        return level == 0 ? MATCH_ALL : foldFilter(words, wholeWordCount >> (MAX_LEVEL - level));
     }
 
     /** Halves the filter until it has {@code wordCount} words. */

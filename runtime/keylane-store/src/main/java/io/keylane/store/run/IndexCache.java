@@ -3,6 +3,8 @@ package io.keylane.store.run;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.disk.RangeBatch;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,26 +52,27 @@ public final class IndexCache {
         int[] missing = IntStream.range(0, tables.length)
                 .filter(number -> indexes[number] == null)
                 .toArray();
-        RangeBatch ranges = new RangeBatch(missing.length);
-        for (int number : missing) {
-            ranges.addRange(tables[number], tables[number].dataBytes, tables[number].getIndexBytes());
+        byte[][] readIndexes = readIndexes(
+                Arrays.stream(missing).mapToObj(number -> tables[number]).toList());
+        for (int number = 0; number < missing.length; number++) {
+            indexes[missing[number]] = readIndexes[number];
+            addIndex(tables[missing[number]], readIndexes[number]);
         }
-        file.readRanges(ranges, new RangeBatch.Handler() {
-            @Override
-            public byte[] getTarget(int range, int length) {
-                indexes[missing[range]] = new byte[length];
-                return indexes[missing[range]];
-            }
+    }
 
-            @Override
-            public void handleRange(int range) {
-                Table table = tables[missing[range]];
-                byte[] index = indexes[missing[range]];
-                Checksums.verifyChecksum(
-                        index, 0, index.length, table.getSalt(table.dataBytes), ranges.getAddress(range));
-                addIndex(table, index);
-            }
-        });
+    /** Reads the indexes of {@code tables} from the disk in one batch, without caching them. */
+    byte[][] readIndexes(List<Table> tables) {
+        RangeBatch ranges = new RangeBatch(tables.size());
+        tables.forEach(table -> ranges.addRange(table, table.dataBytes, table.getIndexBytes()));
+        byte[][] indexes =
+                tables.stream().map(table -> new byte[table.getIndexBytes()]).toArray(byte[][]::new);
+        file.readRanges(ranges, (range, length) -> indexes[range]);
+        for (int range = 0; range < indexes.length; range++) {
+            Table table = tables.get(range);
+            Checksums.verifyChecksum(
+                    indexes[range], 0, indexes[range].length, table.getSalt(table.dataBytes), ranges.getAddress(range));
+        }
+        return indexes;
     }
 
     synchronized void addIndex(Table table, byte[] index) {

@@ -12,9 +12,9 @@ public final class KeySample {
 
     private KeySample() {}
 
-    /** Returns the number of entries that this one stands for, or 0 if it is not in the sample. */
-    public static int getWeight(long hash, int cellLength) {
-        int weight = cellLength < SMALL_CELL_BYTES ? 64 : cellLength < MEDIUM_CELL_BYTES ? 8 : 1;
+    /** Returns the number of entries that this one stands for, or 0 if it is not in a sample that is halved {@code shift} times. */
+    public static int getWeight(long hash, int cellLength, int shift) {
+        int weight = (cellLength < SMALL_CELL_BYTES ? 64 : cellLength < MEDIUM_CELL_BYTES ? 8 : 1) << shift;
         return (hash & (weight - 1)) == 0 ? weight : 0;
     }
 

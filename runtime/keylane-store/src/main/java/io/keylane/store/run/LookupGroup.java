@@ -2,6 +2,7 @@ package io.keylane.store.run;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.key.Keys;
+import io.keylane.store.memory.EntryCache;
 import java.util.Arrays;
 
 /**
@@ -41,6 +42,18 @@ public final class LookupGroup {
 
     public void copyCell(int key, ByteWriter target) {
         target.writeBytes(cells.getArray(), cellOffsets[key], cellLengths[key]);
+    }
+
+    public void addToCache(int key, EntryCache cache, int owner) {
+        cache.addCell(
+                owner,
+                hashes[key],
+                keyBytes,
+                keyOffsets[key],
+                keyLengths[key],
+                cells.getArray(),
+                cellOffsets[key],
+                cellLengths[key]);
     }
 
     public void clear() {

@@ -63,8 +63,7 @@ public final class PartVerifier {
     /** Returns the filter's length. */
     private int verifyFilter(byte[] part, int offset, int sectionNumber) {
         Section.Layout section = directory.sections().get(sectionNumber);
-        Checksums.verifyChecksum(
-                part, offset, section.getDiskBytes(), Section.computeSalt(salt, sectionNumber), section.address());
+        section.verifyFilter(part, offset, Section.computeSalt(salt, sectionNumber));
         return section.getDiskBytes();
     }
 

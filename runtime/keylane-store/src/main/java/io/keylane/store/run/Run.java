@@ -11,26 +11,28 @@ import io.keylane.store.key.SortedCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable sorted sequence of one shard's entries. Any thread may read it, until {@link #freeExtents}. */
 public final class Run {
     /** Approximate heap sizes of the objects of a run, a table and a section. */
-    private static final int RUN_OBJECT_BYTES = 640;
+    private static final int RUN_OBJECT_BYTES = 800;
 
-    private static final int TABLE_OBJECT_BYTES = 80;
+    private static final int TABLE_OBJECT_BYTES = 60;
     private static final int SECTION_OBJECT_BYTES = 120;
-
-    /** Dropping a tombstone saves about an eighth of what avoiding a block read does. */
-    private static final int MERGE_QUERY_SAMPLING_MASK = 8 * RunGroup.QUERY_SAMPLING_INTERVAL - 1;
 
     private final RunReference reference;
 
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    /** The sections of key class {@code c} are {@code [classStarts[c], classStarts[c + 1])}. */
-    private final int[] classStarts = new int[Section.KEY_CLASS_COUNT + 1];
+    final @Nullable RunSlice[] slicesByClass = new RunSlice[Section.KEY_CLASS_COUNT];
+
+    final List<RunSlice> slices;
+
+    /** Only the {@link MetadataPlanner} uses this. */
+    boolean isPlanned;
 
     /** The lock of the store guards this, and the manifest records it. */
     private CheckpointId endCheckpoint = CheckpointId.INITIAL;
@@ -56,8 +58,15 @@ public final class Run {
             long address = layout.hasOwnExtent() ? layout.address() : smallFilterAddress;
             smallFilterAddress += layout.hasOwnExtent() ? 0 : layout.getDiskBytes();
             sections[number] = new Section(layout, address, Section.computeSalt(reference.salt(), number));
-            Arrays.fill(classStarts, layout.keyClass() + 1, classStarts.length, number + 1);
         }
+        for (int first = 0, last = 0; last < sections.length; last++) {
+            int keyClass = sections[last].layout.keyClass();
+            if (last + 1 == sections.length || sections[last + 1].layout.keyClass() != keyClass) {
+                slicesByClass[keyClass] = new RunSlice(this, first, last);
+                first = last + 1;
+            }
+        }
+        slices = Arrays.stream(slicesByClass).filter(Objects::nonNull).toList();
     }
 
     /** Writes the directory of a new run, whose sections have {@code filters} in memory. {@code buffer} is empty. */
@@ -123,55 +132,29 @@ public final class Run {
         return directory.statistics();
     }
 
-    /** For a merge. Returns true also if the key's filter is not in memory. */
+    /** Returns true also if the key's filter is not in memory. The caller is in a read epoch. */
     public boolean mayContainKey(byte[] key, int offset, int length, long hash) {
-        Section section = findSection(key, offset, length);
-        if (section == null) {
-            return false;
-        }
-        if ((hash & MERGE_QUERY_SAMPLING_MASK) == 0) {
-            section.absentQueryCount++;
-        }
-        return BloomFilter.mayContainHash(section.getFilter(), hash);
+        RunSlice slice = slicesByClass[Section.getKeyClass(key, offset, length)];
+        return slice != null && slice.mayContainKey(key, offset, length, hash);
     }
 
-    /** Requires a hash that is in the {@link KeySample}. */
-    public boolean mayContainSampledKey(long hash) {
-        return BloomFilter.mayContainHash(directory.sampleFilter(), KeySample.rehash(hash));
-    }
-
-    List<Section> getSections(int keyClass) {
-        return Arrays.asList(sections).subList(classStarts[keyClass], classStarts[keyClass + 1]);
+    /** Returns the number of this run's keys that a key stands for, which is 0 unless its {@link KeySample} has it. */
+    public int getSampleWeight(long hash, int cellLength) {
+        int weight = KeySample.getWeight(hash, cellLength, directory.sampleShift());
+        return weight != 0 && BloomFilter.mayContainHash(directory.sampleFilter(), KeySample.rehash(hash)) ? weight : 0;
     }
 
     boolean hasKeyClass(int keyClass) {
-        return classStarts[keyClass] < classStarts[keyClass + 1];
+        return slicesByClass[keyClass] != null;
     }
 
-    /** Returns the only section that may hold the key, or null if the run has no key of its class. */
-    @Nullable
-    Section findSection(byte[] key, int offset, int length) {
-        int keyClass = Section.getKeyClass(key, offset, length);
-        int first = classStarts[keyClass];
-        int last = classStarts[keyClass + 1] - 1;
-        if (first >= last) {
-            return first == last ? sections[first] : null;
-        }
-        return sections[Math.max(first, SparseIndex.findPart(directory.sectionIndex(), key, offset, length))];
-    }
-
-    Table findTable(byte[] key, int offset, int length) {
-        return tables[SparseIndex.findPart(tableIndex, key, offset, length)];
-    }
-
-    /** Loads what {@link #findTable} reads first. The caller must consume the result. */
+    /** Loads what the search for a table reads first. The caller must consume the result. */
     long prefetchTableIndex() {
         return (long) tables.length + tableIndex[tableIndex.length / 3] + tableIndex[0];
     }
 
-    /** Returns the entries from {@code fromKey} on. */
-    public SortedCursor openCursor(byte[] fromKey) {
-        return RunCursor.openCursor(this, fromKey);
+    public SortedCursor openCursor() {
+        return RunCursor.openCursor(this);
     }
 
     public long getDirectoryMemoryBytes() {
@@ -193,7 +176,18 @@ public final class Run {
         return referenceCount.decrementAndGet() == 0;
     }
 
+    public List<RunSlice> getSlices() {
+        return slices;
+    }
+
+    public boolean isCompact() {
+        return directory.isCompact();
+    }
+
+    /** Also frees the run's memory outside the heap. */
     public void freeExtents() {
+        Arrays.stream(sections).forEach(section -> section.limitPlanes(0));
+        slices.forEach(RunSlice::dropIndex);
         freeTables(file, indexes, Arrays.asList(tables));
         freeFilters(file, directory.sections());
         file.freeExtent(reference.address(), directory.getExtentBytes(reference.directoryBytes()));
@@ -212,7 +206,7 @@ public final class Run {
                 .forEach(section -> file.freeExtent(section.address(), section.getDiskBytes()));
     }
 
-    /** Returns the memory of the filters that are loaded now. */
+    /** Returns the heap memory of the filters that are loaded now. */
     public long getFilterBytes() {
         return Arrays.stream(sections).mapToLong(Section::getResidentWordCount).sum() * Long.BYTES;
     }

@@ -84,7 +84,9 @@ public final class RunCopy {
                 original.getIndexBytes(),
                 Table.computeSalt(salt, tables.size()));
         tables.add(table);
-        indexes.addIndex(table, index);
+        if (!source.isCompact()) {
+            indexes.addIndex(table, index);
+        }
         return table.address;
     }
 
@@ -92,8 +94,7 @@ public final class RunCopy {
 
         filters.set(sections.size(), readFilter(part, 0, sections.size()));
         long address = storeAction.getAsLong();
-        sections.add(new Section.Layout(
-                original.keyClass(), original.firstTable(), original.lastTable(), original.wordCount(), address));
+        sections.add(original.withAddress(address));
         addSmallSections();
         return address;
     }
@@ -108,9 +109,8 @@ public final class RunCopy {
 
     private long[] readFilter(byte[] part, int offset, int sectionNumber) {
         Section.Layout section = source.sections().get(sectionNumber);
-
         retainableFilterBytes -= section.getDiskBytes();
-        return retainableFilterBytes < 0
+        return retainableFilterBytes < 0 || source.isCompact()
                 ? BloomFilter.MATCH_ALL
                 : BloomFilter.readFilter(part, offset, section.wordCount());
     }
@@ -132,6 +132,7 @@ public final class RunCopy {
                 List.copyOf(sections),
                 source.sectionIndex(),
                 source.sampleFilter(),
+                source.sampleShift(),
                 source.statistics());
         buffer.truncate(0);
         return Run.createRun(file, indexes, directory, salt, smallFilters, filters, buffer);

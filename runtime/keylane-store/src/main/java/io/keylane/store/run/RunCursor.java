@@ -25,6 +25,7 @@ public final class RunCursor extends SortedCursor {
 
     private int bufferEnd;
     private int readAheadBytes;
+    private boolean readsWholeTables;
 
     private RunCursor(Run run, byte[] fromKey) {
         this.run = run;
@@ -64,10 +65,11 @@ public final class RunCursor extends SortedCursor {
         return cursors;
     }
 
-    /** Returns a cursor that has read no block yet. */
-    static RunCursor openCursor(Run run, byte[] fromKey) {
-        RunCursor cursor = new RunCursor(run, fromKey);
-        cursor.seekInIndex(run.indexes.getIndex(run.tables[cursor.tableNumber]), fromKey);
+    /** Returns a cursor over all entries, which has read nothing yet. It adds no index to the cache. */
+    static RunCursor openCursor(Run run) {
+        RunCursor cursor = new RunCursor(run, Keys.EMPTY);
+        cursor.tableNumber = -1;
+        cursor.readsWholeTables = true;
         return cursor;
     }
 
@@ -106,14 +108,25 @@ public final class RunCursor extends SortedCursor {
         return false;
     }
 
+    private void openTable(Table table) {
+        nextBlock = 0;
+        bufferStart = 0;
+        if (readsWholeTables && table.cachedIndex == null) {
+            blocks.readRange(run.file, table, 0, table.byteCount);
+            index = table.extractIndex(blocks.buffer);
+            bufferEnd = table.dataBytes;
+        } else {
+            index = run.indexes.getIndex(table);
+            bufferEnd = 0;
+        }
+    }
+
     private boolean openNextBlock() {
-        if (nextBlock == SparseIndex.getPartCount(index)) {
+        if (tableNumber < 0 || nextBlock == SparseIndex.getPartCount(index)) {
             if (tableNumber + 1 == run.tables.length) {
                 return false;
             }
-            index = run.indexes.getIndex(run.tables[++tableNumber]);
-            nextBlock = 0;
-            bufferEnd = 0;
+            openTable(run.tables[++tableNumber]);
         }
         Table table = run.tables[tableNumber];
         int start = SparseIndex.getPartOffset(index, nextBlock);

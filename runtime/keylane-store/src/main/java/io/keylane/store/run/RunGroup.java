@@ -2,6 +2,7 @@ package io.keylane.store.run;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,37 +12,36 @@ import org.jspecify.annotations.Nullable;
  * keeps replaced filters reachable.
  */
 public final class RunGroup extends InterleavedFilters {
-    /** One lookup in this many counts toward the demand for filters. */
-    static final int QUERY_SAMPLING_INTERVAL = 64;
 
     /** About 128 lookups repay the copy. */
-    private static final int MIN_INTERLEAVING_SAMPLE_COUNT = 2;
+    private static final int MIN_INTERLEAVING_SAMPLE_COUNT = 128 / LookupDemand.SAMPLING_INTERVAL;
 
     static final RunGroup EMPTY = new RunGroup(new Run[0], 0);
 
-    /** A run with several sections of the class has {@link BloomFilter#MATCH_ALL}. */
+    /** A compact run, or one with several sections of the class, has {@link BloomFilter#MATCH_ALL}. */
     final long[][] filters;
 
-    /** The table of a run, if only one has keys of the class. */
+    /** The table of a run that is not compact, if only one has keys of the class. */
     final @Nullable Table[] onlyTables;
 
-    final Run[] runs;
+    final RunSlice[] slices;
     final int runCount;
 
     /** A hint, so races are harmless. */
     private int sampledLookupCount;
 
     private RunGroup(Run[] runs, int keyClass) {
-        this.runs = runs;
+        slices = new RunSlice[runs.length];
         runCount = runs.length;
         filters = new long[runs.length][];
         onlyTables = new Table[runs.length];
         for (int age = 0; age < runs.length; age++) {
-            List<Section> sections = runs[age].getSections(keyClass);
-            int table = sections.get(0).layout.firstTable();
+            RunSlice slice = Objects.requireNonNull(runs[age].slicesByClass[keyClass]);
+            List<Section> sections = slice.getSections();
+            slices[age] = slice;
             filters[age] = sections.size() == 1 ? sections.get(0).getFilter() : BloomFilter.MATCH_ALL;
             onlyTables[age] =
-                    table == sections.get(sections.size() - 1).layout.lastTable() ? runs[age].tables[table] : null;
+                    slice.firstTable == slice.lastTable && !slice.isCompact ? runs[age].tables[slice.firstTable] : null;
         }
     }
 
@@ -76,14 +76,7 @@ public final class RunGroup extends InterleavedFilters {
         }
     }
 
-    /** Counts a sampled lookup whose key is in none of the {@code absentCount} newest runs. */
-    void countLookup(int absentCount, byte[] key, int offset, int length) {
+    void countSampledLookup() {
         sampledLookupCount++;
-        for (int age = 0; age < absentCount; age++) {
-            Section section = runs[age].findSection(key, offset, length);
-            if (section != null) {
-                section.absentQueryCount++;
-            }
-        }
     }
 }

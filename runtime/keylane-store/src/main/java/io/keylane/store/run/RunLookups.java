@@ -1,7 +1,7 @@
 package io.keylane.store.run;
 
 import io.keylane.store.disk.DataFile;
-import java.util.Objects;
+import java.util.function.IntFunction;
 
 /**
  * Looks up a group of keys in their runs, in rounds. A round reads one block for each open key, from the newest run
@@ -17,7 +17,6 @@ public final class RunLookups {
     private final int[] ages = new int[LookupGroup.MAX_KEY_COUNT];
 
     private final int[] openKeys = new int[LookupGroup.MAX_KEY_COUNT];
-    private int nextSampledKey;
 
     /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
@@ -27,7 +26,13 @@ public final class RunLookups {
      * Finds the cells of the keys that have none yet. A cell may be a tombstone. It cuts {@code keys} short, to at
      * least one key, rather than hold much more than {@code maxBytes} of blocks and cells.
      */
-    public void findCells(DataFile file, IndexCache indexes, LookupGroup keys, RunGroup[] groups, long maxBytes) {
+    public void findCells(
+            DataFile file,
+            IndexCache indexes,
+            LookupGroup keys,
+            RunGroup[] groups,
+            IntFunction<LookupDemand> demands,
+            long maxBytes) {
         for (int key = 0; key < keys.keyCount; key++) {
             groups[key] = keys.hasCell(key) ? RunGroup.EMPTY : groups[key];
             openKeys[key] = key;
@@ -39,15 +44,14 @@ public final class RunLookups {
             Table[] tables = findTables(keys, groups, openCount);
             tableLookups.findCells(file, indexes, keys, openKeys, tables, maxBytes);
         }
-        for (; nextSampledKey < keys.keyCount; nextSampledKey += RunGroup.QUERY_SAMPLING_INTERVAL) {
-            int key = nextSampledKey;
-            groups[key].countLookup(
-                    Math.min(ages[key], groups[key].runCount),
-                    keys.keyBytes,
-                    keys.keyOffsets[key],
-                    keys.keyLengths[key]);
+        for (int key = 0; key < keys.keyCount; key++) {
+            if (groups[key] != RunGroup.EMPTY && demands.apply(key).drawSample()) {
+                groups[key].countSampledLookup();
+                demands.apply(key)
+                        .countSampledLookup(
+                                keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key], keys.hasCell(key));
+            }
         }
-        nextSampledKey -= keys.keyCount;
     }
 
     /** Moves each open key that has no cell to its next candidate run, and returns how many have one. */
@@ -74,15 +78,11 @@ public final class RunLookups {
             }
             if (age < group.getInterleavedCount()
                     || (age < Long.SIZE && group.filters[age] != BloomFilter.MATCH_ALL)
-                    || querySection(keys, group.runs[age], key)) {
+                    || group.slices[age].mayContainKey(
+                            keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key], keys.hashes[key])) {
                 return true;
             }
         }
-    }
-
-    private static boolean querySection(LookupGroup keys, Run run, int key) {
-        Section section = run.findSection(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]);
-        return BloomFilter.mayContainHash(Objects.requireNonNull(section).getFilter(), keys.hashes[key]);
     }
 
     /** The array is new, because storing a reference into an old array costs the garbage collector more. */
@@ -95,7 +95,7 @@ public final class RunLookups {
         for (int index = 0; index < openCount; index++) {
             int key = openKeys[index];
             if (groups[key].onlyTables[ages[key]] == null) {
-                sum += groups[key].runs[ages[key]].prefetchTableIndex();
+                sum += groups[key].slices[ages[key]].run.prefetchTableIndex();
             }
         }
         prefetchSink = sum;
@@ -105,7 +105,7 @@ public final class RunLookups {
             Table onlyTable = groups[key].onlyTables[ages[key]];
             tables[index] = onlyTable != null
                     ? onlyTable
-                    : groups[key].runs[ages[key]].findTable(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]);
+                    : tableLookups.findTable(index, groups[key].slices[ages[key]], keys, key);
         }
         return tables;
     }

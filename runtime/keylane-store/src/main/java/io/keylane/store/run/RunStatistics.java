@@ -7,11 +7,27 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /**
- * What compaction needs to know about a run. {@code expirySamples} holds the expiry times of the entries at evenly
- * spaced byte offsets, in ascending order. {@code overwrittenBytes} estimates the older values that the run's values replace.
+ * What compaction needs to know about a run. {@code expirySamples} holds evenly spaced quantiles of the expiry times
+ * of its bytes. {@code overwrittenBytes} estimates the older values that the run's values replace.
+ * Its entries were written between {@code startWatermark}, which may be {@link #UNKNOWN_WATERMARK}, and {@code endWatermark}.
  */
 public record RunStatistics(
-        long entryCount, long tombstoneCount, long dataBytes, long overwrittenBytes, long[] expirySamples) {
+        long entryCount,
+        long tombstoneCount,
+        long dataBytes,
+        long overwrittenBytes,
+        long[] expirySamples,
+        long startWatermark,
+        long endWatermark) {
+    public static final long UNKNOWN_WATERMARK = Long.MIN_VALUE;
+
+    private static final int QUANTILE_COUNT = 17;
+
+    /** Returns {@code State.NO_EXPIRY} unless most bytes expire. */
+    public long getMedianExpiry() {
+        return expirySamples[expirySamples.length / 2];
+    }
+
     /** Estimates the bytes of the entries that are expired at {@code watermark}. */
     public long estimateExpiredBytes(long watermark) {
         int expiredCount = 0;
@@ -29,9 +45,11 @@ public record RunStatistics(
         writer.writeVarLong(overwrittenBytes);
         writer.writeVarLong(expirySamples.length);
         Arrays.stream(expirySamples).forEach(writer::writeLong);
+        writer.writeLong(startWatermark);
+        writer.writeLong(endWatermark);
     }
 
-    static RunStatistics readFrom(ByteReader reader) {
+    static RunStatistics readFrom(ByteReader reader, boolean isVersion3) {
         return new RunStatistics(
                 reader.readVarLong(),
                 reader.readVarLong(),
@@ -39,11 +57,13 @@ public record RunStatistics(
                 reader.readVarLong(),
                 LongStream.range(0, reader.readVarInt())
                         .map(index -> reader.readLong())
-                        .toArray());
+                        .toArray(),
+                isVersion3 ? UNKNOWN_WATERMARK : reader.readLong(),
+                isVersion3 ? UNKNOWN_WATERMARK : reader.readLong());
     }
 
     static final class Builder {
-        private final long[] samples = new long[32];
+        private final long[] samples = new long[256];
         private int sampleCount;
         private long strideBytes = 1;
         private long entryCount;
@@ -72,13 +92,12 @@ public record RunStatistics(
             }
         }
 
-        RunStatistics build() {
+        RunStatistics build(long startWatermark, long endWatermark) {
+            Arrays.sort(samples, 0, sampleCount);
+            long[] quantiles = new long[QUANTILE_COUNT];
+            Arrays.setAll(quantiles, index -> samples[(2 * index + 1) * sampleCount / (2 * QUANTILE_COUNT)]);
             return new RunStatistics(
-                    entryCount,
-                    tombstoneCount,
-                    dataBytes,
-                    overwrittenBytes,
-                    Arrays.stream(samples, 0, sampleCount).sorted().toArray());
+                    entryCount, tombstoneCount, dataBytes, overwrittenBytes, quantiles, startWatermark, endWatermark);
         }
     }
 }

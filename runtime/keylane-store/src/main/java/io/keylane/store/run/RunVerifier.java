@@ -26,7 +26,9 @@ public final class RunVerifier {
     private int verifyPart(Run run) {
         if (partIndex == 0) {
             RunReference reference = run.getReference();
-            return verifyRange(run, reference.address(), reference.directoryBytes(), reference.salt());
+            byte[] directory = run.file.readFromDevice(reference.address(), reference.directoryBytes());
+            Checksums.verifyChecksum(directory, 0, directory.length, reference.salt(), reference.address());
+            return directory.length;
         }
         if (partIndex <= run.tables.length) {
             Table table = run.tables[partIndex - 1];
@@ -34,11 +36,8 @@ public final class RunVerifier {
             return table.byteCount;
         }
         Section section = run.sections[partIndex - 1 - run.tables.length];
-        return verifyRange(run, section.filterAddress, section.layout.getDiskBytes(), section.salt);
-    }
-
-    private static int verifyRange(Run run, long address, int length, int salt) {
-        Checksums.verifyChecksum(run.file.readFromDevice(address, length), 0, length, salt, address);
-        return length;
+        byte[] filter = run.file.readFromDevice(section.filterAddress, section.layout.getDiskBytes());
+        section.layout.verifyFilter(filter, 0, section.salt);
+        return filter.length;
     }
 }

@@ -136,20 +136,21 @@ public final class RunWriter {
         buffer.writeBytes(index);
         Checksums.appendChecksum(buffer, dataBytes, table.getSalt(dataBytes));
         file.writePages(table.address, buffer);
-        indexes.addIndex(table, index);
+        if (!layout.isCompact()) {
+            indexes.addIndex(table, index);
+        }
         buffer.truncate(0);
     }
 
     /** Returns the run, or null if no entry was added. */
-    public @Nullable Run finishRun() {
+    public @Nullable Run finishRun(long startWatermark, long endWatermark) {
         if (buffer.getSize() == 0) {
             return null;
         }
         finishTable();
-        RunDirectory directory =
-                sections.createDirectory(tables.toArray(new Table[0]), tableIndex.buildIndex(0), statistics.build());
-        return Run.createRun(
-                file, indexes, directory, salt, sections.encodeSmallFilters(), sections.getFilters(), buffer);
+        RunDirectory directory = sections.createDirectory(
+                tables.toArray(new Table[0]), tableIndex.buildIndex(0), statistics.build(startWatermark, endWatermark));
+        return Run.createRun(file, indexes, directory, salt, sections.getSmallFilters(), sections.getFilters(), buffer);
     }
 
     /** Frees what was written of a run that will not be finished. */

@@ -3,27 +3,56 @@ package io.keylane.store.run;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.store.disk.Checksums;
+import io.keylane.store.memory.PagePool;
+import io.keylane.store.memory.PagedBytes;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive keys of a run that share a filter. They have one key class, which is their first byte. States differ in
- * that byte and in how often absent keys are read, so the {@link FilterCache} sizes each section's filter separately.
+ * that byte and in how often absent keys are read, so each class gets filters of its own size.
+ *
+ * <p>A section has a {@link BloomFilter} on the heap, or a {@link RibbonFilter} outside it. Its <i>level</i> counts the
+ * doublings of the former or the planes of the latter that are in memory; level 0 matches every key.
  */
 final class Section {
     /** First key bytes from this number minus one on share the last class. */
     static final int KEY_CLASS_COUNT = 16;
 
-    /** What the run's directory stores. {@code address} is that of the filter's own extent, if it has one. */
-    record Layout(int keyClass, int firstTable, int lastTable, int wordCount, long address) {
-        /** A small filter follows the run's directory in its extent. */
-        static boolean needsOwnExtent(int wordCount) {
-            return wordCount > BloomFilter.MAX_SMALL_WORD_COUNT;
+    /**
+     * What the run's directory stores.
+     *
+     * @param wordCount of the Bloom filter, or of one plane
+     * @param planeCount 0 for a Bloom filter
+     * @param address of the filter's own extent, if it has one
+     */
+    record Layout(int keyClass, int firstTable, int lastTable, int wordCount, int planeCount, long address) {
+        Layout withAddress(long newAddress) {
+            return new Layout(keyClass, firstTable, lastTable, wordCount, planeCount, newAddress);
         }
 
+        /** A small filter follows the run's directory in its extent. */
         boolean hasOwnExtent() {
-            return needsOwnExtent(wordCount);
+            return wordCount * getArrayCount() > BloomFilter.MAX_SMALL_WORD_COUNT;
+        }
+
+        /** Verifies the filter at {@code offset}. Each array of words has a checksum, whose salt includes its number. */
+        void verifyFilter(byte[] bytes, int offset, int salt) {
+            for (int number = 0; number < getArrayCount(); number++) {
+                Checksums.verifyChecksum(
+                        bytes, offset + number * getArrayBytes(), getArrayBytes(), salt + number, address);
+            }
         }
 
         int getDiskBytes() {
+            return getArrayCount() * getArrayBytes();
+        }
+
+        private int getArrayCount() {
+            return Math.max(1, planeCount);
+        }
+
+        int getArrayBytes() {
             return wordCount * Long.BYTES + Checksums.BYTES;
         }
 
@@ -32,15 +61,17 @@ final class Section {
             writer.writeVarLong(firstTable);
             writer.writeVarLong(lastTable);
             writer.writeVarLong(wordCount);
+            writer.writeVarLong(planeCount);
             writer.writeVarLong(address);
         }
 
-        static Layout readFrom(ByteReader reader) {
+        static Layout readFrom(ByteReader reader, boolean isVersion3) {
             return new Layout(
                     reader.readVarInt(),
                     reader.readVarInt(),
                     reader.readVarInt(),
                     reader.readVarInt(),
+                    isVersion3 ? 0 : reader.readVarInt(),
                     reader.readVarLong());
         }
     }
@@ -49,19 +80,15 @@ final class Section {
     final long filterAddress;
     final int salt;
 
-    /** Balancing visits every section, and these copies save it two cache misses for each. */
+    /** This copy saves a query one cache miss. */
     final int wholeWordCount;
 
     private int residentWordCount;
     private volatile long[] filter = BloomFilter.MATCH_ALL;
 
-    /** A sample of the queries for absent keys since the last balancing. A hint, so races are harmless. */
-    int absentQueryCount;
+    private volatile @Nullable PagedBytes planes;
 
-    /** The {@link FilterCache} guards these. */
-    float averageAbsentQueryCount;
-
-    int averagedRoundCount;
+    /** Only the thread that loads filters uses this. */
     boolean isFilterUnreadable;
 
     Section(Layout layout, long filterAddress, int salt) {
@@ -91,5 +118,41 @@ final class Section {
 
     int getResidentWordCount() {
         return residentWordCount;
+    }
+
+    /** The caller is in a read epoch. */
+    boolean mayContainHash(long hash) {
+        PagedBytes residentPlanes = planes;
+        return residentPlanes == null
+                ? BloomFilter.mayContainHash(filter, hash)
+                : RibbonFilter.mayContainHash(residentPlanes, wholeWordCount, hash);
+    }
+
+    int getLevel() {
+        PagedBytes residentPlanes = planes;
+        if (residentPlanes != null) {
+            return residentPlanes.getLength() / (wholeWordCount * Long.BYTES);
+        }
+        return residentWordCount == 0
+                ? 0
+                : BloomFilter.MAX_LEVEL - Integer.numberOfTrailingZeros(wholeWordCount / residentWordCount);
+    }
+
+    /** Copies the next plane from {@code bytes}, and returns false if {@code pool} is exhausted. */
+    boolean tryAddPlane(PagePool pool, byte[] bytes, int offset) {
+        PagedBytes newPlanes = Objects.requireNonNullElseGet(planes, () -> new PagedBytes(pool))
+                .tryAppendBytes(bytes, offset, wholeWordCount * Long.BYTES);
+        if (newPlanes != null) {
+            planes = newPlanes;
+        }
+        return newPlanes != null;
+    }
+
+    void limitPlanes(int planeCount) {
+        PagedBytes residentPlanes = planes;
+        if (residentPlanes != null && planeCount < getLevel()) {
+            residentPlanes.truncateBytes(
+                    planeCount * wholeWordCount * Long.BYTES, prefix -> planes = planeCount == 0 ? null : prefix);
+        }
     }
 }

@@ -9,7 +9,8 @@ import java.util.List;
 
 /** Divides the keys of a new run into {@link Section sections}, and builds their filters. Not thread-safe. */
 final class SectionWriter {
-    private final int maxKeyCount;
+    private final RunLayout runLayout;
+    private final ByteWriter smallFilters = new ByteWriter();
 
     private final DataFile file;
     private final int runSalt;
@@ -23,19 +24,19 @@ final class SectionWriter {
     private int firstTable;
     private int lastTable;
 
-    /** Beyond {@code maxFilterBytes}, large filters are only on the disk. {@code hashes} is scratch space. */
+    /** {@code hashes} is scratch space. */
     SectionWriter(DataFile file, int runSalt, RunLayout layout, LongArrayList hashes) {
         this.file = file;
         this.runSalt = runSalt;
         this.hashes = hashes;
         retainableBytes = layout.maxFilterBytes();
-        maxKeyCount = layout.sectionKeyCount();
+        runLayout = layout;
         hashes.clear();
     }
 
     /** Precedes {@link #addHash}. The key is in {@code table}, and shares {@code sharedLength} bytes with the previous. */
     void addKey(byte[] key, int offset, int length, int sharedLength, int table) {
-        if (hashes.size() == maxKeyCount
+        if (hashes.size() == runLayout.sectionKeyCount()
                 || (sharedLength == 0 && Section.getKeyClass(key, offset, length) != keyClass)) {
             finishSection();
             index.addPart(key, offset, Math.min(length, sharedLength + 1), 0);
@@ -47,7 +48,7 @@ final class SectionWriter {
 
     void addHash(long hash, int cellLength) {
         hashes.add(hash);
-        if (KeySample.getWeight(hash, cellLength) != 0) {
+        if (KeySample.getWeight(hash, cellLength, runLayout.sampleShift()) != 0) {
             sampledHashes.add(KeySample.rehash(hash));
         }
     }
@@ -56,46 +57,45 @@ final class SectionWriter {
         if (hashes.isEmpty()) {
             return;
         }
-        long[] filter = BloomFilter.createFilter(hashes);
+        boolean isCompact = runLayout.isCompact();
+        long[][] arrays =
+                isCompact ? RibbonFilter.createPlanes(hashes) : new long[][] {BloomFilter.createFilter(hashes)};
         hashes.clear();
-        boolean hasOwnExtent = Section.Layout.needsOwnExtent(filter.length);
-        int diskBytes = filter.length * Long.BYTES + Checksums.BYTES;
-        long address = hasOwnExtent ? file.allocateExtent(diskBytes) : 0;
-        layouts.add(new Section.Layout(keyClass, firstTable, lastTable, filter.length, address));
-        retainableBytes -= diskBytes;
-        filters.add(hasOwnExtent && retainableBytes < 0 ? BloomFilter.MATCH_ALL : filter);
-        if (hasOwnExtent) {
-            ByteWriter buffer = new ByteWriter((int) DataFile.roundToPages(diskBytes));
-            appendFilter(buffer, filter, layouts.size() - 1);
+        Section.Layout layout =
+                new Section.Layout(keyClass, firstTable, lastTable, arrays[0].length, isCompact ? arrays.length : 0, 0);
+        retainableBytes -= layout.getDiskBytes();
+        filters.add(isCompact || (layout.hasOwnExtent() && retainableBytes < 0) ? BloomFilter.MATCH_ALL : arrays[0]);
+        ByteWriter buffer = layout.hasOwnExtent()
+                ? new ByteWriter((int) DataFile.roundToPages(layout.getDiskBytes()))
+                : smallFilters;
+        for (int number = 0; number < arrays.length; number++) {
+            int start = buffer.getSize();
+            BloomFilter.writeFilter(buffer, arrays[number]);
+            Checksums.appendChecksum(buffer, start, Section.computeSalt(runSalt, layouts.size()) + number);
+        }
+        long address = layout.hasOwnExtent() ? file.allocateExtent(layout.getDiskBytes()) : 0;
+        layouts.add(layout.withAddress(address));
+        if (layout.hasOwnExtent()) {
             file.writePages(address, buffer);
         }
-    }
-
-    private void appendFilter(ByteWriter buffer, long[] filter, int sectionNumber) {
-        int start = buffer.getSize();
-        BloomFilter.writeFilter(buffer, filter);
-        Checksums.appendChecksum(buffer, start, Section.computeSalt(runSalt, sectionNumber));
     }
 
     /** Ends the last section. */
     RunDirectory createDirectory(Table[] tables, byte[] tableIndex, RunStatistics statistics) {
         finishSection();
         return new RunDirectory(
-                tables, tableIndex, layouts, index.buildIndex(0), BloomFilter.createFilter(sampledHashes), statistics);
+                tables,
+                tableIndex,
+                layouts,
+                index.buildIndex(0),
+                BloomFilter.createFilter(sampledHashes),
+                runLayout.sampleShift(),
+                statistics);
     }
 
     /** Returns the filters that have no extent of their own, which follow the directory. */
-    ByteWriter encodeSmallFilters() {
-        ByteWriter buffer = new ByteWriter(Math.toIntExact(layouts.stream()
-                .filter(layout -> !layout.hasOwnExtent())
-                .mapToLong(Section.Layout::getDiskBytes)
-                .sum()));
-        for (int number = 0; number < layouts.size(); number++) {
-            if (!layouts.get(number).hasOwnExtent()) {
-                appendFilter(buffer, filters.get(number), number);
-            }
-        }
-        return buffer;
+    ByteWriter getSmallFilters() {
+        return smallFilters;
     }
 
     List<long[]> getFilters() {

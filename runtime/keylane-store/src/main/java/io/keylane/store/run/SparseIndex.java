@@ -53,17 +53,32 @@ final class SparseIndex {
         return Keys.readWord(key, offset + getPrefixLength(index), offset + length);
     }
 
+    static byte[] copySeparator(byte[] index, int part) {
+        long word = getWord(index, getWordsOffset(index), part);
+        int tailOffset = getTailOffset(index, part);
+        ByteWriter separator = new ByteWriter(64);
+        separator.writeBytes(index, HEADER_BYTES, getPrefixLength(index));
+        separator.writeLong(word);
+        separator.truncate(getPrefixLength(index) + Math.min(Keys.WORD_KEY_BYTES, (byte) word));
+        separator.writeBytes(index, tailOffset, getTailOffset(index, part + 1) - tailOffset);
+        return separator.toByteArray();
+    }
+
     static int findPart(byte[] index, byte[] key, int offset, int length) {
-        int partCount = getPartCount(index);
+        return findPart(index, 0, getPartCount(index) - 1, key, offset, length);
+    }
+
+    /** Returns the nearest of the parts from {@code firstPart} through {@code lastPart}. */
+    static int findPart(byte[] index, int firstPart, int lastPart, byte[] key, int offset, int length) {
         int comparison = compareToPrefix(index, key, offset, length);
         if (comparison != 0) {
-            return comparison < 0 ? 0 : partCount - 1;
+            return comparison < 0 ? firstPart : lastPart;
         }
         int prefixLength = getPrefixLength(index);
         int end = offset + length;
         long keyWord = readKeyWord(index, key, offset, length);
-        int low = 0;
-        for (int high = partCount; high - low > 1; ) {
+        int low = firstPart;
+        for (int high = lastPart + 1; high - low > 1; ) {
             int middle = (low + high) >>> 1;
             long word = getWord(index, HEADER_BYTES + prefixLength, middle);
             boolean isAtOrAfter = (word == keyWord && Keys.hasTail(word))
@@ -79,9 +94,13 @@ final class SparseIndex {
     }
 
     private static int compareTail(byte[] index, int part, byte[] key, int offset, int end) {
-        int tailOffset = (int) INT_VIEW.get(index, getPairOffset(index, part) + Integer.BYTES);
-        int tailEnd = (int) INT_VIEW.get(index, getPairOffset(index, part + 1) + Integer.BYTES);
+        int tailOffset = getTailOffset(index, part);
+        int tailEnd = getTailOffset(index, part + 1);
         return Keys.compareKeys(index, tailOffset, tailEnd - tailOffset, key, offset, end - offset);
+    }
+
+    private static int getTailOffset(byte[] index, int part) {
+        return (int) INT_VIEW.get(index, getPairOffset(index, part) + Integer.BYTES);
     }
 
     private static int getPrefixLength(byte[] index) {

@@ -53,12 +53,17 @@ final class Table extends Extent {
 
     /** Verifies the index and all blocks in {@code contents}, and returns the index. */
     byte[] verifyContents(byte[] contents) {
-        verifyRange(contents, dataBytes, byteCount);
-        byte[] index = Arrays.copyOfRange(contents, dataBytes, byteCount - Checksums.BYTES);
+        byte[] index = extractIndex(contents);
         for (int block = 0; block < SparseIndex.getPartCount(index); block++) {
             verifyRange(contents, SparseIndex.getPartOffset(index, block), SparseIndex.getPartOffset(index, block + 1));
         }
         return index;
+    }
+
+    /** Returns the verified index in {@code contents}. */
+    byte[] extractIndex(byte[] contents) {
+        verifyRange(contents, dataBytes, byteCount);
+        return Arrays.copyOfRange(contents, dataBytes, byteCount - Checksums.BYTES);
     }
 
     private void verifyRange(byte[] contents, int start, int end) {

@@ -2,6 +2,7 @@ package io.keylane.store.run;
 
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.disk.RangeBatch;
+import java.util.Arrays;
 
 /** Looks up many keys in one table each, with one batch of reads for missing indexes and one for blocks. Not thread-safe. */
 final class TableLookups {
@@ -9,27 +10,70 @@ final class TableLookups {
     private final BlockReader blocks = new BlockReader();
     private final RangeBatch ranges = new RangeBatch(LookupGroup.MAX_KEY_COUNT);
 
+    /** For each lookup, the start and the end of its block in the high and low halves, or 0 until they are known. */
+    private final long[] blockRanges = new long[LookupGroup.MAX_KEY_COUNT];
+
+    private final int[] searchedKeyNumbers = new int[LookupGroup.MAX_KEY_COUNT];
+
+    /** Returns the key's table for the next {@link #findCells}. If the slice has its index, it also finds the block. */
+    Table findTable(int lookup, RunSlice slice, LookupGroup keys, int key) {
+        int number = slice.findTableNumber(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]);
+        Table table = slice.run.tables[number];
+        CompactIndex index = slice.index;
+        if (index != null) {
+            blockRanges[lookup] = index.findBlock(
+                    number - slice.firstTable,
+                    table.dataBytes,
+                    keys.keyBytes,
+                    keys.keyOffsets[key],
+                    keys.keyLengths[key],
+                    blocks);
+        }
+        return table;
+    }
+
     /**
      * Looks up key {@code keyNumbers[i]} in {@code tables[i]}. The key numbers ascend. If the blocks and the cells of
      * {@code keys} would exceed {@code maxBytes}, it cuts {@code keys} short.
      */
     void findCells(DataFile file, IndexCache cache, LookupGroup keys, int[] keyNumbers, Table[] tables, long maxBytes) {
         try {
-            byte[][] indexes = cache.getIndexes(tables);
-            int[] blockNumbers = searches.findParts(indexes, keys, keyNumbers);
+            findRemainingBlocks(cache, keys, keyNumbers, tables);
             long remainingBytes = maxBytes - keys.cells.getSize();
             for (int lookup = 0; lookup < tables.length; lookup++) {
                 if (lookup > 0 && ranges.getByteCount() >= remainingBytes) {
                     keys.keyCount = keyNumbers[lookup];
                     break;
                 }
-                int start = SparseIndex.getPartOffset(indexes[lookup], blockNumbers[lookup]);
-                int end = SparseIndex.getPartOffset(indexes[lookup], blockNumbers[lookup] + 1);
+                int start = (int) (blockRanges[lookup] >>> Integer.SIZE);
+                int end = (int) blockRanges[lookup];
                 ranges.addRange(tables[lookup], start, end - start);
             }
             readBlocks(file, keys, keyNumbers, tables);
         } finally {
             ranges.clear();
+            Arrays.fill(blockRanges, 0, tables.length, 0);
+        }
+    }
+
+    private void findRemainingBlocks(IndexCache cache, LookupGroup keys, int[] keyNumbers, Table[] tables) {
+        Table[] searchedTables = new Table[tables.length];
+        int searchCount = 0;
+        for (int lookup = 0; lookup < tables.length; lookup++) {
+            if (blockRanges[lookup] == 0) {
+                searchedTables[searchCount] = tables[lookup];
+                searchedKeyNumbers[searchCount++] = keyNumbers[lookup];
+            }
+        }
+        byte[][] indexes = cache.getIndexes(Arrays.copyOf(searchedTables, searchCount));
+        int[] blockNumbers = searches.findParts(indexes, keys, searchedKeyNumbers);
+        for (int lookup = 0, search = 0; search < searchCount; lookup++) {
+            if (blockRanges[lookup] == 0) {
+                long start = SparseIndex.getPartOffset(indexes[search], blockNumbers[search]);
+                blockRanges[lookup] =
+                        (start << Integer.SIZE) | SparseIndex.getPartOffset(indexes[search], blockNumbers[search] + 1);
+                search++;
+            }
         }
     }
 

@@ -148,6 +148,35 @@ class LsmLookupTest {
     }
 
     @Test
+    void needsFewReadsWithCompactRunsAndSeesWritesToCachedKeys(@TempDir Path directory) {
+        openStore(new FileStoreDisk(directory), 256 << 10);
+        List<String> keys = createKeys("\1", 100_000);
+        Segment segment = new Segment();
+        String value = "v".repeat(100);
+        keys.forEach(key -> segment.put(key, value));
+        store.applySegment(0, createPosition(1), segment.encode());
+        store.purgeShards(List.of(0L)).join();
+        store.close();
+        openStore(new FileStoreDisk(directory), 256 << 10);
+        List<String> absentKeys =
+                keys.stream().limit(20_000).map(key -> key + "-").toList();
+        List<String> hotKeys = keys.subList(0, 100);
+
+        waitUntil(() -> countDiskReads(0, absentKeys) < 100);
+        waitUntil(() -> countDiskReads(0, hotKeys) == 0);
+        writeRun(0, 2, hotKeys);
+        assertThat(readValues(0, hotKeys, Integer.MAX_VALUE)).containsOnly("v");
+        store.purgeShards(List.of(0L)).join();
+        assertThat(readValues(0, keys.subList(100, keys.size()), Integer.MAX_VALUE))
+                .containsOnly(value);
+
+        store.deleteShard(0);
+        assertThat(readValues(0, hotKeys, Integer.MAX_VALUE)).containsOnlyNulls();
+        waitUntil(() -> meters.get("keylane.store.off.heap.bytes").gauge().value()
+                == meters.get("keylane.store.entry.cache.bytes").gauge().value());
+    }
+
+    @Test
     void loadsOtherFiltersOfBatchWithDamagedOne() {
         SimulatedStoreDisk disk = new SimulatedStoreDisk();
         openStore(disk, 64 << 20);

@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.api.state.State;
 import io.keylane.store.StateStore;
 import io.keylane.store.StoreFixtures.Segment;
+import io.keylane.store.StoreMemory;
+import io.keylane.store.StoreRuntime;
+import io.keylane.store.StoreSizes;
 import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -18,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store's use of disk space, memory and disk reads. */
 class LsmResourceTest {
@@ -108,15 +113,24 @@ class LsmResourceTest {
         waitUntil(() -> getGauge("disk.used.bytes") < 5 * liveBytes / 2);
     }
 
-    @Test
-    void staysWithinMemoryBudgetWithFarMoreData() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 256 << 10})
+    void staysWithinMemoryBudgetWithFarMoreData(int offHeapBytes) {
         long cacheBytes = 512 << 10;
-        openStore(cacheBytes);
+        meters = new SimpleMeterRegistry();
+        store = LsmStateStore.open(
+                disk,
+                new StoreMemory(cacheBytes, offHeapBytes),
+                1,
+                StoreSizes.DEFAULT,
+                StoreRuntime.createThreaded(),
+                meters);
         for (int epoch = 1; epoch <= 500; epoch++) {
             insertKeys(epoch, State.NO_EXPIRY);
-            assertThat(getGauge("filter.bytes")).isLessThanOrEqualTo(cacheBytes / 2);
+            assertThat(getGauge("filter.bytes")).isLessThanOrEqualTo(cacheBytes / 2 + offHeapBytes);
             // A write may exceed the budget by its own segment.
-            assertThat(getGauge("memtable.bytes") + getGauge("metadata.bytes")).isLessThan(cacheBytes + (128 << 10));
+            assertThat(getGauge("memtable.bytes") + getGauge("metadata.bytes"))
+                    .isLessThan(cacheBytes + offHeapBytes + (128 << 10));
         }
         assertThat(readValue(store, 0, "7-7")).isEqualTo(VALUE);
         assertThat(readValue(store, 0, "7-501")).isNull();

@@ -1,8 +1,9 @@
 package io.keylane.store.lsm;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class PacerTest {
     private static final long SECOND_NANOS = 1_000_000_000;

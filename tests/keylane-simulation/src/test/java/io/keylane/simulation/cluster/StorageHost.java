@@ -135,7 +135,7 @@ public final class StorageHost extends Host {
         storeDisk.setOperationObserver(() -> {});
         StateStore store = LsmStateStore.open(
                 storeDisk,
-                configuration.cacheBytes(),
+                configuration.memory(),
                 configuration.hashSeed(),
                 configuration.sizes(),
                 runtime,

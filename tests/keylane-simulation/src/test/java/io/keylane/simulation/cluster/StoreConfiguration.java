@@ -2,6 +2,7 @@ package io.keylane.simulation.cluster;
 
 import static io.keylane.engine.model.Choices.chooseOne;
 
+import io.keylane.store.StoreMemory;
 import io.keylane.store.StoreSizes;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
@@ -13,10 +14,11 @@ import java.util.random.RandomGenerator;
  * @param splitsRuns whether a starting node rewrites shards with {@link SplitRuns}
  */
 public record StoreConfiguration(
-        long cacheBytes, long hashSeed, StoreSizes sizes, Duration maxStepDelay, boolean splitsRuns) {
+        StoreMemory memory, long hashSeed, StoreSizes sizes, Duration maxStepDelay, boolean splitsRuns) {
     public static StoreConfiguration createRandom(RandomGenerator random) {
         return new StoreConfiguration(
-                chooseOne(random, 64 << 10, 256 << 10, 4 << 20),
+                new StoreMemory(
+                        chooseOne(random, 64 << 10, 256 << 10, 4 << 20), chooseOne(random, 2 << 10, 8 << 10, 64 << 10)),
                 random.nextLong(),
                 new StoreSizes(
                         chooseOne(random, 1, 64),
@@ -25,6 +27,8 @@ public record StoreConfiguration(
                         chooseOne(random, 1200, 2000, 4000),
                         chooseOne(random, 16, 64, 16 << 10),
                         chooseOne(random, 200, 1000, 1 << 20),
+                        chooseOne(random, 0.0, 0.01, 12.0),
+                        chooseOne(random, 0.0, 0.0, 1.0),
                         chooseOne(random, 2, 16, 1000),
                         chooseOne(random, 2, 3),
                         Duration.ofMillis(chooseOne(random, 10, 50, 250)).toNanos()),

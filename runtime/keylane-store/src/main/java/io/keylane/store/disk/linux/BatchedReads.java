@@ -78,6 +78,10 @@ public final class BatchedReads implements AutoCloseable {
         }
     }
 
+    public void setCacheBypassed(boolean isBypassed) {
+        admission.setBypassed(isBypassed);
+    }
+
     /** Implements {@link StoreDisk#readRanges}. */
     public int readRanges(RangeBatch batch, RangeBatch.Handler handler) throws IOException {
         long stamp = closeLock.readLock();

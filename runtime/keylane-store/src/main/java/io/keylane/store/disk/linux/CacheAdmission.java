@@ -21,10 +21,16 @@ final class CacheAdmission {
     private long readCountSinceLoad;
     private long loadTimeMillis;
     private long evictionTimeMillis;
+    private boolean isBypassed;
 
     CacheAdmission(long nowMillis) {
         loadTimeMillis = nowMillis - MIN_LOAD_GAP_MILLIS;
         evictionTimeMillis = nowMillis - EVICTION_MEMORY_MILLIS;
+    }
+
+    /** While {@code newIsBypassed}, the data is known not to fit. */
+    synchronized void setBypassed(boolean newIsBypassed) {
+        isBypassed = newIsBypassed;
     }
 
     synchronized void recordEviction(long nowMillis) {
@@ -33,7 +39,7 @@ final class CacheAdmission {
 
     /** Returns whether the data that is read may fit in the page cache. */
     synchronized boolean mayDataFit(long nowMillis) {
-        return nowMillis - evictionTimeMillis >= EVICTION_MEMORY_MILLIS
+        return (!isBypassed && nowMillis - evictionTimeMillis >= EVICTION_MEMORY_MILLIS)
                 || cachedReadCount >= MIN_FITTING_HIT_RATIO * (double) (cachedReadCount + deviceReadCount);
     }
 

@@ -9,9 +9,9 @@ import java.util.Arrays;
  * cost of notifying the device, of interrupts and of waking the thread. Not thread-safe.
  */
 final class DeviceReader implements AutoCloseable {
-    static final int MAX_RANGE_BYTES = 512 << 10;
-
     private static final int BUFFER_BYTES = 1 << 20;
+
+    static final int MAX_RANGE_BYTES = BUFFER_BYTES - 2 * Libc.MAX_SECTOR_BYTES;
     private static final int MIN_SECTOR_BYTES = 512;
 
     private final ByteBuffer buffer = Libc.allocateBuffer(BUFFER_BYTES);

@@ -19,6 +19,7 @@ final class Libc {
     static final int MAP_SHARED = 1;
     static final int MADV_RANDOM = 1;
     static final int MADV_WILLNEED = 3;
+    static final int MADV_HUGEPAGE = 14;
 
     /** Direct I/O needs no larger alignment of buffers, offsets and lengths. */
     static final int MAX_SECTOR_BYTES = 4096;

@@ -1,0 +1,79 @@
+package io.keylane.store.lsm;
+
+import io.keylane.store.memory.EntryCache;
+import io.keylane.store.run.LookupGroup;
+
+/**
+ * The entry cache's part of a batch of lookups, between the memtables and the runs. Each reading thread has its own.
+ *
+ * <p>Invariant: a cached cell is the newest of its key, unless a memtable of the shard has the key. Three rules keep it:
+ *
+ * <ul>
+ *   <li>A flush updates the cached keys of its memtable before it removes the memtable.
+ *   <li>A lookup adds its result only if no memtable was sealed since before it read the shard's view. Otherwise that
+ *       memtable may have got the key after the lookup, and have been flushed before the insertion.
+ *   <li>A memtable that a copied run may replace is sealed without an owner. That abandons the shard's cached entries,
+ *       because no owner number is used twice.
+ * </ul>
+ */
+final class CachedLookups {
+    /** The time between two seals of a shard, and the number under which the cache holds its entries meanwhile. */
+    static final class Version {
+        static final Version UNCACHED = new Version(EntryCache.NO_OWNER);
+
+        final int owner;
+
+        Version(int owner) {
+            this.owner = owner;
+        }
+    }
+
+    private final int[] missedKeys = new int[LookupGroup.MAX_KEY_COUNT];
+    private int missCount;
+
+    /** Finds the cached cells of the keys that have none yet. */
+    void readCells(EntryCache cache, LookupGroup keys, Version[] versions) {
+        int candidateCount = 0;
+        for (int key = 0; key < keys.keyCount; key++) {
+            if (!keys.hasCell(key) && versions[key].owner != EntryCache.NO_OWNER) {
+                missedKeys[candidateCount++] = key;
+            }
+        }
+        missCount = 0;
+        if (candidateCount == 0) {
+            return;
+        }
+        synchronized (cache) {
+            cache.prefetchBuckets(keys.hashes, keys.keyCount);
+            for (int index = 0; index < candidateCount; index++) {
+                int key = missedKeys[index];
+                if (cache.readCell(
+                        versions[key].owner,
+                        keys.hashes[key],
+                        keys.keyBytes,
+                        keys.keyOffsets[key],
+                        keys.keyLengths[key],
+                        keys.cells)) {
+                    keys.finishCell(key);
+                } else {
+                    missedKeys[missCount++] = key;
+                }
+            }
+        }
+    }
+
+    /** Adds the cells that the runs have given to the misses of {@link #readCells}. */
+    void addCells(EntryCache cache, LookupGroup keys, Shard[] shards, Version[] versions) {
+        if (missCount == 0) {
+            return;
+        }
+        synchronized (cache) {
+            for (int index = 0; index < missCount; index++) {
+                int key = missedKeys[index];
+                if (keys.hasCell(key) && shards[key].cacheVersion == versions[key]) {
+                    keys.addToCache(key, cache, versions[key].owner);
+                }
+            }
+        }
+    }
+}

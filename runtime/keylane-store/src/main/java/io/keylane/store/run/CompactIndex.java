@@ -1,0 +1,58 @@
+package io.keylane.store.run;
+
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.store.key.Keys;
+import io.keylane.store.memory.PagedBytes;
+
+/**
+ * The block indexes of consecutive tables, outside the heap and in a third of the space of a {@link SparseIndex}. It
+ * exists only in memory. A table has one record for each block but the last, with variable-width numbers:
+ *
+ * <pre>
+ * block length, bytes that the next separator shares with the previous one, suffix length, suffix
+ * </pre>
+ *
+ * @param offsets of each table's records, and of their end
+ */
+record CompactIndex(PagedBytes records, int[] offsets) {
+    /** Appends the records of a table with {@code sparseIndex}. */
+    static void writeRecords(byte[] sparseIndex, ByteWriter writer) {
+        byte[] previous = Keys.EMPTY;
+        for (int block = 1; block < SparseIndex.getPartCount(sparseIndex); block++) {
+            byte[] separator = SparseIndex.copySeparator(sparseIndex, block);
+            int sharedLength = Keys.getCommonPrefixLength(previous, 0, previous.length, separator, 0, separator.length);
+            writer.writeVarLong((long) SparseIndex.getPartOffset(sparseIndex, block)
+                    - SparseIndex.getPartOffset(sparseIndex, block - 1));
+            writer.writeVarLong(sharedLength);
+            writer.writeSizedBytes(separator, sharedLength, separator.length - sharedLength);
+            previous = separator;
+        }
+    }
+
+    /** Returns the start of the key's block in the high half and its end in the low half. */
+    long findBlock(int tableNumber, int dataBytes, byte[] key, int keyOffset, int keyLength, BlockReader scratch) {
+        int length = offsets[tableNumber + 1] - offsets[tableNumber];
+        byte[] bytes = scratch.prepareBuffer(length);
+        records.getBytes(offsets[tableNumber], bytes, length);
+        ByteReader reader = new ByteReader(bytes, 0, length);
+        long start = 0;
+        // The previous separator is not above the key, and has matchedLength bytes in common with it.
+        for (int matchedLength = 0; reader.getRemainingBytes() > 0; ) {
+            long end = start + reader.readVarInt();
+            int sharedLength = reader.readVarInt();
+            int suffixLength = reader.readVarInt();
+            int suffixOffset = reader.skipBytes(suffixLength);
+            if (sharedLength <= matchedLength) {
+                int offset = keyOffset + sharedLength;
+                if (Keys.compareKeys(bytes, suffixOffset, suffixLength, key, offset, keyLength - sharedLength) > 0) {
+                    return (start << Integer.SIZE) | end;
+                }
+                matchedLength += Keys.getCommonPrefixLength(
+                        bytes, suffixOffset, suffixLength, key, offset, keyLength - sharedLength);
+            }
+            start = end;
+        }
+        return (start << Integer.SIZE) | dataBytes;
+    }
+}

@@ -1,0 +1,180 @@
+package io.keylane.store.run;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.store.StoreException;
+import io.keylane.store.disk.Checksums;
+import io.keylane.store.disk.DataFile;
+import io.keylane.store.disk.Extent;
+import io.keylane.store.disk.RangeBatch;
+import io.keylane.store.memory.PagePool;
+import io.keylane.store.memory.PagedBytes;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives slices the filters and indexes that the {@link MetadataPlanner} has planned. The caller is in a read epoch. */
+public final class MetadataLoader {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataLoader.class);
+
+    /** Bounds how long a lookup waits behind a batch in the device's queue. */
+    private static final int BATCH_BYTES = 1 << 20;
+
+    private static final int BATCH_RANGE_COUNT = 128;
+
+    private record FilterLoad(RunSlice slice, Section section) {
+        int getFirstArray() {
+            return slice.isCompact ? section.getLevel() : 0;
+        }
+
+        int getByteCount() {
+            return (slice.isCompact ? slice.plannedLevel - section.getLevel() : 1) * section.layout.getArrayBytes();
+        }
+    }
+
+    private final DataFile file;
+    private final FilterCache filters;
+    private final PagePool pool;
+    private final BlockReader scratch = new BlockReader();
+
+    public MetadataLoader(DataFile file, FilterCache filters, PagePool pool) {
+        this.file = file;
+        this.filters = filters;
+        this.pool = pool;
+    }
+
+    /** Frees what exceeds the plan, and returns whether a Bloom filter has changed. */
+    public boolean shrinkSlice(RunSlice slice) {
+        if (!slice.isIndexPlanned) {
+            slice.dropIndex();
+        }
+        boolean hasChanged = false;
+        for (Section section : slice.getSections()) {
+            if (slice.isCompact) {
+                section.limitPlanes(slice.plannedLevel);
+            } else if (section.getLevel() > slice.plannedLevel) {
+                installBloomFilter(slice, section, section.getFilter());
+                hasChanged = true;
+            }
+        }
+        return hasChanged;
+    }
+
+    public static boolean needsLoad(RunSlice slice) {
+        for (Section section : slice.getSections()) {
+            if (needsFilter(slice, section)) {
+                return true;
+            }
+        }
+        return needsIndex(slice);
+    }
+
+    private static boolean needsFilter(RunSlice slice, Section section) {
+        return section.getLevel() < slice.plannedLevel && !section.isFilterUnreadable;
+    }
+
+    private static boolean needsIndex(RunSlice slice) {
+        return slice.isIndexPlanned && slice.index == null && !slice.isIndexUnreadable;
+    }
+
+    /** Loads what fits in memory. Lookups work without the rest, and without what is damaged. */
+    public void loadSlices(List<RunSlice> slices) {
+        List<FilterLoad> batch = new ArrayList<>();
+        long batchBytes = 0;
+        for (RunSlice slice : slices) {
+            for (Section section : slice.getSections()) {
+                if (needsFilter(slice, section)) {
+                    batch.add(new FilterLoad(slice, section));
+                    batchBytes += batch.get(batch.size() - 1).getByteCount();
+                }
+                if (batchBytes >= BATCH_BYTES || batch.size() == BATCH_RANGE_COUNT) {
+                    loadFilters(batch);
+                    batch.clear();
+                    batchBytes = 0;
+                }
+            }
+        }
+        loadFilters(batch);
+        slices.stream().filter(MetadataLoader::needsIndex).forEach(this::loadIndex);
+    }
+
+    private void loadFilters(List<FilterLoad> loads) {
+        try {
+            readFilters(loads);
+        } catch (StoreException e) {
+            if (loads.size() == 1) {
+                LOG.warn(
+                        "Cannot load a filter of run={}", loads.get(0).slice.run.getReference(), e);
+                loads.get(0).section.isFilterUnreadable = true;
+            } else {
+                // The exception does not name the filter.
+                loads.stream()
+                        .filter(load -> needsFilter(load.slice, load.section))
+                        .forEach(load -> loadFilters(List.of(load)));
+            }
+        }
+    }
+
+    private void readFilters(List<FilterLoad> loads) {
+        RangeBatch ranges = new RangeBatch(loads.size());
+        for (FilterLoad load : loads) {
+            Section.Layout layout = load.section.layout;
+            ranges.addRange(
+                    new Extent(load.section.filterAddress, layout.getDiskBytes()),
+                    load.getFirstArray() * layout.getArrayBytes(),
+                    load.getByteCount());
+        }
+        file.readRanges(ranges, new RangeBatch.Handler() {
+            @Override
+            public byte[] getTarget(int range, int length) {
+                return scratch.prepareBuffer(length);
+            }
+
+            @Override
+            public void handleRange(int range) {
+                installFilter(loads.get(range), scratch.buffer, ranges.getLength(range));
+            }
+        });
+    }
+
+    private void installFilter(FilterLoad load, byte[] bytes, int length) {
+        Section section = load.section;
+        int arrayBytes = section.layout.getArrayBytes();
+        for (int offset = 0, number = load.getFirstArray(); offset < length; offset += arrayBytes, number++) {
+            Checksums.verifyChecksum(bytes, offset, arrayBytes, section.salt + number, section.filterAddress);
+            if (!load.slice.isCompact) {
+                installBloomFilter(load.slice, section, BloomFilter.readFilter(bytes, offset, section.wholeWordCount));
+            } else if (!section.tryAddPlane(pool, bytes, offset)) {
+                return;
+            }
+        }
+    }
+
+    private void installBloomFilter(RunSlice slice, Section section, long[] words) {
+        filters.replaceFilter(
+                slice.run, section, BloomFilter.foldToLevel(words, section.wholeWordCount, slice.plannedLevel));
+    }
+
+    private void loadIndex(RunSlice slice) {
+        List<Table> tables = slice.getTables();
+        ByteWriter records = new ByteWriter();
+        IntArrayList offsets = IntArrayList.of(0);
+        try {
+            for (int start = 0; start < tables.size(); start += BATCH_RANGE_COUNT) {
+                for (byte[] index : slice.run.indexes.readIndexes(
+                        tables.subList(start, Math.min(tables.size(), start + BATCH_RANGE_COUNT)))) {
+                    CompactIndex.writeRecords(index, records);
+                    offsets.add(records.getSize());
+                }
+            }
+        } catch (StoreException e) {
+            LOG.warn("Cannot load an index of run={}", slice.run.getReference(), e);
+            slice.isIndexUnreadable = true;
+            return;
+        }
+        slice.indexBytes = records.getSize();
+        PagedBytes pages = new PagedBytes(pool).tryAppendBytes(records.getArray(), 0, records.getSize());
+        slice.index = pages == null ? null : new CompactIndex(pages, offsets.toIntArray());
+    }
+}

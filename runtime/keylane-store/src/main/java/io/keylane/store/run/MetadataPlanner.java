@@ -1,0 +1,104 @@
+package io.keylane.store.run;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Decides the filter level of each {@link RunSlice}, and whether it has a {@link CompactIndex}. Memory goes where it saves
+ * the most reads per byte. So a replica that gets only hedges keeps little, and so does a state whose lookups always find
+ * their key. Not thread-safe.
+ */
+public final class MetadataPlanner {
+    /**
+     * @param runs newest first
+     * @param assumedLookupCount is added to each count of {@code demand}, and decides before the first lookups
+     */
+    public record ShardRuns(Run[] runs, LookupDemand demand, float assumedLookupCount) {}
+
+    /** Memtables make better use of the heap than Bloom filters whose whole budget would save fewer reads per lookup. */
+    private static final float MIN_SAVED_READS_PER_LOOKUP = 0.05f;
+
+    private final FilterCache filters;
+    private final int pageBytes;
+    private MemoryAllocation heap = new MemoryAllocation();
+    private MemoryAllocation offHeap = new MemoryAllocation();
+
+    public MetadataPlanner(FilterCache filters, int pageBytes) {
+        this.filters = filters;
+        this.pageBytes = pageBytes;
+    }
+
+    /** {@code lookupCount} is the sum of all demand. */
+    public void planAllRuns(List<ShardRuns> shards, float lookupCount, long maxOffHeapBytes) {
+        heap = new MemoryAllocation();
+        offHeap = new MemoryAllocation();
+        shards.forEach(shard -> requestMemory(shard, run -> true, false));
+        long maxHeapBytes = filters.getMaxBytes();
+        float minReadsPerByte =
+                lookupCount == 0 ? Float.MAX_VALUE : MIN_SAVED_READS_PER_LOOKUP * lookupCount / maxHeapBytes;
+        // The remainder is for the filters of new runs.
+        heap.setLimits(maxHeapBytes - maxHeapBytes / 16, minReadsPerByte, maxHeapBytes / 2);
+        offHeap.setLimits(maxOffHeapBytes, 0, maxOffHeapBytes);
+        shards.forEach(shard -> requestMemory(shard, run -> true, true));
+    }
+
+    /** Plans the compact runs that are newer than the last plan, by that plan's thresholds, and returns their slices. */
+    public List<RunSlice> planNewRuns(ShardRuns shard) {
+        List<Run> runs = Arrays.stream(shard.runs())
+                .filter(run -> !run.isPlanned && run.isCompact())
+                .toList();
+        requestMemory(shard, runs::contains, true);
+        return runs.stream().flatMap(run -> run.slices.stream()).toList();
+    }
+
+    public float getMarginalReadsPerOffHeapByte() {
+        return offHeap.getMarginalReadsPerByte();
+    }
+
+    /**
+     * Assumes that all keys of a class are equally likely to be read. A filter is then queried in vain for each absent key
+     * and for each key of an older run. Unless {@code isDeciding}, it only counts the requests.
+     */
+    private void requestMemory(ShardRuns shard, Predicate<Run> selector, boolean isDeciding) {
+        float[] keyCounts = new float[Section.KEY_CLASS_COUNT];
+        for (Run run : shard.runs()) {
+            run.slices.forEach(slice -> keyCounts[slice.keyClass] += slice.estimateKeyCount());
+        }
+        float[] queryCounts = shard.demand().absentCounts.clone();
+        for (int age = shard.runs().length - 1; age >= 0; age--) {
+            Run run = shard.runs()[age];
+            boolean isSelected = selector.test(run);
+            for (RunSlice slice : run.slices) {
+                float presentCount = shard.demand().presentCounts[slice.keyClass] + shard.assumedLookupCount();
+                float hitCount = presentCount * slice.estimateKeyCount() / keyCounts[slice.keyClass];
+                if (isSelected) {
+                    requestMemory(
+                            slice, queryCounts[slice.keyClass] + shard.assumedLookupCount(), hitCount, isDeciding);
+                }
+                queryCounts[slice.keyClass] += hitCount;
+            }
+            run.isPlanned |= isSelected;
+        }
+    }
+
+    private void requestMemory(RunSlice slice, float queryCount, float hitCount, boolean isDeciding) {
+        MemoryAllocation allocation = slice.isCompact ? offHeap : heap;
+        int level = 0;
+        for (int maxLevel = slice.getMaxLevel(); level < maxLevel; level++) {
+            long addedBytes = slice.getFilterBytes(level + 1, pageBytes) - slice.getFilterBytes(level, pageBytes);
+            float savedReadCount =
+                    queryCount * (slice.getFalsePositiveRate(level) - slice.getFalsePositiveRate(level + 1));
+            if (!allocation.requestBytes(addedBytes, savedReadCount, level < slice.plannedLevel)) {
+                break;
+            }
+        }
+        float blockReadCount = hitCount + queryCount * slice.getFalsePositiveRate(slice.plannedLevel);
+        boolean hasIndex = slice.isCompact
+                && offHeap.requestBytes(slice.indexBytes + pageBytes, blockReadCount, slice.isIndexPlanned);
+        if (isDeciding) {
+            slice.plannedLevel = level;
+            slice.isIndexPlanned = hasIndex;
+        }
+    }
+}
