@@ -39,7 +39,7 @@ class OperationsIT extends FraudClusterFixture {
                 .requireSuccess();
         Keylane.runCommand("cluster", "restart", getTarget()).requireSuccess();
         assertThat(listPids()).doesNotContainAnyElementsOf(pids);
-        Keylane.runCommand("savepoint", "create", getTarget(), "--stop", stopped)
+        Keylane.runCommand("savepoint", "create", getTarget(), "--stop", "--base", running, stopped)
                 .requireSuccess();
         stopCluster();
 

@@ -88,17 +88,20 @@ class StoredStateIT extends AccountClusterFixture {
                         .resolve("data"),
                 KEY);
         Path savepoint = directory.resolveSibling("savepoint");
-        runCommand("savepoint create", savepoint).requireSuccess();
+        long savedEpoch = getEpoch();
+runCommand("savepoint create", savepoint).requireSuccess();
         Path keysFile = Files.writeString(directory.resolveSibling("keys.txt"), "\uFEFF" + KEY + "\r\n\r\n");
         runCommand("state erase", AccountJob.OPERATOR, "--keys-file", keysFile, "--savepoint", savepoint)
                 .requireSuccess();
 
         assertThat(findFilesWithText(directory, KEY)).isEmpty();
+assertThat(findFilesWithText(savepoint, KEY)).isEmpty();
         assertThat(exportEntries()).isEqualTo(otherEntries);
         Keylane.waitUntil(
                 "the job continues",
                 () -> cluster.createClient(null).getStatus().jobState() == JobState.RUNNING);
         runCommand("savepoint restore", "--replace", savepoint).requireSuccess();
+assertThat(getEpoch()).as("epoch, which orders list elements").isGreaterThan(savedEpoch);
         assertThat(exportEntries()).isEqualTo(otherEntries);
     }
 
@@ -110,7 +113,11 @@ class StoredStateIT extends AccountClusterFixture {
         });
     }
 
-    private int getAttempt() {
+    private long getEpoch() {
+return cluster.createClient(null).getStatus().publishedEpoch();
+}
+
+private int getAttempt() {
         return cluster.createClient(null).getStatus().attempt();
     }
 

@@ -170,6 +170,22 @@ public final class StateEditor implements MessageHandler {
         return commit;
     }
 
+    /**
+     * Commits {@code epoch} as the first checkpoint of an import, although no replica has it. The caller then provides
+     * the shards as snapshots, and writes no further epoch.
+     */
+    public CompletableFuture<CheckpointId> commitWithoutSegments(long epoch, String progress) {
+        if (finished.isDone()) {
+            return finished;
+        }
+        CompletableFuture<CheckpointId> commit = new CompletableFuture<>();
+        commitsByEpoch.put(epoch, commit);
+        // A real placement version would complete shard moves.
+        staged = new StagedEdit(epoch, 0, progress, null);
+        sendRequest();
+        return commit;
+    }
+
     /** Ends the edit, whose epochs must all be committed. Only an import uses {@code keyGroupWatermarks}. */
     public CompletableFuture<CheckpointId> finishEdit(long[] keyGroupWatermarks) {
         finalWatermarks = keyGroupWatermarks;

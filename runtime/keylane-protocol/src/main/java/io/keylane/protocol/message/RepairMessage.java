@@ -98,7 +98,7 @@ public sealed interface RepairMessage extends Message {
             implements RepairMessage {}
 
     /** A tool asks for the parts that {@code query} names, or else for the runs, of {@code shard} at a pinned checkpoint. */
-    record BackupRequest(
+    record PinnedRunRequest(
             int jobId,
             long requestId,
             JobProgress progress,
@@ -107,7 +107,7 @@ public sealed interface RepairMessage extends Message {
             @Nullable RunQuery query) implements RepairMessage {}
 
     /** {@code format} is null if the node has no intact snapshot at the pin, and {@code page} without a query. */
-    record BackupResponse(
+    record PinnedRunResponse(
             int jobId,
             long requestId,
             JobProgress progress,

@@ -1,7 +1,7 @@
 package io.keylane.storage.repair;
 
-import io.keylane.protocol.message.RepairMessage.BackupRequest;
-import io.keylane.protocol.message.RepairMessage.BackupResponse;
+import io.keylane.protocol.message.RepairMessage.PinnedRunRequest;
+import io.keylane.protocol.message.RepairMessage.PinnedRunResponse;
 import io.keylane.protocol.message.RepairMessage.JobProgress;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
@@ -28,7 +28,7 @@ final class BackupServer {
         this.throttle = throttle;
     }
 
-    void handleRequest(String tool, BackupRequest request) {
+    void handleRequest(String tool, PinnedRunRequest request) {
         ShardSnapshot snapshot = job.getPins().findSnapshot(request.pin(), request.shard());
         if (snapshot == null || job.getShards().get(request.shard()).getState() != ShardReplica.State.LIVE) {
             context.sendMessage(tool, createRefusal(request));
@@ -43,10 +43,10 @@ final class BackupServer {
     }
 
     /** Runs on the copy loop. */
-    private BackupResponse readSnapshot(ShardSnapshot snapshot, BackupRequest request) {
+    private PinnedRunResponse readSnapshot(ShardSnapshot snapshot, PinnedRunRequest request) {
         RunQuery query = request.query();
         try {
-            return new BackupResponse(
+            return new PinnedRunResponse(
                     request.jobId(),
                     request.requestId(),
                     JobProgress.NONE,
@@ -59,7 +59,7 @@ final class BackupServer {
         }
     }
 
-    private static BackupResponse createRefusal(BackupRequest request) {
-        return new BackupResponse(request.jobId(), request.requestId(), JobProgress.NONE, null, List.of(), null);
+    private static PinnedRunResponse createRefusal(PinnedRunRequest request) {
+        return new PinnedRunResponse(request.jobId(), request.requestId(), JobProgress.NONE, null, List.of(), null);
     }
 }

@@ -2,7 +2,7 @@ package io.keylane.storage.repair;
 
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.RepairMessage;
-import io.keylane.protocol.message.RepairMessage.BackupRequest;
+import io.keylane.protocol.message.RepairMessage.PinnedRunRequest;
 import io.keylane.protocol.message.RepairMessage.JobProgress;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyRequest;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyResponse;
@@ -80,7 +80,7 @@ public final class JobRepair {
             snapshotClient.handleSnapshots(peer, response);
         } else if (message instanceof SnapshotRenewal renewal) {
             snapshotServer.handleRenewal(peer, renewal);
-        } else if (message instanceof BackupRequest request) {
+        } else if (message instanceof PinnedRunRequest request) {
             backupServer.handleRequest(peer, request);
         } else if (message instanceof RestoreOffer offer) {
             handleRestoreOffer(peer, offer);

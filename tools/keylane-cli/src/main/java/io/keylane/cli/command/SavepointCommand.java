@@ -1,8 +1,9 @@
 package io.keylane.cli.command;
 
+import org.jspecify.annotations.Nullable;
+import io.keylane.cli.transfer.Savepoint;
 import io.keylane.api.JobGraph;
 import io.keylane.cli.transfer.SavepointManifest;
-import io.keylane.cli.transfer.SavepointSource;
 import io.keylane.cli.transfer.SavepointWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,20 +23,22 @@ public final class SavepointCommand {
             @Mixin ClusterTarget target,
             @Option(names = "--stop", description = "Stops the job first, so that a restore repeats no output.")
                     boolean stopsJob,
-            @Parameters(paramLabel = "SAVEPOINT", description = "A new or empty directory.") Path directory)
+@Option(names = "--base", paramLabel = "SAVEPOINT", description = "An earlier savepoint, whose unchanged files are linked instead of copied.") @Nullable Path baseDirectory,
+            @Parameters(paramLabel = "SAVEPOINT", description = "A new or empty directory, or that of an interrupted savepoint.") Path directory)
             throws IOException {
         target.runOperation(client -> {
-            var writer = new SavepointWriter(client, directory);
+            var writer = new SavepointWriter(client, directory, baseDirectory);
             if (stopsJob) {
                 client.stopJob(STOP_TIMEOUT);
             }
             printSavepoint("Saved", writer.writeSavepoint());
+System.out.printf("Copied %d bytes from the storage nodes.%n", writer.getDownloadedBytes());
         });
     }
 
     @Command(name = "verify", description = "Reads a savepoint and checks all its checksums.")
     void verifySavepoint(@Parameters(paramLabel = "SAVEPOINT") Path directory) throws IOException {
-        try (var source = new SavepointSource(directory)) {
+        try (var source = Savepoint.open(directory)) {
             source.verifyBlocks();
             printSavepoint("Verified", source.getManifest());
         }

@@ -23,7 +23,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Removes keys from a savepoint. It writes the changed shard files and then a manifest to a subdirectory, and moves them
+ * Removes keys from a savepoint. Run files get new names, so replacing the manifest switches to them.
+ *
+ * <p>For format version 1, it writes the changed shard files and then a manifest to a subdirectory, and moves them
  * in that order. After an interruption, {@link #finishErasure} completes the moves.
  */
 final class SavepointEraser {
@@ -64,6 +66,15 @@ final class SavepointEraser {
                         key -> KeyGroups.getKeyGroup(key, fileBytes.length),
                         Collectors.mapping(ByteBuffer::wrap, Collectors.toSet())));
         Set<ByteBuffer> matchedKeys = new HashSet<>();
+        SavepointRuns runs = manifest.runs();
+        if (runs != null) {
+            for (var shard : keysByShard.entrySet()) {
+runs = RunFilter.filterShard(directory, runs, shard.getKey(), pending, page -> removeEntries(page, operator, shard.getValue(), matchedKeys));
+}
+manifest.withRuns(runs).writeManifest(directory);
+runs.deleteOtherFiles(directory);
+            return matchedKeys;
+        }
         for (var shard : keysByShard.entrySet()) {
             try (ShardFile input = ShardFile.openFile(directory, shard.getKey(), manifest);
                     ShardFile output = input.createReplacement(pending)) {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The file {@code manifest.json} of a savepoint. It is written last, so a directory without it is incomplete.
  *
  * @param streamCount the output streams of the job instance
- * @param shardFileBytes the size of each shard's file
+ * @param shardFileBytes the size of each shard's files
+ * @param runs null in format version 1, which has one {@link ShardFile} per shard
  * @param eventTime null in a savepoint of the first release
  */
 public record SavepointManifest(
@@ -34,7 +35,8 @@ public record SavepointManifest(
         StateCatalog catalog,
         long[] keyGroupWatermarks,
         long[] shardFileBytes,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventTimeState eventTime) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventTimeState eventTime,
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SavepointRuns runs) {
     static final String FILE_NAME = "manifest.json";
 
     private static final int FORMAT_VERSION = 2;
@@ -70,6 +72,10 @@ public record SavepointManifest(
             throw new StartupException("%s is damaged: its checksum does not match".formatted(file));
         }
         return AdminJson.MAPPER.treeToValue(envelope.savepoint, SavepointManifest.class);
+    }
+
+    SavepointManifest withRuns(SavepointRuns newRuns) {
+        return new SavepointManifest(job, jobInstanceId, checkpoint, creationEpochMillis, streamCount, sourceOffsets, catalog, keyGroupWatermarks, newRuns.sumShardBytes(), eventTime, newRuns);
     }
 
     void writeManifest(Path directory) throws IOException {

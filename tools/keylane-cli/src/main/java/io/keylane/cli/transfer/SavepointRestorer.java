@@ -20,7 +20,7 @@ public final class SavepointRestorer {
             boolean replacesJob,
             boolean repeatsOutput)
             throws IOException {
-        try (SavepointSource source = new SavepointSource(directory)) {
+        try (Savepoint source = Savepoint.open(directory)) {
             SavepointManifest manifest = source.getManifest();
             String conflict = manifest.catalog().findUpgradeConflict(StateSchema.describeGraph(graph));
             if (conflict != null) {

@@ -2,21 +2,15 @@ package io.keylane.cli.transfer;
 
 import io.keylane.cli.process.ProgressReporter;
 import io.keylane.engine.edit.ShardEntries;
-import io.keylane.node.StartupException;
-import io.keylane.protocol.EventTimeState;
-import io.keylane.protocol.SourcePosition;
-import io.keylane.protocol.StateCatalog;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a savepoint. It takes blocks from many shards in turn, so that all storage nodes work at once. */
-public final class SavepointSource implements ImportSource {
+/** Reads a savepoint that has entries instead of runs. It takes blocks from many shards in turn, so that all storage nodes work at once. */
+public final class SavepointSource implements Savepoint, ImportSource {
     private static final int MAX_OPEN_FILE_COUNT = 64;
 
     private final Path directory;
@@ -34,49 +28,21 @@ public final class SavepointSource implements ImportSource {
         progressPrefix = "savepoint " + manifest.computeChecksum() + " ";
         totalBytes = Arrays.stream(manifest.shardFileBytes()).sum();
         for (int shard = 0; shard < getKeyGroupCount(); shard++) {
-            Path file = ShardFile.getPath(directory, shard);
-            if (!Files.isRegularFile(file) || Files.size(file) != manifest.shardFileBytes()[shard]) {
-                throw new StartupException(
-                        "%s must be a file of %d bytes".formatted(file, manifest.shardFileBytes()[shard]));
-            }
+            Savepoint.checkFileSize(ShardFile.getPath(directory, shard), manifest.shardFileBytes()[shard]);
         }
     }
 
-    public SavepointManifest getManifest() {
+    @Override
+public SavepointManifest getManifest() {
         return manifest;
     }
 
-    /** Reads all blocks, which verifies their checksums. */
+    @Override
     public void verifyBlocks() throws IOException {
         ProgressReporter progress = new ProgressReporter("Verifying");
         for (Batch batch = readBatch(); batch != null; batch = readBatch()) {
             progress.recordProgress(batch.fraction(), batch.inputBytes());
         }
-    }
-
-    @Override
-    public List<SourcePosition> getPositions() {
-        return manifest.sourceOffsets();
-    }
-
-    @Override
-    public StateCatalog getCatalog() {
-        return manifest.catalog();
-    }
-
-    @Override
-    public int getKeyGroupCount() {
-        return manifest.keyGroupWatermarks().length;
-    }
-
-    @Override
-    public long[] getWatermarks(int keyGroupCount) {
-        return manifest.keyGroupWatermarks();
-    }
-
-    @Override
-    public @Nullable EventTimeState getEventTime() {
-        return manifest.eventTime();
     }
 
     @Override

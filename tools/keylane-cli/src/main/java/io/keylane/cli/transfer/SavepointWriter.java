@@ -1,12 +1,13 @@
 package io.keylane.cli.transfer;
 
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.process.Polling;
 import io.keylane.cli.process.ProgressReporter;
 import io.keylane.cli.state.CheckpointScanner;
 import io.keylane.cli.state.PinnedScan;
 import io.keylane.coordinator.admin.StatusResponse;
-import io.keylane.engine.edit.ShardRange;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
@@ -15,28 +16,33 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
-/** Copies one checkpoint to a directory while the job continues. */
+/** Copies one checkpoint to a directory while the job continues. It reuses the run files of an interrupted command. */
 public final class SavepointWriter {
     private static final Duration PUBLICATION_TIMEOUT = Duration.ofSeconds(60);
 
     private final ClusterClient client;
     private final Path directory;
+private final @Nullable Path baseDirectory;
+    private final AtomicLong downloadedBytes = new AtomicLong();
 
-    public SavepointWriter(ClusterClient client, Path directory) throws IOException {
+    /** The savepoint shares the unchanged runs of that in {@code baseDirectory}. */
+    public SavepointWriter(ClusterClient client, Path directory, @Nullable Path baseDirectory) throws IOException {
+        if (baseDirectory != null) {
+            Savepoint.open(baseDirectory).close();
+        }
+        this.baseDirectory = baseDirectory;
         this.client = client;
         this.directory = directory;
         if (Files.isRegularFile(directory)) {
             throw new StartupException("%s is a file, expected a new or empty directory".formatted(directory));
         }
         PrivateFiles.createDirectory(directory);
-        // Shard files without a manifest are what an interrupted command has left.
+        // Run files without a manifest are what an interrupted command has left.
         for (Path file : listFiles()) {
-            if (!file.getFileName().toString().matches(ShardFile.NAME_PATTERN)) {
+            if (!RunFile.isRunFile(file)) {
                 throw new StartupException(
                         "%s must be a new or empty directory, but it has %s".formatted(directory, file.getFileName()));
             }
@@ -44,47 +50,23 @@ public final class SavepointWriter {
     }
 
     public SavepointManifest writeSavepoint() throws IOException {
-        try {
-            SavepointManifest manifest = PinnedScan.runScan(client, this::copyCheckpoint);
-            manifest.writeManifest(directory);
-            return manifest;
-        } catch (IOException | RuntimeException exception) {
-            deleteShardFiles();
-            throw exception;
-        }
+        SavepointManifest manifest = PinnedScan.runScan(client, this::copyCheckpoint);
+        manifest.writeManifest(directory);
+        return manifest;
+    }
+
+    /** Returns the size of what came from the storage nodes. */
+    public long getDownloadedBytes() {
+        return downloadedBytes.get();
     }
 
     private SavepointManifest copyCheckpoint(CheckpointScanner scanner) throws IOException {
-        deleteShardFiles();
+        
         PinnedCheckpoint pin = scanner.getCheckpoint();
         String jobName = waitUntilPublished(pin.checkpoint());
         long creationEpochMillis = System.currentTimeMillis();
-        long[] fileBytes = new long[pin.keyGroupWatermarks().length];
-        Map<Integer, ShardFile> openFiles = new HashMap<>();
-        try {
-            scanner.scanPages(ShardRange.listShardRanges(fileBytes.length), (shard, entries, isLast) -> {
-                ShardFile file = openFiles.get(shard);
-                if (file == null) {
-                    file = ShardFile.createFile(directory, shard, pin);
-                    openFiles.put(shard, file);
-                }
-                if (entries.length > 0) {
-                    file.appendBlock(entries);
-                }
-                if (isLast) {
-                    fileBytes[shard] = file.getOffset();
-                    openFiles.remove(shard).close();
-                }
-            });
-        } finally {
-            for (ShardFile file : openFiles.values()) {
-                file.close();
-            }
-        }
-        for (Path file : listFiles()) {
-            PrivateFiles.forcePath(file);
-        }
-        PrivateFiles.forcePath(directory);
+        SavepointRuns runs = new RunDownloader(pin, directory, baseDirectory, downloadedBytes).downloadRuns(client.getAccess());
+runs.deleteOtherFiles(directory);
         return new SavepointManifest(
                 jobName,
                 pin.jobInstanceId(),
@@ -94,8 +76,7 @@ public final class SavepointWriter {
                 pin.positions(),
                 pin.catalog(),
                 pin.keyGroupWatermarks(),
-                fileBytes,
-                pin.eventTime());
+                runs.sumShardBytes(), pin.eventTime(), runs);
     }
 
     /** A restored job starts after the checkpoint's offsets, so it would never publish that output. Returns the job's name. */
@@ -112,14 +93,6 @@ public final class SavepointWriter {
                             .formatted(checkpoint, PUBLICATION_TIMEOUT.toSeconds(), status.reason()));
         }
         return status.job();
-    }
-
-    private void deleteShardFiles() throws IOException {
-        for (Path file : listFiles()) {
-            if (file.getFileName().toString().matches(ShardFile.NAME_PATTERN)) {
-                Files.delete(file);
-            }
-        }
     }
 
     private List<Path> listFiles() throws IOException {

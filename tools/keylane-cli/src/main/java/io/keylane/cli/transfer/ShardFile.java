@@ -20,7 +20,7 @@ import net.jpountz.lz4.LZ4DecompressorWithLength;
 import net.jpountz.lz4.LZ4Factory;
 
 /**
- * One shard's file in a savepoint, for writing or for reading.
+ * One shard's file in a savepoint of format version 1, for writing or for reading.
  *
  * <pre>
  * file:  block*
@@ -31,7 +31,7 @@ import net.jpountz.lz4.LZ4Factory;
  * intact block in the wrong file or position is detected.
  */
 final class ShardFile implements Closeable {
-    static final String NAME_PATTERN = "shard-\\d{5,}\\.bin";
+    
 
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
@@ -119,16 +119,11 @@ final class ShardFile implements Closeable {
     }
 
     private ByteBuffer readBytes(long position, int length) throws IOException {
-        if (length < 0 || length > Segment.MAX_ENTRIES_BYTES || position + length > channel.size()) {
-            throw createDamage();
-        }
-        ByteBuffer buffer = ByteBuffer.allocate(length);
-        while (buffer.hasRemaining()) {
-            if (channel.read(buffer, position + buffer.position()) < 0) {
-                throw createDamage();
-            }
-        }
-        return buffer;
+        byte[] bytes = length > Segment.MAX_ENTRIES_BYTES ? null : FileRanges.readRange(channel, position, length);
+if (bytes == null) {
+throw createDamage();
+}
+return ByteBuffer.wrap(bytes);
     }
 
     private int computeChecksum(byte[] block) {

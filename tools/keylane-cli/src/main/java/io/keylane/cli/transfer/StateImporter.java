@@ -11,32 +11,29 @@ import io.keylane.engine.edit.EditException;
 import io.keylane.engine.edit.StateEditor;
 import io.keylane.engine.worker.PartitionDiscovery;
 import io.keylane.node.StartupException;
-import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.EditMessage.EditGrant;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Loads an {@link ImportSource} into a job of its own, which becomes the real job in one last commit. Until then an
+ * Loads a {@link StateSource} into a job of its own, which becomes the real job in one last commit. Until then an
  * existing job keeps its state and continues to run. Each epoch commits its position in the source, so the same command
  * continues an interrupted import.
  */
 public final class StateImporter {
-    private static final int MAX_EPOCHS_IN_FLIGHT = 4;
+    
     private static final int MAX_ATTEMPT_COUNT = 5;
-    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
+    
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClusterClient client;
     private final String jobName;
-    private final ImportSource source;
+    private final StateSource source;
     private final List<SourcePosition> positions;
     private final boolean replacesJob;
     private final OutputGuard guard;
@@ -48,7 +45,7 @@ public final class StateImporter {
             ClusterClient client,
             String jobName,
             JobGraph graph,
-            ImportSource source,
+            StateSource source,
             boolean replacesJob,
             OutputGuard guard) {
         this.client = client;
@@ -107,7 +104,7 @@ public final class StateImporter {
                 System.err.println("Continuing an unfinished import.");
             }
             guard.checkOutput(grant.instanceId(), false);
-            writeBatches(session, editor);
+            source.loadState(new ImportSession(client.getAccess(), session, editor, grant, progress, () -> hasCommitted = true));
             stopReplacedJob();
             guard.checkOutput(grant.instanceId(), true);
             long[] watermarks = source.getWatermarks(keyGroupCount);
@@ -121,23 +118,6 @@ public final class StateImporter {
         }
     }
 
-    private void writeBatches(ToolSession session, StateEditor editor) throws IOException {
-        ArrayDeque<CompletableFuture<CheckpointId>> commits = new ArrayDeque<>();
-        for (ImportSource.Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-            Map<Integer, byte[]> entries = batch.entries().takeEntries();
-            String batchProgress = batch.progress();
-            commits.addLast(session.submitStep(() -> editor.writeEpoch(entries, batchProgress)));
-            hasCommitted = true;
-            if (commits.size() == MAX_EPOCHS_IN_FLIGHT) {
-                awaitStep(session, editor, commits.removeFirst());
-            }
-            progress.recordProgress(batch.fraction(), batch.inputBytes());
-        }
-        for (CompletableFuture<CheckpointId> commit : commits) {
-            awaitStep(session, editor, commit);
-        }
-    }
-
     /** A job that completes checkpoints publishes them before it ends. Any other one is replaced as it is. */
     private void stopReplacedJob() {
         JobState state = replacesJob ? client.getStatus().jobState() : null;
@@ -147,6 +127,6 @@ public final class StateImporter {
     }
 
     private <T> T awaitStep(ToolSession session, StateEditor editor, CompletableFuture<T> step) throws IOException {
-        return session.awaitStep(step, STEP_TIMEOUT, editor::getWaitReason, progress);
+        return session.awaitStep(step, ImportSession.STEP_TIMEOUT, editor::getWaitReason, progress);
     }
 }

@@ -64,7 +64,7 @@ class SavepointSourceTest {
                         PIN.catalog(),
                         PIN.keyGroupWatermarks(),
                         fileBytes,
-                        PIN.eventTime())
+                        PIN.eventTime(), null)
                 .writeManifest(directory);
     }
 
