@@ -23,6 +23,8 @@
     <module>libraries/keylane-protobuf</module>
     <module>libraries/keylane-files</module>
     <module>libraries/keylane-testing</module>
+    <module>tools/keylane-admin</module>
+    <module>tools/keylane-transfer</module>
     <module>tools/keylane-cli</module>
     <module>tests/keylane-simulation</module>
     <module>examples/fraud</module>
@@ -119,6 +121,16 @@
       <dependency>
         <groupId>io.keylane</groupId>
         <artifactId>keylane-testing</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-admin</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-transfer</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -26,13 +26,12 @@
       <artifactId>keylane-worker</artifactId>
     </dependency>
     <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-transfer</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.keylane</groupId>
-      <artifactId>keylane-json</artifactId>
-      <scope>test</scope>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
 </project>

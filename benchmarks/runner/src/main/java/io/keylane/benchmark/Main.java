@@ -1,6 +1,8 @@
 package io.keylane.benchmark;
 
 import fraudchecker.util.Tasks;
+import io.keylane.admin.ExitAction;
+import io.keylane.admin.Polling;
 import io.keylane.benchmark.report.Report;
 import io.keylane.benchmark.run.RunPlan;
 import io.keylane.benchmark.run.Slot;
@@ -12,8 +14,6 @@ import io.keylane.benchmark.scenario.Load;
 import io.keylane.benchmark.scenario.LoadOptions;
 import io.keylane.benchmark.system.KeylaneOptions;
 import io.keylane.cli.local.ClusterDirectory;
-import io.keylane.cli.process.ExitAction;
-import io.keylane.cli.process.Polling;
 import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

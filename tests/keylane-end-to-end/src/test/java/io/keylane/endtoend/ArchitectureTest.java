@@ -33,7 +33,9 @@ class ArchitectureTest {
         "json, json api",
         "files, files json api",
         "examples, examples kafka files json api",
-        "cli, cli coordinator storage worker engine node protocol api"
+        "admin, admin coordinator node protocol api",
+        "transfer, transfer admin coordinator storage store engine node protocol api",
+        "cli, cli transfer admin coordinator storage worker engine node protocol api"
     })
     void dependsOnlyOnLowerModules(String module, String allowedModules) {
         String[] allowedPackages = Arrays.stream(allowedModules.split(" ", -1))

@@ -3,9 +3,9 @@ package io.keylane.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.keylane.admin.Polling;
 import io.keylane.cli.process.Installation;
 import io.keylane.cli.process.LoopbackPorts;
-import io.keylane.cli.process.Polling;
 import io.keylane.node.admin.AdminJson;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.keylane.admin.Polling;
 import io.keylane.cli.local.LocalNode;
-import io.keylane.cli.process.Polling;
 import io.keylane.coordinator.monitoring.DashboardAssets;
 import java.io.File;
 import java.io.IOException;

@@ -2,10 +2,10 @@ package io.keylane.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.admin.Polling;
 import io.keylane.cli.demo.Checker;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.process.Installation;
-import io.keylane.cli.process.Polling;
 import io.keylane.json.JsonFormat;
 import io.keylane.node.security.ClusterAuthority;
 import java.io.File;

@@ -89,19 +89,19 @@ class StoredStateIT extends AccountClusterFixture {
                 KEY);
         Path savepoint = directory.resolveSibling("savepoint");
         long savedEpoch = getEpoch();
-runCommand("savepoint create", savepoint).requireSuccess();
+        runCommand("savepoint create", savepoint).requireSuccess();
         Path keysFile = Files.writeString(directory.resolveSibling("keys.txt"), "\uFEFF" + KEY + "\r\n\r\n");
         runCommand("state erase", AccountJob.OPERATOR, "--keys-file", keysFile, "--savepoint", savepoint)
                 .requireSuccess();
 
         assertThat(findFilesWithText(directory, KEY)).isEmpty();
-assertThat(findFilesWithText(savepoint, KEY)).isEmpty();
+        assertThat(findFilesWithText(savepoint, KEY)).isEmpty();
         assertThat(exportEntries()).isEqualTo(otherEntries);
         Keylane.waitUntil(
                 "the job continues",
                 () -> cluster.createClient(null).getStatus().jobState() == JobState.RUNNING);
         runCommand("savepoint restore", "--replace", savepoint).requireSuccess();
-assertThat(getEpoch()).as("epoch, which orders list elements").isGreaterThan(savedEpoch);
+        assertThat(getEpoch()).as("epoch, which orders list elements").isGreaterThan(savedEpoch);
         assertThat(exportEntries()).isEqualTo(otherEntries);
     }
 
@@ -114,10 +114,10 @@ assertThat(getEpoch()).as("epoch, which orders list elements").isGreaterThan(sav
     }
 
     private long getEpoch() {
-return cluster.createClient(null).getStatus().publishedEpoch();
-}
+        return cluster.createClient(null).getStatus().publishedEpoch();
+    }
 
-private int getAttempt() {
+    private int getAttempt() {
         return cluster.createClient(null).getStatus().attempt();
     }
 

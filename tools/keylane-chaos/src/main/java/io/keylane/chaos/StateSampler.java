@@ -1,10 +1,10 @@
 package io.keylane.chaos;
 
+import io.keylane.admin.ExitAction;
 import io.keylane.chaos.check.StateCheck;
 import io.keylane.chaos.check.Violations;
 import io.keylane.chaos.cluster.EventLog;
 import io.keylane.cli.process.DetachedProcess;
-import io.keylane.cli.process.ExitAction;
 import io.keylane.cli.process.Installation;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.keylane.cli;
 
-import io.keylane.cli.admin.ClusterUnavailableException;
+import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.cli.command.CheckpointsCommand;
 import io.keylane.cli.command.ClusterCommand;
 import io.keylane.cli.command.DashboardCommand;

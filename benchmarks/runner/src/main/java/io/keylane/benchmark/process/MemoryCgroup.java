@@ -1,6 +1,6 @@
 package io.keylane.benchmark.process;
 
-import io.keylane.cli.process.Polling;
+import io.keylane.admin.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

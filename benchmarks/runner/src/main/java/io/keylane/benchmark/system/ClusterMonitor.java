@@ -1,8 +1,8 @@
 package io.keylane.benchmark.system;
 
+import io.keylane.admin.ClusterClient;
 import io.keylane.benchmark.report.Figures;
 import io.keylane.benchmark.report.Metric;
-import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.local.LocalNode;
 import io.keylane.cli.process.Role;

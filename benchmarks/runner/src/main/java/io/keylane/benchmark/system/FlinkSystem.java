@@ -1,9 +1,9 @@
 package io.keylane.benchmark.system;
 
+import io.keylane.admin.Polling;
 import io.keylane.benchmark.process.ChildProcess;
 import io.keylane.benchmark.report.Figures;
 import io.keylane.benchmark.report.Metric;
-import io.keylane.cli.process.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,5 +1,7 @@
 package io.keylane.benchmark.system;
 
+import io.keylane.admin.ClusterAccess;
+import io.keylane.admin.ClusterClient;
 import io.keylane.benchmark.job.DependentReadsJob;
 import io.keylane.benchmark.job.WideReadsJob;
 import io.keylane.benchmark.process.ChildProcess;
@@ -7,8 +9,6 @@ import io.keylane.benchmark.process.DiskUsage;
 import io.keylane.benchmark.process.MemoryCgroup;
 import io.keylane.benchmark.report.Metric;
 import io.keylane.benchmark.scenario.Case;
-import io.keylane.cli.admin.ClusterAccess;
-import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.local.LocalNode;
 import io.keylane.cli.process.Installation;

@@ -1,8 +1,8 @@
 package io.keylane.storage.repair;
 
+import io.keylane.protocol.message.RepairMessage.JobProgress;
 import io.keylane.protocol.message.RepairMessage.PinnedRunRequest;
 import io.keylane.protocol.message.RepairMessage.PinnedRunResponse;
-import io.keylane.protocol.message.RepairMessage.JobProgress;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.storage.replica.JobReplica;

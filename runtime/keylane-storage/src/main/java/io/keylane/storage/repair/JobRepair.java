@@ -2,10 +2,10 @@ package io.keylane.storage.repair;
 
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.RepairMessage;
-import io.keylane.protocol.message.RepairMessage.PinnedRunRequest;
 import io.keylane.protocol.message.RepairMessage.JobProgress;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyRequest;
 import io.keylane.protocol.message.RepairMessage.OutboxCopyResponse;
+import io.keylane.protocol.message.RepairMessage.PinnedRunRequest;
 import io.keylane.protocol.message.RepairMessage.RestoreOffer;
 import io.keylane.protocol.message.RepairMessage.RestoreStatus;
 import io.keylane.protocol.message.RepairMessage.SegmentRequest;

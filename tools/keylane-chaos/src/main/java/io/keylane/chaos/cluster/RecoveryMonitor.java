@@ -1,10 +1,10 @@
 package io.keylane.chaos.cluster;
 
+import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.admin.Polling;
 import io.keylane.chaos.check.Promise;
 import io.keylane.chaos.check.Violations;
-import io.keylane.cli.admin.ClusterUnavailableException;
 import io.keylane.cli.local.LocalNode;
-import io.keylane.cli.process.Polling;
 import io.keylane.cli.process.Role;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.JobState;

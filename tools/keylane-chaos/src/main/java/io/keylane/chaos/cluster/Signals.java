@@ -1,6 +1,6 @@
 package io.keylane.chaos.cluster;
 
-import io.keylane.cli.process.Polling;
+import io.keylane.admin.Polling;
 import io.keylane.cli.process.ProcessIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,12 +1,12 @@
 package io.keylane.chaos.cluster;
 
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.Polling;
 import io.keylane.chaos.check.ProcessMonitor;
-import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.demo.Checker;
 import io.keylane.cli.local.ClusterDirectory;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.local.LocalNode;
-import io.keylane.cli.process.Polling;
 import io.keylane.cli.process.ProcessIdentity;
 import io.keylane.cli.process.Role;
 import io.keylane.protocol.Placement;

@@ -1,10 +1,10 @@
 package io.keylane.chaos.fault;
 
 import fraudchecker.util.Tasks;
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.Polling;
 import io.keylane.chaos.cluster.EventLog;
 import io.keylane.chaos.cluster.SystemUnderTest;
-import io.keylane.cli.admin.ClusterClient;
-import io.keylane.cli.process.Polling;
 import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.time.Duration;

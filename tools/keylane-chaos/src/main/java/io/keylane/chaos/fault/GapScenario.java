@@ -1,7 +1,7 @@
 package io.keylane.chaos.fault;
 
+import io.keylane.admin.Polling;
 import io.keylane.cli.local.LocalNode;
-import io.keylane.cli.process.Polling;
 import io.keylane.cli.process.Role;
 import io.keylane.coordinator.admin.StatusResponse;
 import java.time.Duration;

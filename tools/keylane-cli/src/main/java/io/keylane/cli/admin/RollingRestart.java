@@ -1,7 +1,10 @@
 package io.keylane.cli.admin;
 
-import io.keylane.cli.process.Polling;
-import io.keylane.cli.process.ProgressReporter;
+import io.keylane.admin.ClusterAccess;
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.admin.Polling;
+import io.keylane.admin.ProgressReporter;
 import io.keylane.cli.process.Role;
 import io.keylane.coordinator.admin.ClusterResponse;
 import io.keylane.coordinator.admin.JobState;

@@ -1,6 +1,7 @@
 package io.keylane.cli.admin;
 
-import io.keylane.cli.process.Polling;
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.Polling;
 import io.keylane.coordinator.admin.ClusterResponse;
 import io.keylane.coordinator.admin.ClusterResponse.NodeSummary;
 import io.keylane.node.StartupException;

@@ -1,6 +1,6 @@
 package io.keylane.cli.command;
 
-import io.keylane.cli.admin.ClusterClient;
+import io.keylane.admin.ClusterClient;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.local.LocalNode;
 import io.keylane.cli.process.Installation;

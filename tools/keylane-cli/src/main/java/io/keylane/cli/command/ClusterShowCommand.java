@@ -1,6 +1,6 @@
 package io.keylane.cli.command;
 
-import io.keylane.cli.admin.ClusterClient;
+import io.keylane.admin.ClusterClient;
 import io.keylane.cli.admin.ShardMoveMonitor;
 import io.keylane.coordinator.admin.ClusterResponse;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.keylane.cli.command;
 
+import io.keylane.admin.ClusterAccess;
+import io.keylane.admin.ClusterClient;
 import io.keylane.api.JobGraph;
-import io.keylane.cli.admin.ClusterAccess;
-import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.process.Installation;
 import io.keylane.cli.process.Jobs;

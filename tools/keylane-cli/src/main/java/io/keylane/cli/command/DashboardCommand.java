@@ -2,8 +2,8 @@ package io.keylane.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.keylane.cli.admin.ClusterClient;
-import io.keylane.cli.admin.ClusterUnavailableException;
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.coordinator.monitoring.DashboardAssets;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminResponse;

@@ -1,10 +1,10 @@
 package io.keylane.cli.command;
 
-import io.keylane.cli.admin.ClusterClient;
+import io.keylane.admin.ClusterClient;
 import io.keylane.cli.admin.ShardMoveMonitor;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.process.Role;
-import io.keylane.cli.transfer.NodeWiper;
+import io.keylane.transfer.edit.NodeWiper;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

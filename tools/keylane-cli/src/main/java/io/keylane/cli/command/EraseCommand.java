@@ -1,9 +1,9 @@
 package io.keylane.cli.command;
 
 import io.keylane.api.JobGraph;
-import io.keylane.cli.transfer.KeyArgument;
-import io.keylane.cli.transfer.StateEraser;
 import io.keylane.node.StartupException;
+import io.keylane.transfer.edit.KeyArgument;
+import io.keylane.transfer.edit.StateEraser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,14 +1,14 @@
 package io.keylane.cli.command;
 
-import org.jspecify.annotations.Nullable;
-import io.keylane.cli.transfer.Savepoint;
 import io.keylane.api.JobGraph;
-import io.keylane.cli.transfer.SavepointManifest;
-import io.keylane.cli.transfer.SavepointWriter;
+import io.keylane.transfer.savepoint.Savepoint;
+import io.keylane.transfer.savepoint.SavepointManifest;
+import io.keylane.transfer.savepoint.SavepointWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,8 +23,16 @@ public final class SavepointCommand {
             @Mixin ClusterTarget target,
             @Option(names = "--stop", description = "Stops the job first, so that a restore repeats no output.")
                     boolean stopsJob,
-@Option(names = "--base", paramLabel = "SAVEPOINT", description = "An earlier savepoint, whose unchanged files are linked instead of copied.") @Nullable Path baseDirectory,
-            @Parameters(paramLabel = "SAVEPOINT", description = "A new or empty directory, or that of an interrupted savepoint.") Path directory)
+            @Option(
+                            names = "--base",
+                            paramLabel = "SAVEPOINT",
+                            description = "An earlier savepoint, whose unchanged files are linked instead of copied.")
+                    @Nullable
+                    Path baseDirectory,
+            @Parameters(
+                            paramLabel = "SAVEPOINT",
+                            description = "A new or empty directory, or that of an interrupted savepoint.")
+                    Path directory)
             throws IOException {
         target.runOperation(client -> {
             var writer = new SavepointWriter(client, directory, baseDirectory);
@@ -32,7 +40,7 @@ public final class SavepointCommand {
                 client.stopJob(STOP_TIMEOUT);
             }
             printSavepoint("Saved", writer.writeSavepoint());
-System.out.printf("Copied %d bytes from the storage nodes.%n", writer.getDownloadedBytes());
+            System.out.printf("Copied %d bytes from the storage nodes.%n", writer.getDownloadedBytes());
         });
     }
 

@@ -1,11 +1,11 @@
 package io.keylane.cli.command;
 
 import io.keylane.api.JobGraph;
-import io.keylane.cli.state.StateExporter;
-import io.keylane.cli.transfer.WatermarkEditor;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.node.StartupException;
+import io.keylane.transfer.edit.WatermarkEditor;
+import io.keylane.transfer.state.StateExporter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package io.keylane.cli.command;
 
+import io.keylane.admin.ClusterClient;
 import io.keylane.api.JobGraph;
-import io.keylane.cli.admin.ClusterClient;
-import io.keylane.cli.transfer.ExportFiles;
-import io.keylane.cli.transfer.OutputGuard;
-import io.keylane.cli.transfer.SavepointManifest;
-import io.keylane.cli.transfer.SavepointRestorer;
-import io.keylane.cli.transfer.StateImporter;
+import io.keylane.transfer.load.ExportFiles;
+import io.keylane.transfer.load.OutputGuard;
+import io.keylane.transfer.load.StateImporter;
+import io.keylane.transfer.savepoint.SavepointManifest;
+import io.keylane.transfer.savepoint.SavepointRestorer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -1,6 +1,6 @@
 package io.keylane.cli.command;
 
-import io.keylane.cli.admin.ClusterClient;
+import io.keylane.admin.ClusterClient;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.KeyStatus;
 import io.keylane.coordinator.admin.StatusResponse;

@@ -1,11 +1,11 @@
 package io.keylane.cli.demo;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.keylane.cli.admin.ClusterClient;
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ExitAction;
 import io.keylane.cli.local.ClusterDirectory;
 import io.keylane.cli.local.ClusterSpec;
 import io.keylane.cli.local.LocalCluster;
-import io.keylane.cli.process.ExitAction;
 import io.keylane.cli.process.Installation;
 import io.keylane.cli.process.LoopbackPorts;
 import io.keylane.cli.process.Role;

@@ -1,8 +1,8 @@
 package io.keylane.cli.demo;
 
-import io.keylane.cli.admin.ClusterClient;
-import io.keylane.cli.admin.ClusterUnavailableException;
-import io.keylane.cli.process.Polling;
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.admin.Polling;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;

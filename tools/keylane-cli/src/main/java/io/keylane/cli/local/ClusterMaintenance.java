@@ -1,17 +1,17 @@
 package io.keylane.cli.local;
 
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.Polling;
 import io.keylane.api.JobGraph;
-import io.keylane.cli.admin.ClusterClient;
 import io.keylane.cli.local.ClusterDirectory.FileOperation;
 import io.keylane.cli.process.Jobs;
-import io.keylane.cli.process.Polling;
 import io.keylane.cli.process.Role;
-import io.keylane.cli.state.PinnedScan;
-import io.keylane.cli.state.StateFormat;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
 import io.keylane.node.config.Configuration;
+import io.keylane.transfer.state.PinnedScan;
+import io.keylane.transfer.state.StateFormat;
 import io.keylane.worker.WorkerConfiguration;
 import java.io.IOException;
 import java.io.UncheckedIOException;

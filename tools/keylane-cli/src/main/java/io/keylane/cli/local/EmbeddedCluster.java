@@ -2,11 +2,11 @@ package io.keylane.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.keylane.cli.admin.ClusterClient;
-import io.keylane.cli.process.ExitAction;
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ExitAction;
+import io.keylane.admin.Polling;
 import io.keylane.cli.process.Installation;
 import io.keylane.cli.process.Jobs;
-import io.keylane.cli.process.Polling;
 import io.keylane.cli.process.ProcessIdentity;
 import io.keylane.node.NodeProcess;
 import io.keylane.node.PrivateFiles;

@@ -1,11 +1,11 @@
 package io.keylane.cli.local;
 
-import io.keylane.cli.admin.ClusterAccess;
-import io.keylane.cli.admin.ClusterClient;
-import io.keylane.cli.admin.ClusterUnavailableException;
+import io.keylane.admin.ClusterAccess;
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.admin.Polling;
 import io.keylane.cli.process.Installation;
 import io.keylane.cli.process.Jobs;
-import io.keylane.cli.process.Polling;
 import io.keylane.cli.process.Role;
 import io.keylane.cli.process.Settings;
 import io.keylane.node.StartupException;

@@ -1,11 +1,11 @@
 package io.keylane.cli.local;
 
-import io.keylane.cli.admin.ClusterAccess;
-import io.keylane.cli.admin.ClusterClient;
+import io.keylane.admin.ClusterAccess;
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ExitAction;
+import io.keylane.admin.Polling;
 import io.keylane.cli.process.DetachedProcess;
-import io.keylane.cli.process.ExitAction;
 import io.keylane.cli.process.Installation;
-import io.keylane.cli.process.Polling;
 import io.keylane.cli.process.ProcessIdentity;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;

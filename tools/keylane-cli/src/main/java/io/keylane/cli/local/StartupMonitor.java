@@ -1,9 +1,9 @@
 package io.keylane.cli.local;
 
-import io.keylane.cli.admin.ClusterClient;
-import io.keylane.cli.admin.ClusterUnavailableException;
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.admin.Polling;
 import io.keylane.cli.process.DetachedProcess;
-import io.keylane.cli.process.Polling;
 import io.keylane.cli.process.Role;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;

@@ -1,5 +1,6 @@
 package io.keylane.cli.process;
 
+import io.keylane.admin.Polling;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

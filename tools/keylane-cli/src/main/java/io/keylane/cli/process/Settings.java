@@ -1,25 +1,18 @@
 package io.keylane.cli.process;
 
+import io.keylane.admin.ClusterAccess;
 import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.config.ConfigurationFile;
 import io.keylane.node.config.Setting;
-import io.keylane.node.config.SettingParsers;
-import io.keylane.protocol.NodeEndpoint;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** The settings of all roles and of the commands, since one file may hold them all. */
 public final class Settings {
-    public static final Setting<Optional<List<NodeEndpoint>>> ADMIN_ENDPOINTS = new Setting<>(
-            "client.admin-endpoints",
-            "auto",
-            "The coordinators' admin ports, in the form of cluster.coordinators; auto is each coordinator's port plus 1.",
-            SettingParsers.createOptionalParser("auto", SettingParsers::parseEndpoints));
 
     private Settings() {}
 
@@ -30,7 +23,7 @@ public final class Settings {
         sections.put("Coordinators", Role.COORDINATOR.createNodeRole().getSettings());
         sections.put("Storage nodes", Role.STORAGE.createNodeRole().getSettings());
         sections.put("Workers", Role.WORKER.createNodeRole().getSettings());
-        sections.put("Commands", List.of(ADMIN_ENDPOINTS));
+        sections.put("Commands", List.of(ClusterAccess.ADMIN_ENDPOINTS));
         return sections;
     }
 

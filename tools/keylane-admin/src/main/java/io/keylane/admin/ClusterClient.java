@@ -1,0 +1,239 @@
+package io.keylane.admin;
+
+import io.keylane.coordinator.admin.CheckpointsResponse;
+import io.keylane.coordinator.admin.ClusterResponse;
+import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.coordinator.admin.StopResponse;
+import io.keylane.node.StartupException;
+import io.keylane.node.admin.AdminClient;
+import io.keylane.node.admin.AdminException;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.protocol.SkippedRecord;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends admin requests to the leading coordinator, and retries them through a change of leader. A request that a node
+ * refuses as invalid throws {@link StartupException}; any other failure {@link ClusterUnavailableException}. Immutable.
+ */
+public final class ClusterClient {
+    private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final ExecutorService PROBE_EXECUTOR = Executors.newCachedThreadPool(action -> {
+        Thread thread = new Thread(action, "leader-probe");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    private record Leader<R>(InetSocketAddress address, R response) {}
+
+    private interface Request<T> {
+        T sendRequest() throws IOException;
+    }
+
+    private interface LeaderRequest<T> {
+        T sendRequest(Leader<StatusResponse> leader) throws IOException;
+    }
+
+    private final ClusterAccess access;
+    private final AdminClient client;
+    private final Map<String, String> jobParameters;
+    private final Duration retryTimeout;
+
+    /** {@code jobName} may be null if the cluster has one job. */
+    public ClusterClient(ClusterAccess access, @Nullable String jobName) {
+        this(
+                access,
+                AdminClient.create(access.securityDirectory(), access.isTlsEnabled()),
+                jobName == null ? Map.of() : Map.of("job", jobName),
+                DEFAULT_RETRY_TIMEOUT);
+    }
+
+    private ClusterClient(
+            ClusterAccess access, AdminClient client, Map<String, String> jobParameters, Duration retryTimeout) {
+        this.access = access;
+        this.client = client;
+        this.jobParameters = jobParameters;
+        this.retryTimeout = retryTimeout;
+    }
+
+    /** Returns a client that retries for {@code timeout}, instead of 10 s. */
+    public ClusterClient withRetryTimeout(Duration timeout) {
+        return new ClusterClient(access, client, jobParameters, timeout);
+    }
+
+    public ClusterAccess getAccess() {
+        return access;
+    }
+
+    public StatusResponse getStatus() {
+        return callLeader(Leader::response);
+    }
+
+    public StatusResponse getStatusWithKeys() {
+        Map<String, String> parameters = new HashMap<>(jobParameters);
+        parameters.put("keys", "true");
+        return callLeader(leader -> client.getJson(leader.address(), "/status", parameters, StatusResponse.class));
+    }
+
+    /** Returns the leader's answer to a request that need not name a job. */
+    public String forwardRequest(String path, Map<String, String> parameters) {
+        return retryRequest(() -> client.sendRequest(
+                "GET", findLeader("/cluster", ClusterResponse.class).address(), path, parameters));
+    }
+
+    /** Returns the newest checkpoints, or with {@code afterIdentifier} the oldest ones after it. */
+    public CheckpointsResponse getCheckpoints(int limit, @Nullable String afterIdentifier) {
+        Map<String, String> parameters = new HashMap<>(jobParameters);
+        parameters.put("limit", Integer.toString(limit));
+        if (afterIdentifier != null) {
+            parameters.put("after", afterIdentifier);
+        }
+        return callLeader(
+                leader -> client.getJson(leader.address(), "/checkpoints", parameters, CheckpointsResponse.class));
+    }
+
+    /** Returns when a last checkpoint is complete and published. */
+    public StopResponse stopJob(Duration timeout) {
+        return withRetryTimeout(timeout).callLeader(leader -> client.withTimeout(timeout)
+                .postJson(leader.address(), "/stop", jobParameters, StopResponse.class));
+    }
+
+    /** Returns when the coordinators have stored the decision. */
+    public SkippedRecord skipRecord(String source, int partition, long offset) {
+        Map<String, String> parameters = new HashMap<>(jobParameters);
+        parameters.putAll(
+                Map.of("source", source, "partition", Integer.toString(partition), "offset", Long.toString(offset)));
+        return callLeader(leader -> client.postJson(leader.address(), "/skip", parameters, SkippedRecord.class));
+    }
+
+    public ClusterResponse describeCluster() {
+        return retryRequest(() -> findLeader("/cluster", ClusterResponse.class).response());
+    }
+
+    /** Returns when the coordinators have stored the decision. The shards move afterwards. */
+    public ClusterResponse decommissionNode(String nodeName, boolean isDecommissioned) {
+        String path = isDecommissioned ? "/decommission" : "/decommission/cancel";
+        return retryRequest(() -> client.postJson(
+                findLeader("/cluster", ClusterResponse.class).address(),
+                path,
+                Map.of("node", nodeName),
+                ClusterResponse.class));
+    }
+
+    /** Returns whether the job had an unfinished import. */
+    public boolean discardImport() {
+        return callLeader(leader -> client.postJson(leader.address(), "/imports/delete", jobParameters, Boolean.class));
+    }
+
+    public void deleteJob() {
+        callLeader(leader -> client.sendRequest("POST", leader.address(), "/jobs/delete", jobParameters));
+    }
+
+    public PinnedCheckpoint pinCheckpoint() {
+        return callLeader(leader -> client.postJson(leader.address(), "/pins", jobParameters, PinnedCheckpoint.class));
+    }
+
+    public void renewPin(CheckpointId checkpoint) {
+        sendPinRequest("/pins/renew", checkpoint);
+    }
+
+    public void releasePin(CheckpointId checkpoint) {
+        sendPinRequest("/pins/release", checkpoint);
+    }
+
+    /** Returns whether the node at {@code adminAddress} has started its role. */
+    public boolean isHealthy(InetSocketAddress adminAddress) {
+        return client.isHealthy(adminAddress);
+    }
+
+    /** Sends one request to one node of any role, without a retry, and returns the body of the response. */
+    public String callNode(String method, InetSocketAddress adminAddress, String path, Map<String, String> parameters) {
+        try {
+            return client.sendRequest(method, adminAddress, path, parameters);
+        } catch (IOException exception) {
+            throwIfInvalid(exception);
+            throw new ClusterUnavailableException(String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private void sendPinRequest(String path, CheckpointId checkpoint) {
+        Map<String, String> parameters = new HashMap<>(jobParameters);
+        parameters.put("attempt", Integer.toString(checkpoint.attempt()));
+        parameters.put("epoch", Long.toString(checkpoint.epoch()));
+        callLeader(leader -> client.sendRequest("POST", leader.address(), path, parameters));
+    }
+
+    private <T> T callLeader(LeaderRequest<T> request) {
+        return retryRequest(() -> request.sendRequest(findLeader("/status", StatusResponse.class)));
+    }
+
+    private <T> T retryRequest(Request<T> request) {
+        long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+        while (true) {
+            try {
+                return request.sendRequest();
+            } catch (IOException exception) {
+                throwIfInvalid(exception);
+                if (System.nanoTime() - deadlineNanos >= 0) {
+                    throw new ClusterUnavailableException(String.valueOf(exception.getMessage()));
+                }
+            }
+            Polling.sleepFor(RETRY_INTERVAL);
+        }
+    }
+
+    /** Asks all coordinators at once, so that a paused one causes no delay. */
+    private <R> Leader<R> findLeader(String path, Class<R> type) throws IOException {
+        Map<String, IOException> failures = new ConcurrentHashMap<>();
+        List<Callable<Leader<R>>> probes = access.adminEndpoints().stream()
+                .<Callable<Leader<R>>>map(endpoint -> () -> probeCoordinator(endpoint, path, type, failures))
+                .toList();
+        try {
+            return PROBE_EXECUTOR.invokeAny(probes);
+        } catch (ExecutionException exception) {
+            failures.values().forEach(ClusterClient::throwIfInvalid);
+            Map<String, String> reasons = new TreeMap<>();
+            failures.forEach((name, failure) -> reasons.put(name, String.valueOf(failure.getMessage())));
+            throw new IOException("No coordinator answers as the leader: " + reasons, exception);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("The thread was interrupted");
+        }
+    }
+
+    private <R> Leader<R> probeCoordinator(
+            NodeEndpoint endpoint, String path, Class<R> type, Map<String, IOException> failures) throws IOException {
+        var address = InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port());
+        try {
+            return new Leader<>(address, client.withTimeout(PROBE_TIMEOUT).getJson(address, path, jobParameters, type));
+        } catch (IOException exception) {
+            failures.put(endpoint.name(), exception);
+            throw exception;
+        }
+    }
+
+    private static void throwIfInvalid(IOException failure) {
+        if (failure instanceof AdminException response
+                && response.getStatusCode() == HttpURLConnection.HTTP_BAD_REQUEST) {
+            throw new StartupException(String.valueOf(failure.getMessage()), failure);
+        }
+    }
+}

@@ -1,5 +1,0 @@
-/** Reads the state of a pinned checkpoint and renders it as JSON. */
-@NullMarked
-package io.keylane.cli.state;
-
-import org.jspecify.annotations.NullMarked;

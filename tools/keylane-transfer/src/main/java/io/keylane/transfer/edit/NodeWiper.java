@@ -1,0 +1,56 @@
+package io.keylane.transfer.edit;
+
+import io.keylane.admin.ClusterAccess;
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ProgressReporter;
+import io.keylane.coordinator.admin.ClusterResponse;
+import io.keylane.engine.edit.DiskPurge;
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.transfer.session.ToolSession;
+import io.keylane.transfer.state.PinnedScan;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Removes the entries that remain in a decommissioned node's log and free space. A later erasure cannot reach them. */
+public final class NodeWiper {
+    private static final Duration TIMEOUT = Duration.ofHours(1);
+
+    private NodeWiper() {}
+
+    /** The node must be running, and hold no shard. */
+    public static void wipeNode(ClusterClient client, String nodeName) throws IOException {
+        for (ClusterResponse.JobSummary job : client.describeCluster().jobs()) {
+            ClusterClient jobClient = new ClusterClient(client.getAccess(), job.name());
+            if (jobClient.getStatus().lastCheckpoint() != null) {
+                // A node that knows this checkpoint also knows that its shards have moved.
+                PinnedCheckpoint checkpoint = PinnedScan.describeCheckpoint(jobClient);
+                for (NodeEndpoint node : checkpoint.placement().nodes()) {
+                    if (node.name().equals(nodeName)) {
+                        wipeJob(client.getAccess(), node, checkpoint);
+                    }
+                }
+            }
+        }
+    }
+
+    private static void wipeJob(ClusterAccess access, NodeEndpoint node, PinnedCheckpoint checkpoint)
+            throws IOException {
+        try (ToolSession session = new ToolSession(access)) {
+            // Naming any shard makes the node delete its log.
+            var purge = new DiskPurge(
+                    session.getEnvironment(),
+                    checkpoint.jobId(),
+                    List.of(node.name()),
+                    checkpoint.checkpoint(),
+                    new int[] {0});
+            session.getEnvironment().getTransport().registerEndpoint(node);
+            session.awaitStep(
+                    session.submitStep(purge::startPurge),
+                    TIMEOUT,
+                    purge::getWaitReason,
+                    new ProgressReporter("Wiping"));
+        }
+    }
+}

@@ -1,0 +1,237 @@
+package io.keylane.transfer.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.FileSignature;
+import io.keylane.engine.edit.ShardEntries;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import io.keylane.transfer.session.Futures;
+import io.keylane.transfer.state.EntryParser;
+import io.keylane.transfer.state.ExportHeader;
+import io.keylane.transfer.state.JsonLine;
+import io.keylane.transfer.state.StateFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads files in the format of {@code state export}. Chunks are parsed on all cores and returned in order, so of two
+ * lines for one entry the later one holds, and memory does not depend on the input's size.
+ */
+public final class ExportFiles implements ImportSource {
+    private static final int THREAD_COUNT = Math.min(32, Runtime.getRuntime().availableProcessors());
+
+    private record ParsedChunk(
+            ShardEntries entries, String position, int inputBytes, long entryCount, long skippedCount) {}
+
+    private final List<Path> files;
+    private final long totalBytes;
+    private final ExportHeader header;
+    private final boolean isExtended;
+    private final StateCatalog catalog;
+    private final List<StateFormat> formats;
+    private final ExecutorService parsers = Executors.newFixedThreadPool(THREAD_COUNT);
+    private final ArrayDeque<Future<ParsedChunk>> pendingChunks = new ArrayDeque<>();
+    private LineChunks chunks;
+    private long[] watermarks = {};
+    private long entryCount;
+    private long skippedCount;
+
+    /** Each of {@code paths} is a file, or a directory whose files are read in the order of their names. */
+    public ExportFiles(List<Path> paths, JobGraph graph) throws IOException {
+        files = listFiles(paths);
+        long byteCount = 0;
+        for (Path file : files) {
+            FileSignature signature = FileSignature.findSignature(file);
+            if (signature != null) {
+                throw new StartupException(signature.describeMismatch(file));
+            }
+            byteCount += Files.size(file);
+        }
+        totalBytes = byteCount;
+        header = findHeader(files);
+
+        isExtended = header.isExtendedBy(graph);
+
+        catalog = StateCatalog.EMPTY.withSchemas(StateSchema.describeGraph(graph));
+
+        formats = header.adaptFormats(StateFormat.listFormats(graph, catalog));
+        chunks = new LineChunks(files);
+    }
+
+    /** Describes what this process has read. */
+    public String describeCounts() {
+        return "%d entries".formatted(entryCount)
+                + (skippedCount == 0 ? "" : ", without %d of removed states".formatted(skippedCount));
+    }
+
+    @Override
+    public List<SourcePosition> getPositions() {
+        return header.toPositions();
+    }
+
+    @Override
+    public StateCatalog getCatalog() {
+        return catalog;
+    }
+
+    @Override
+    public int getKeyGroupCount() {
+        return Objects.requireNonNullElse(header.keyGroupCount(), 0);
+    }
+
+    @Override
+    public long[] getWatermarks(int keyGroupCount) {
+        return isExtended
+                ? LongStream.generate(() -> Long.MIN_VALUE).limit(keyGroupCount).toArray()
+                : header.toWatermarks(keyGroupCount);
+    }
+
+    @Override
+    public @Nullable EventTimeState getEventTime() {
+        return header.toEventTime(isExtended);
+    }
+
+    @Override
+    public boolean seekProgress(String progress, int keyGroupCount) throws IOException {
+        pendingChunks.clear();
+        chunks.close();
+        chunks = new LineChunks(files);
+        watermarks = getWatermarks(keyGroupCount);
+        String prefix = getProgressPrefix();
+        return progress.isEmpty()
+                || (progress.startsWith(prefix) && chunks.seekPosition(progress.substring(prefix.length())));
+    }
+
+    @Override
+    public @Nullable Batch readBatch() throws IOException {
+        ShardEntries entries = new ShardEntries();
+        String position = null;
+        long inputBytes = 0;
+        while (entries.getByteCount() < BATCH_BYTES && submitChunks()) {
+            ParsedChunk parsed = Futures.getResult(pendingChunks.removeFirst());
+            entries.addEntries(parsed.entries());
+            position = parsed.position();
+            inputBytes += parsed.inputBytes();
+            entryCount += parsed.entryCount();
+            skippedCount += parsed.skippedCount();
+        }
+        return position == null
+                ? null
+                : new Batch(
+                        entries,
+                        getProgressPrefix() + position,
+                        (double) chunks.getReadBytes() / totalBytes,
+                        inputBytes);
+    }
+
+    @Override
+    public void close() throws IOException {
+        parsers.shutdownNow();
+        chunks.close();
+    }
+
+    /** Another header or job version gives the same lines another meaning. */
+    private String getProgressPrefix() {
+        return UUID.nameUUIDFromBytes((header + " " + catalog).getBytes(UTF_8)) + " ";
+    }
+
+    /** Returns whether any chunk is pending. */
+    private boolean submitChunks() throws IOException {
+        long[] chunkWatermarks = watermarks;
+        while (pendingChunks.size() < 2 * THREAD_COUNT) {
+            LineChunks.Chunk chunk = chunks.readChunk();
+            if (chunk == null) {
+                break;
+            }
+            pendingChunks.addLast(parsers.submit(
+                    () -> parseChunk(chunk, new EntryParser(formats, chunkWatermarks, header.checkpoint() != null))));
+        }
+        return !pendingChunks.isEmpty();
+    }
+
+    private ParsedChunk parseChunk(LineChunks.Chunk chunk, EntryParser parser) throws IOException {
+        ShardEntries entries = new ShardEntries();
+        JsonLine line = new JsonLine(chunk.bytes(), chunk.length());
+        long parsedCount = 0;
+        long removedCount = 0;
+        try {
+            while (line.readNextLine()) {
+                ExportHeader lineHeader = line.findHeader();
+                if (lineHeader != null) {
+                    if (!lineHeader.equals(header)) {
+                        throw new IllegalArgumentException(
+                                "this header differs from the first one, so the files are not of one checkpoint");
+                    }
+                } else if (parser.parseEntry(line, entries)) {
+                    parsedCount++;
+                } else {
+                    removedCount++;
+                }
+            }
+        } catch (IllegalArgumentException exception) {
+            throw chunk.describeFailure(line.getStart(), String.valueOf(exception.getMessage()));
+        }
+        return new ParsedChunk(entries, chunk.position(), chunk.length(), parsedCount, removedCount);
+    }
+
+    private static ExportHeader findHeader(List<Path> files) throws IOException {
+        for (Path file : files) {
+            try (LineChunks fileChunks = new LineChunks(List.of(file))) {
+                LineChunks.Chunk chunk = fileChunks.readChunk();
+                ExportHeader found = chunk == null ? null : parseFirstLine(chunk);
+                if (found != null) {
+                    return found;
+                }
+            }
+        }
+        throw new StartupException(
+                "No file starts with a header line. One must name the offsets that the state reflects, as in"
+                        + " {\"source_offsets\":[{\"source\":\"payments\",\"partition\":0,\"offset\":0}]}");
+    }
+
+    private static @Nullable ExportHeader parseFirstLine(LineChunks.Chunk chunk) throws IOException {
+        JsonLine line = new JsonLine(chunk.bytes(), chunk.length());
+        try {
+            return line.readNextLine() ? line.findHeader() : null;
+        } catch (IllegalArgumentException exception) {
+            throw chunk.describeFailure(line.getStart(), String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private static List<Path> listFiles(List<Path> paths) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (Path path : paths) {
+            if (Files.isDirectory(path)) {
+                try (Stream<Path> children = Files.list(path)) {
+                    // Batch jobs leave markers such as _SUCCESS, and checksums in hidden files.
+                    files.addAll(listFiles(children.filter(
+                                    child -> !child.getFileName().toString().matches("[._].*"))
+                            .sorted()
+                            .toList()));
+                }
+            } else if (Files.isRegularFile(path)) {
+                files.add(path);
+            } else {
+                throw new StartupException("%s must be a regular file or a directory".formatted(path));
+            }
+        }
+        return files;
+    }
+}

@@ -1,0 +1,78 @@
+package io.keylane.transfer.load;
+
+import io.keylane.node.StartupException;
+import io.keylane.protocol.SourcePosition;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Checks the offsets of imported state against the partitions that the job's sources have now. */
+final class SourceAlignment {
+    private SourceAlignment() {}
+
+    /**
+     * Returns {@code imported} with all identities. Offsets that name their identity come from a checkpoint, so a
+     * partition or source that they lack is newer than the state. Otherwise it was forgotten, and reading it from its
+     * start would apply records twice.
+     */
+    static List<SourcePosition> alignPositions(List<SourcePosition> imported, List<SourcePosition> discovered) {
+        Map<String, SourcePosition> found = new LinkedHashMap<>();
+        discovered.forEach(position -> found.put(describePartition(position), position));
+        boolean isFromCheckpoint = !imported.isEmpty()
+                && imported.stream().noneMatch(position -> position.identity().isEmpty());
+        Set<String> sources =
+                found.values().stream().map(SourcePosition::source).collect(Collectors.toSet());
+        Set<String> importedNames =
+                imported.stream().map(SourceAlignment::describePartition).collect(Collectors.toSet());
+        Set<String> unclaimedIdentities = found.values().stream()
+                .filter(position -> !importedNames.contains(describePartition(position)))
+                .map(SourcePosition::identity)
+                .collect(Collectors.toSet());
+        Map<String, SourcePosition> aligned = new LinkedHashMap<>();
+        for (SourcePosition position : imported) {
+            String name = describePartition(position);
+            SourcePosition current = found.get(name);
+            // A checkpoint keeps the offsets of removed sources. One whose input another source reads was renamed
+            // instead.
+            boolean isRemovedSource = isFromCheckpoint
+                    && !sources.contains(position.source())
+                    && !unclaimedIdentities.contains(position.identity());
+            if (current == null && !isRemovedSource) {
+                throw new StartupException(
+                        "The state has an offset for %s, which the job's input lacks; its sources are %s"
+                                .formatted(name, sources));
+            }
+            String identity = current == null ? position.identity() : current.identity();
+            if (!position.identity().isEmpty() && !position.identity().equals(identity)) {
+                throw new StartupException(
+                        "The offset of %s belongs to identity='%s', but the job's input has identity='%s'"
+                                .formatted(name, position.identity(), identity));
+            }
+            var resolved = new SourcePosition(
+                    position.source(),
+                    position.partition(),
+                    identity,
+                    position.offset(),
+                    position.watermark(),
+                    position.generation());
+            if (aligned.put(name, resolved) != null) {
+                throw new StartupException("The state has two offsets for " + name);
+            }
+        }
+        if (isFromCheckpoint && imported.stream().noneMatch(position -> sources.contains(position.source()))) {
+            throw new StartupException("The state has no offset for any of the job's sources " + sources);
+        }
+        found.keySet().removeAll(aligned.keySet());
+        if (!isFromCheckpoint && !found.isEmpty()) {
+            throw new StartupException(
+                    "source_offsets lacks " + found.keySet().iterator().next());
+        }
+        return List.copyOf(aligned.values());
+    }
+
+    private static String describePartition(SourcePosition position) {
+        return "partition=%d of source='%s'".formatted(position.partition(), position.source());
+    }
+}

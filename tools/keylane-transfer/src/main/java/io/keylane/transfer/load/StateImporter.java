@@ -1,0 +1,134 @@
+package io.keylane.transfer.load;
+
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.admin.ProgressReporter;
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.engine.client.ClientSettings;
+import io.keylane.engine.edit.EditException;
+import io.keylane.engine.edit.StateEditor;
+import io.keylane.engine.worker.PartitionDiscovery;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.EditMessage.EditGrant;
+import io.keylane.protocol.message.EditMessage.ImportPlan;
+import io.keylane.transfer.session.ToolSession;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Loads a {@link StateSource} into a job of its own, which becomes the real job in one last commit. Until then an
+ * existing job keeps its state and continues to run. Each epoch commits its position in the source, so the same command
+ * continues an interrupted import.
+ */
+public final class StateImporter {
+
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+    private final ClusterClient client;
+    private final String jobName;
+    private final StateSource source;
+    private final List<SourcePosition> positions;
+    private final boolean replacesJob;
+    private final OutputGuard guard;
+    private final ProgressReporter progress = new ProgressReporter("Importing");
+    private boolean hasStarted;
+    private boolean hasCommitted;
+
+    public StateImporter(
+            ClusterClient client,
+            String jobName,
+            JobGraph graph,
+            StateSource source,
+            boolean replacesJob,
+            OutputGuard guard) {
+        this.client = client;
+        this.jobName = jobName;
+        this.source = source;
+        try {
+            this.positions =
+                    SourceAlignment.alignPositions(source.getPositions(), PartitionDiscovery.discoverPartitions(graph));
+        } catch (ConnectorException exception) {
+            throw new StartupException(String.valueOf(exception.getMessage()), exception);
+        }
+        this.replacesJob = replacesJob;
+        this.guard = guard;
+    }
+
+    public void importState() throws IOException {
+        try {
+            for (int attemptCount = 1; !tryImport(attemptCount == MAX_ATTEMPT_COUNT); attemptCount++) {
+                progress.recordWait("a new attempt");
+            }
+        } catch (IOException | RuntimeException exception) {
+            if (hasCommitted) {
+                System.err.println(
+                        "The import is unfinished, and no job's state has changed. Repeat the command to continue it,"
+                                + " or discard it with \"keylane state discard-import\".");
+            } else if (hasStarted && !(exception instanceof ClusterUnavailableException)) {
+                client.discardImport();
+            }
+            throw exception;
+        }
+    }
+
+    /** Returns false if a new editor must continue. */
+    private boolean tryImport(boolean isLastAttempt) throws IOException {
+        var plan = new ImportPlan(
+                UUID.randomUUID().toString(),
+                source.getKeyGroupCount(),
+                positions,
+                source.getCatalog(),
+                replacesJob,
+                source.getEventTime());
+        try (ToolSession session = new ToolSession(client.getAccess())) {
+            var editor = new StateEditor(
+                    session.getEnvironment(), client.getAccess().coordinators(), jobName, plan, ClientSettings.DEFAULT);
+            EditGrant grant = awaitStep(session, editor, session.submitStep(editor::startEdit));
+            int keyGroupCount = grant.placement().getShardCount();
+            if ((plan.keyGroupCount() != 0 && plan.keyGroupCount() != keyGroupCount)
+                    || !source.seekProgress(grant.progress(), keyGroupCount)) {
+                System.err.println("Discarding an unfinished import of other input.");
+                client.discardImport();
+                return false;
+            }
+            hasStarted = true;
+            hasCommitted = !grant.progress().isEmpty();
+            if (hasCommitted) {
+                System.err.println("Continuing an unfinished import.");
+            }
+            guard.checkOutput(grant.instanceId(), false);
+            source.loadState(
+                    new ImportSession(client.getAccess(), session, editor, grant, progress, () -> hasCommitted = true));
+            stopReplacedJob();
+            guard.checkOutput(grant.instanceId(), true);
+            long[] watermarks = source.getWatermarks(keyGroupCount);
+            awaitStep(session, editor, session.submitStep(() -> editor.finishEdit(watermarks)));
+            return true;
+        } catch (EditException exception) {
+            if (exception.isFenced() && !isLastAttempt) {
+                return false;
+            }
+            throw new StartupException(String.valueOf(exception.getMessage()), exception);
+        }
+    }
+
+    /** A job that completes checkpoints publishes them before it ends. Any other one is replaced as it is. */
+    private void stopReplacedJob() {
+        JobState state = replacesJob ? client.getStatus().jobState() : null;
+        if (state == JobState.RUNNING || state == JobState.FINISHED) {
+            client.stopJob(STOP_TIMEOUT);
+        }
+    }
+
+    private <T> T awaitStep(ToolSession session, StateEditor editor, CompletableFuture<T> step) throws IOException {
+        return session.awaitStep(step, ImportSession.STEP_TIMEOUT, editor::getWaitReason, progress);
+    }
+}

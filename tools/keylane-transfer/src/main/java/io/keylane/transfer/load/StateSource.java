@@ -1,0 +1,34 @@
+package io.keylane.transfer.load;
+
+import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateCatalog;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The state and the input positions from which a {@link StateImporter} creates a job. */
+public interface StateSource extends Closeable {
+    /** Returns the position of each partition. An identity may be empty. */
+    List<SourcePosition> getPositions();
+
+    StateCatalog getCatalog();
+
+    /** Returns 0 if the cluster may choose. */
+    int getKeyGroupCount();
+
+    long[] getWatermarks(int keyGroupCount);
+
+    @Nullable
+    EventTimeState getEventTime();
+
+    /**
+     * Moves to the position that an earlier load has committed, or to the start if {@code progress} is empty. Returns
+     * false if that load had other input.
+     */
+    boolean seekProgress(String progress, int keyGroupCount) throws IOException;
+
+    /** Loads the remaining state, and returns when a quorum has all of it. */
+    void loadState(ImportSession session) throws IOException;
+}

@@ -1,0 +1,162 @@
+package io.keylane.transfer.savepoint;
+
+import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.admin.ProgressReporter;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
+import io.keylane.protocol.message.RepairMessage.RestoreStatus;
+import io.keylane.transfer.load.ImportSession;
+import io.keylane.transfer.session.Futures;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+
+/**
+ * Offers each shard of a savepoint to its first reachable replica, from which the others repair theirs, and waits until
+ * every reachable replica and a quorum have it.
+ */
+final class RestoreScheduler implements RestoreServer.Listener {
+    private static final long OFFER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration QUORUM_TIMEOUT = Duration.ofMinutes(2);
+
+    /** Covers the rewrite of a large shard, or its paced copy to another replica. */
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofHours(1);
+
+    private record NodeStatus(long arrivalNanos, BitSet shards) {}
+
+    private final Path directory;
+    private final SavepointRuns runs;
+    private final long startNanos = System.nanoTime();
+    private final ProgressReporter progress = new ProgressReporter("Restoring");
+    private final Map<String, NodeStatus> statusesByNode = new ConcurrentHashMap<>();
+    private final AtomicLong unreportedBytes = new AtomicLong();
+    private final CompletableFuture<Boolean> failure = new CompletableFuture<>();
+    private long lastQuorumNanos = startNanos;
+    private long lastProgressNanos = startNanos;
+    private int lastRestoredCount;
+
+    RestoreScheduler(Path directory, SavepointRuns runs) {
+        this.directory = directory;
+        this.runs = runs;
+    }
+
+    /** {@code checkpoint} is committed, and no replica had a segment before it. */
+    void restoreShards(ImportSession session, CheckpointId checkpoint) throws IOException {
+        List<RestoreServer> servers = new ArrayList<>();
+        try {
+            // Each server has a thread for the network and one for the files.
+            int maxCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+            while (servers.size()
+                    < Math.min(maxCount, session.grant().placement().nodes().size())) {
+                servers.add(new RestoreServer(session.access(), directory, runs, checkpoint, this));
+            }
+            for (Placement placement = session.readPlacement();
+                    !checkCompletion(placement);
+                    placement = session.readPlacement()) {
+                for (int index = 0; index < placement.nodes().size(); index++) {
+                    servers.get(index % servers.size())
+                            .sendOffer(
+                                    placement.nodes().get(index),
+                                    session.grant().jobId(),
+                                    selectShards(placement, index));
+                }
+                LockSupport.parkNanos(OFFER_INTERVAL_NANOS);
+                if (failure.isDone()) {
+                    Futures.getResult(failure);
+                }
+            }
+        } finally {
+            for (RestoreServer server : servers) {
+                server.close();
+            }
+        }
+    }
+
+    private int[] selectShards(Placement placement, int nodeIndex) {
+        return IntStream.range(0, placement.getShardCount())
+                .filter(shard -> {
+                    int[] replicas = listReachableReplicas(placement, shard);
+                    return replicas.length > 0
+                            && replicas[0] == nodeIndex
+                            && countRestored(placement, shard, replicas) == 0;
+                })
+                .toArray();
+    }
+
+    private boolean checkCompletion(Placement placement) {
+        int reachableCount = 0;
+        int restoredCount = 0;
+        boolean hasQuorum = true;
+        for (int shard = 0; shard < placement.getShardCount(); shard++) {
+            int[] replicas = listReachableReplicas(placement, shard);
+            hasQuorum &= replicas.length > Placement.REPLICA_COUNT / 2;
+            reachableCount += replicas.length;
+            restoredCount += countRestored(placement, shard, replicas);
+        }
+        long nowNanos = System.nanoTime();
+        long byteCount = unreportedBytes.getAndSet(0);
+        lastQuorumNanos = hasQuorum ? nowNanos : lastQuorumNanos;
+        lastProgressNanos = byteCount > 0 || restoredCount > lastRestoredCount ? nowNanos : lastProgressNanos;
+        lastRestoredCount = restoredCount;
+        if (nowNanos - lastQuorumNanos > QUORUM_TIMEOUT.toNanos()) {
+            throw new ClusterUnavailableException(
+                    "Waited %d s for a quorum of the storage nodes".formatted(QUORUM_TIMEOUT.toSeconds()));
+        } else if (nowNanos - lastProgressNanos > PROGRESS_TIMEOUT.toNanos()) {
+            throw new ClusterUnavailableException(
+                    "The storage nodes restored no shard within %d s".formatted(PROGRESS_TIMEOUT.toSeconds()));
+        } else if (hasQuorum) {
+            progress.recordProgress((double) restoredCount / reachableCount, byteCount);
+        } else {
+            progress.recordWait("a quorum of the storage nodes");
+        }
+        return hasQuorum && restoredCount == reachableCount;
+    }
+
+    private int[] listReachableReplicas(Placement placement, int shard) {
+        long nowNanos = System.nanoTime();
+        return IntStream.range(0, Placement.REPLICA_COUNT)
+                .map(replicaIndex -> placement.getReplica(shard, replicaIndex))
+                .filter(node -> nowNanos - getStatus(placement, node).arrivalNanos < NODE_TIMEOUT.toNanos())
+                .toArray();
+    }
+
+    private int countRestored(Placement placement, int shard, int[] nodes) {
+        return (int) Arrays.stream(nodes)
+                .filter(node -> getStatus(placement, node).shards.get(shard))
+                .count();
+    }
+
+    private NodeStatus getStatus(Placement placement, int nodeIndex) {
+        return statusesByNode.computeIfAbsent(
+                placement.nodes().get(nodeIndex).name(), name -> new NodeStatus(startNanos, new BitSet()));
+    }
+
+    @Override
+    public void handleStatus(String nodeName, RestoreStatus status) {
+        BitSet shards = new BitSet();
+        Arrays.stream(status.shards()).forEach(shards::set);
+        statusesByNode.put(nodeName, new NodeStatus(System.nanoTime(), shards));
+    }
+
+    @Override
+    public void recordBytes(long byteCount) {
+        unreportedBytes.addAndGet(byteCount);
+    }
+
+    @Override
+    public void handleFailure(Throwable cause) {
+        failure.completeExceptionally(cause);
+    }
+}

@@ -1,0 +1,115 @@
+package io.keylane.transfer.savepoint;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.engine.edit.ShardRange;
+import io.keylane.node.PrivateFiles;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.protocol.message.RunMessage.RunSummary;
+import io.keylane.store.ScanRange;
+import io.keylane.store.ShardImport;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.ShardSnapshot;
+import io.keylane.store.StateStore;
+import io.keylane.store.StateStores;
+import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
+
+/** Rewrites one shard of a savepoint with only some of its entries, through a temporary store. */
+final class RunFilter {
+    private static final long CACHE_BYTES = 256 << 20;
+    private static final int PAGE_BYTES = 1 << 20;
+    private static final long INPUT_SHARD = 0;
+    private static final long OUTPUT_SHARD = 1;
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private RunFilter() {}
+
+    /**
+     * Adds new run files to {@code directory}, and returns {@code runs} with those for {@code shard}.
+     *
+     * @param storeDirectory must be missing or empty; it is deleted afterwards
+     * @param filter returns the entries of a page that remain
+     */
+    static SavepointRuns filterShard(
+            Path directory, SavepointRuns runs, int shard, Path storeDirectory, UnaryOperator<byte[]> filter)
+            throws IOException {
+        PrivateFiles.createDirectory(storeDirectory);
+        try (StateStore store = StateStores.open(
+                storeDirectory, CACHE_BYTES, new SecureRandom().nextLong(), new CompositeMeterRegistry())) {
+            loadRuns(store, directory, runs, shard);
+            copyEntries(store, filter);
+            List<List<SavedRun>> shards = new ArrayList<>(runs.shards());
+            shards.set(shard, saveRuns(store, directory, shard));
+            return new SavepointRuns(store.getRunFormat().version(), shards);
+        } finally {
+            PrivateFiles.deleteRecursively(storeDirectory);
+        }
+    }
+
+    private static ShardPosition createPosition(long epoch) {
+        return new ShardPosition(new CheckpointId(1, epoch), Long.MIN_VALUE);
+    }
+
+    private static void loadRuns(StateStore store, Path directory, SavepointRuns runs, int shard) throws IOException {
+        List<RunSummary> summaries = runs.describeRuns(shard, createPosition(1).checkpoint());
+        ShardImport restore = store.openRestore(INPUT_SHARD, createPosition(1), summaries);
+        for (RunSummary run : summaries) {
+            RunFile.readPages(
+                    RunFile.getPath(directory, shard, run.runId()),
+                    run.runId(),
+                    (page, partIndex) ->
+                            restore.acceptPage(RunQuery.createForParts(INPUT_SHARD, run.runId(), partIndex), page));
+        }
+        while (!restore.isComplete()) {
+            if (!restore.createQueries().isEmpty()) {
+                throw new IOException("The temporary copy of shard=%d in %s is damaged".formatted(shard, directory));
+            }
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+        store.finishImports(List.of(restore));
+    }
+
+    private static void copyEntries(StateStore store, UnaryOperator<byte[]> filter) {
+        ShardRange range = ShardRange.ofShard(0);
+        for (long epoch = 1; ; epoch++) {
+            ByteWriter page = new ByteWriter();
+            boolean isLast = store.scanEntries(
+                    INPUT_SHARD, new ScanRange(range.fromKey(), range.toKey(), Integer.MAX_VALUE, PAGE_BYTES), page);
+            store.applySegment(OUTPUT_SHARD, createPosition(epoch), filter.apply(page.toByteArray()));
+            if (isLast) {
+                return;
+            }
+            range = range.continueAfter(page.toByteArray());
+        }
+    }
+
+    private static List<SavedRun> saveRuns(StateStore store, Path directory, int shard) throws IOException {
+        List<SavedRun> savedRuns = new ArrayList<>();
+        try (ShardSnapshot snapshot = store.openSnapshot(OUTPUT_SHARD)) {
+            for (RunSummary run : snapshot.listRuns()) {
+                Path path = RunFile.getPath(directory, shard, run.runId());
+                try (RunFile file = RunFile.openForWriting(path, run.runId())) {
+                    while (!file.isComplete()) {
+                        file.appendPage(snapshot.readRun(
+                                RunQuery.createForParts(OUTPUT_SHARD, run.runId(), file.getNextPartIndex()),
+                                PAGE_BYTES));
+                    }
+                    file.finishFile();
+                }
+                savedRuns.add(SavedRun.create(run.runId(), Files.size(path)));
+            }
+        }
+        PrivateFiles.forcePath(directory);
+        return savedRuns;
+    }
+}

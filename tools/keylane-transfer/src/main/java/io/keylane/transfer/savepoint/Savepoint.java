@@ -1,0 +1,58 @@
+package io.keylane.transfer.savepoint;
+
+import io.keylane.node.StartupException;
+import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.transfer.load.StateSource;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A complete savepoint of any format. */
+public interface Savepoint extends StateSource {
+    /** Checks the manifest and the size of each file. */
+    static Savepoint open(Path directory) throws IOException {
+        SavepointManifest manifest = SavepointManifest.readManifest(directory);
+        SavepointRuns runs = manifest.runs();
+        return runs == null ? new SavepointSource(directory) : new RunSavepoint(directory, manifest, runs);
+    }
+
+    static void checkFileSize(Path file, long expectedBytes) throws IOException {
+        if (!Files.isRegularFile(file) || Files.size(file) != expectedBytes) {
+            throw new StartupException("%s must be a file of %d bytes".formatted(file, expectedBytes));
+        }
+    }
+
+    SavepointManifest getManifest();
+
+    /** Reads all blocks, which verifies their checksums. */
+    void verifyBlocks() throws IOException;
+
+    @Override
+    default List<SourcePosition> getPositions() {
+        return getManifest().sourceOffsets();
+    }
+
+    @Override
+    default StateCatalog getCatalog() {
+        return getManifest().catalog();
+    }
+
+    @Override
+    default int getKeyGroupCount() {
+        return getManifest().keyGroupWatermarks().length;
+    }
+
+    @Override
+    default long[] getWatermarks(int keyGroupCount) {
+        return getManifest().keyGroupWatermarks();
+    }
+
+    @Override
+    default @Nullable EventTimeState getEventTime() {
+        return getManifest().eventTime();
+    }
+}

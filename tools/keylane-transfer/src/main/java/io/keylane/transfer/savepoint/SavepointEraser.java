@@ -1,0 +1,120 @@
+package io.keylane.transfer.savepoint;
+
+import io.keylane.api.JobGraph;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.node.PrivateFiles;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.KeyGroups;
+import io.keylane.protocol.format.StorageKeys;
+import io.keylane.transfer.state.StateFormat;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Removes keys from a savepoint. Run files get new names, so replacing the manifest switches to them.
+ *
+ * <p>For format version 1, it writes the changed shard files and then a manifest to a subdirectory, and moves them
+ * in that order. After an interruption, {@link #finishErasure} completes the moves.
+ */
+public final class SavepointEraser {
+    private static final String PENDING_DIRECTORY = "erasure";
+
+    private final Path directory;
+    private final SavepointManifest manifest;
+
+    public SavepointEraser(Path directory, JobGraph graph) throws IOException {
+        this.directory = directory;
+        manifest = SavepointManifest.readManifest(directory);
+        // The keys were serialized by this graph.
+        StateFormat.listFormats(graph, manifest.catalog());
+    }
+
+    static void finishErasure(Path directory) throws IOException {
+        Path pending = directory.resolve(PENDING_DIRECTORY);
+        if (Files.exists(pending.resolve(SavepointManifest.FILE_NAME))) {
+            try (Stream<Path> files = Files.list(pending)) {
+                for (Path file : files.sorted(Comparator.comparing(path -> path.endsWith(SavepointManifest.FILE_NAME)))
+                        .toList()) {
+                    Files.move(file, directory.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+                    PrivateFiles.forcePath(directory);
+                }
+            }
+            Files.delete(pending);
+        }
+    }
+
+    /** Returns those of {@code keys} that had an entry. */
+    public Set<ByteBuffer> eraseKeys(String operator, List<byte[]> keys) throws IOException {
+        Path pending = directory.resolve(PENDING_DIRECTORY);
+        PrivateFiles.deleteRecursively(pending);
+        PrivateFiles.createDirectory(pending);
+        long[] fileBytes = manifest.shardFileBytes();
+        Map<Integer, Set<ByteBuffer>> keysByShard = keys.stream()
+                .collect(Collectors.groupingBy(
+                        key -> KeyGroups.getKeyGroup(key, fileBytes.length),
+                        Collectors.mapping(ByteBuffer::wrap, Collectors.toSet())));
+        Set<ByteBuffer> matchedKeys = new HashSet<>();
+        SavepointRuns runs = manifest.runs();
+        if (runs != null) {
+            for (var shard : keysByShard.entrySet()) {
+                runs = RunFilter.filterShard(
+                        directory,
+                        runs,
+                        shard.getKey(),
+                        pending,
+                        page -> removeEntries(page, operator, shard.getValue(), matchedKeys));
+            }
+            manifest.withRuns(runs).writeManifest(directory);
+            runs.deleteOtherFiles(directory);
+            return matchedKeys;
+        }
+        for (var shard : keysByShard.entrySet()) {
+            try (ShardFile input = ShardFile.openFile(directory, shard.getKey(), manifest);
+                    ShardFile output = input.createReplacement(pending)) {
+                while (input.getOffset() < fileBytes[shard.getKey()]) {
+                    output.appendBlock(removeEntries(input.readBlock(), operator, shard.getValue(), matchedKeys));
+                }
+                fileBytes[shard.getKey()] = output.getOffset();
+            }
+            PrivateFiles.forcePath(ShardFile.getPath(pending, shard.getKey()));
+        }
+        manifest.writeManifest(pending);
+        finishErasure(directory);
+        return matchedKeys;
+    }
+
+    private byte[] removeEntries(byte[] block, String operator, Set<ByteBuffer> keys, Set<ByteBuffer> matchedKeys) {
+        ByteWriter kept = new ByteWriter(block.length);
+        EntryCursor cursor = new EntryCursor();
+        for (ByteReader reader = new ByteReader(block); reader.getRemainingBytes() > 0; ) {
+            int start = reader.getPosition();
+            cursor.readEntry(reader);
+            byte[] storageKey = Arrays.copyOfRange(block, cursor.getKeyOffset(), cursor.getCellOffset());
+            StorageKeys.DecodedKey key = StorageKeys.isInternal(storageKey) ? null : StorageKeys.decodeKey(storageKey);
+            if (key != null
+                    && keys.contains(ByteBuffer.wrap(key.key()))
+                    && manifest.catalog()
+                            .schemas()
+                            .get(key.stateId())
+                            .operator()
+                            .equals(operator)) {
+                matchedKeys.add(ByteBuffer.wrap(key.key()));
+            } else {
+                kept.writeBytes(block, start, reader.getPosition() - start);
+            }
+        }
+        return kept.toByteArray();
+    }
+}

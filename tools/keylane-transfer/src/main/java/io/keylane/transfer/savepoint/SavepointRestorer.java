@@ -1,0 +1,51 @@
+package io.keylane.transfer.savepoint;
+
+import io.keylane.admin.ClusterClient;
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.engine.edit.OutputSuccession;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.StateSchema;
+import io.keylane.transfer.load.OutputGuard;
+import io.keylane.transfer.load.StateImporter;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Restores a savepoint as an import, after checking that the job can read it and will repeat no output. */
+public final class SavepointRestorer {
+    private SavepointRestorer() {}
+
+    public static SavepointManifest restoreSavepoint(
+            ClusterClient client,
+            String jobName,
+            JobGraph graph,
+            Path directory,
+            boolean replacesJob,
+            boolean repeatsOutput)
+            throws IOException {
+        try (Savepoint source = Savepoint.open(directory)) {
+            SavepointManifest manifest = source.getManifest();
+            String conflict = manifest.catalog().findUpgradeConflict(StateSchema.describeGraph(graph));
+            if (conflict != null) {
+                throw new StartupException("The job cannot read the savepoint: " + conflict);
+            }
+
+            OutputGuard guard = repeatsOutput
+                    ? OutputGuard.NONE
+                    : OutputGuard.continueOutput(
+                            client,
+                            graph,
+                            manifest.sourceOffsets(),
+                            destination -> new OutputSuccession(
+                                    destination,
+                                    manifest.jobInstanceId(),
+                                    manifest.checkpoint(),
+                                    manifest.streamCount()));
+            new StateImporter(client, jobName, graph, source, replacesJob, guard.withExistingOutput(graph))
+                    .importState();
+            return manifest;
+        } catch (ConnectorException exception) {
+            throw new StartupException(String.valueOf(exception.getMessage()), exception);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.keylane.transfer.savepoint;
+
+import io.keylane.node.PrivateFiles;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.RunMessage.RunSummary;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The run files of a savepoint.
+ *
+ * @param storeFormatVersion the highest version of the stores that they came from
+ * @param shards the runs of each shard, oldest first
+ */
+public record SavepointRuns(int storeFormatVersion, List<List<SavedRun>> shards) {
+    /** {@code id} is hexadecimal, because many JSON tools round 64-bit numbers. */
+    public record SavedRun(String id, long fileBytes) {
+        static SavedRun create(long runId, long fileBytes) {
+            return new SavedRun(HexFormat.of().toHexDigits(runId), fileBytes);
+        }
+
+        long parseId() {
+            return HexFormat.fromHexDigitsToLong(id);
+        }
+    }
+
+    long[] sumShardBytes() {
+        return shards.stream()
+                .mapToLong(runs -> runs.stream().mapToLong(SavedRun::fileBytes).sum())
+                .toArray();
+    }
+
+    /** Returns the runs of {@code shard} as a snapshot at {@code checkpoint} lists them. */
+    List<RunSummary> describeRuns(int shard, CheckpointId checkpoint) {
+        return shards.get(shard).stream()
+                .map(run -> new RunSummary(run.parseId(), checkpoint, run.fileBytes()))
+                .toList();
+    }
+
+    /** Returns the size of each file. */
+    Map<Path, Long> listFiles(Path directory) {
+        Map<Path, Long> sizesByFile = new LinkedHashMap<>();
+        for (int shard = 0; shard < shards.size(); shard++) {
+            for (SavedRun run : shards.get(shard)) {
+                sizesByFile.put(RunFile.getPath(directory, shard, run.parseId()), run.fileBytes());
+            }
+        }
+        return sizesByFile;
+    }
+
+    /** Deletes the run files in {@code directory} that are not among these. */
+    void deleteOtherFiles(Path directory) throws IOException {
+        Set<Path> keptFiles = listFiles(directory).keySet();
+        try (Stream<Path> files = Files.list(directory)) {
+            for (Path file : files.filter(RunFile::isRunFile).toList()) {
+                if (!keptFiles.contains(file)) {
+                    Files.delete(file);
+                }
+            }
+        }
+        PrivateFiles.forcePath(directory);
+    }
+}

@@ -1,0 +1,107 @@
+package io.keylane.transfer.savepoint;
+
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.Polling;
+import io.keylane.admin.ProgressReporter;
+import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.node.PrivateFiles;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.transfer.state.CheckpointScanner;
+import io.keylane.transfer.state.PinnedScan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Copies one checkpoint to a directory while the job continues. It reuses the run files of an interrupted command. */
+public final class SavepointWriter {
+    private static final Duration PUBLICATION_TIMEOUT = Duration.ofSeconds(60);
+
+    private final ClusterClient client;
+    private final Path directory;
+    private final @Nullable Path baseDirectory;
+    private final AtomicLong downloadedBytes = new AtomicLong();
+
+    /** The savepoint shares the unchanged runs of that in {@code baseDirectory}. */
+    public SavepointWriter(ClusterClient client, Path directory, @Nullable Path baseDirectory) throws IOException {
+        if (baseDirectory != null) {
+            Savepoint.open(baseDirectory).close();
+        }
+        this.baseDirectory = baseDirectory;
+        this.client = client;
+        this.directory = directory;
+        if (Files.isRegularFile(directory)) {
+            throw new StartupException("%s is a file, expected a new or empty directory".formatted(directory));
+        }
+        PrivateFiles.createDirectory(directory);
+        // Run files without a manifest are what an interrupted command has left.
+        for (Path file : listFiles()) {
+            if (!RunFile.isRunFile(file)) {
+                throw new StartupException(
+                        "%s must be a new or empty directory, but it has %s".formatted(directory, file.getFileName()));
+            }
+        }
+    }
+
+    public SavepointManifest writeSavepoint() throws IOException {
+        SavepointManifest manifest = PinnedScan.runScan(client, this::copyCheckpoint);
+        manifest.writeManifest(directory);
+        return manifest;
+    }
+
+    /** Returns the size of what came from the storage nodes. */
+    public long getDownloadedBytes() {
+        return downloadedBytes.get();
+    }
+
+    private SavepointManifest copyCheckpoint(CheckpointScanner scanner) throws IOException {
+
+        PinnedCheckpoint pin = scanner.getCheckpoint();
+        String jobName = waitUntilPublished(pin.checkpoint());
+        long creationEpochMillis = System.currentTimeMillis();
+        SavepointRuns runs =
+                new RunDownloader(pin, directory, baseDirectory, downloadedBytes).downloadRuns(client.getAccess());
+        runs.deleteOtherFiles(directory);
+        return new SavepointManifest(
+                jobName,
+                pin.jobInstanceId(),
+                pin.checkpoint(),
+                creationEpochMillis,
+                pin.streamCount(),
+                pin.positions(),
+                pin.catalog(),
+                pin.keyGroupWatermarks(),
+                runs.sumShardBytes(),
+                pin.eventTime(),
+                runs);
+    }
+
+    /** A restored job starts after the checkpoint's offsets, so it would never publish that output. Returns the job's name. */
+    private String waitUntilPublished(CheckpointId checkpoint) {
+        ProgressReporter progress = new ProgressReporter("Savepoint");
+        boolean isPublished = Polling.waitUntil(PUBLICATION_TIMEOUT, () -> {
+            progress.recordWait("the output of checkpoint " + checkpoint);
+            return client.getStatus().publishedEpoch() >= checkpoint.epoch();
+        });
+        StatusResponse status = client.getStatus();
+        if (!isPublished) {
+            throw new StartupException(
+                    "The output of checkpoint %s was not published within %d s, so a restore would lose it: %s"
+                            .formatted(checkpoint, PUBLICATION_TIMEOUT.toSeconds(), status.reason()));
+        }
+        return status.job();
+    }
+
+    private List<Path> listFiles() throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            // The root of an ext4 volume is never empty.
+            return files.filter(file -> !file.endsWith("lost+found")).toList();
+        }
+    }
+}

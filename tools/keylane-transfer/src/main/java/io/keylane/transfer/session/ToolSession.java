@@ -1,0 +1,96 @@
+package io.keylane.transfer.session;
+
+import io.keylane.admin.ClusterAccess;
+import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.admin.ProgressReporter;
+import io.keylane.engine.client.ClientSettings;
+import io.keylane.engine.edit.EditException;
+import io.keylane.engine.edit.StateEditor;
+import io.keylane.node.ClientEnvironment;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.message.EditMessage.EditGrant;
+import io.keylane.protocol.runtime.Environment;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Runs a tool's state machine on an event loop that is connected to the cluster, for a thread that blocks. */
+public final class ToolSession implements AutoCloseable {
+    private static final long POLL_MILLIS = 200;
+
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    /** The job completes no checkpoint while the command waits for its attempt. */
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
+
+    /** Changes a job's state in place, and finishes the edit. */
+    public interface Edit<T> {
+        T applyEdit(ToolSession session, StateEditor editor, EditGrant grant) throws IOException;
+    }
+
+    private final CompletableFuture<Boolean> loopFailure = new CompletableFuture<>();
+    private final ClientEnvironment environment;
+
+    public ToolSession(ClusterAccess access) {
+        environment = ClientEnvironment.open(
+                access.securityDirectory(), access.isTlsEnabled(), loopFailure::completeExceptionally);
+    }
+
+    /** Interrupts the job and runs {@code edit}, again if another attempt fences it. */
+    public static <T> T runEdit(ClusterClient client, String jobName, ProgressReporter progress, Edit<T> edit)
+            throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try (ToolSession session = new ToolSession(client.getAccess())) {
+                var editor = new StateEditor(
+                        session.getEnvironment(),
+                        client.getAccess().coordinators(),
+                        jobName,
+                        null,
+                        ClientSettings.DEFAULT);
+                EditGrant grant = session.awaitStep(
+                        session.submitStep(editor::startEdit), START_TIMEOUT, editor::getWaitReason, progress);
+                return edit.applyEdit(session, editor, grant);
+            } catch (EditException exception) {
+                if (!exception.isFenced() || attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw new StartupException(String.valueOf(exception.getMessage()), exception);
+                }
+            }
+        }
+    }
+
+    public Environment getEnvironment() {
+        return environment;
+    }
+
+    /** Starts {@code step} on the loop. */
+    public <T> CompletableFuture<T> submitStep(Supplier<CompletableFuture<T>> step) {
+        return CompletableFuture.completedFuture(step).thenComposeAsync(Supplier::get, environment.getMainLoop());
+    }
+
+    /** Returns the result of a step, and shows what it waits for meanwhile. */
+    public <T> T awaitStep(
+            CompletableFuture<T> step, Duration timeout, Supplier<String> waitReason, ProgressReporter progress)
+            throws IOException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (step.handle((result, failure) -> false)
+                .completeOnTimeout(true, POLL_MILLIS, TimeUnit.MILLISECONDS)
+                .join()) {
+            if (loopFailure.isDone()) {
+                Futures.getResult(loopFailure);
+            } else if (System.nanoTime() - deadlineNanos >= 0) {
+                throw new ClusterUnavailableException(
+                        "Waited %d s for %s".formatted(timeout.toSeconds(), waitReason.get()));
+            }
+            progress.recordWait(waitReason.get());
+        }
+        return Futures.getResult(step);
+    }
+
+    @Override
+    public void close() {
+        environment.close();
+    }
+}

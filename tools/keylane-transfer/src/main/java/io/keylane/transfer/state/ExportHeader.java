@@ -1,0 +1,249 @@
+package io.keylane.transfer.state;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.core.JacksonException;
+import io.keylane.api.JobGraph;
+import io.keylane.api.Limits;
+import io.keylane.api.graph.Operation;
+import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.protocol.SourcePosition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The line of an export that says where in the input its state was taken. An import needs only the source, partition
+ * and offset of each element of {@code sourceOffsets}.
+ *
+ * @param formatVersion absent in version 1
+ * @param keyGroupWatermarks present only if the watermarks differ
+ * @param expiryLimit see {@link EventTimeState}
+ * @param base64Formats the format of each {@code OPERATOR/STATE} whose values are Base64, and so name no fields
+ */
+@JsonInclude(Include.NON_NULL)
+public record ExportHeader(
+        @Nullable Integer formatVersion,
+        @Nullable String checkpoint,
+        @Nullable List<@Nullable Offset> sourceOffsets,
+        @Nullable Integer keyGroupCount,
+        @Nullable Long minWatermark,
+        @Nullable Long maxWatermark,
+        @Nullable List<@Nullable Long> keyGroupWatermarks,
+        @Nullable Long expiryLimit,
+        @Nullable List<@Nullable OperatorTime> operators,
+        @Nullable Map<String, String> base64Formats) {
+
+    private static final int FORMAT_VERSION = 2;
+
+    /** The next offset to read in one partition. */
+    public record Offset(
+            @Nullable String source,
+            @Nullable Integer partition,
+            @Nullable String identity,
+            @Nullable Long offset,
+            @Nullable Long watermark,
+            @Nullable Integer generation) {}
+
+    /**
+     * The watermarks of one operator that differ from those of the key groups. Each list has one number for all key groups,
+     * or one for each.
+     */
+    @JsonInclude(Include.NON_NULL)
+    public record OperatorTime(
+            @Nullable String name,
+            @Nullable List<@Nullable Long> watermarks,
+            @Nullable List<@Nullable Long> cleanupWatermarks) {}
+
+    static ExportHeader describeCheckpoint(PinnedCheckpoint pin, EventTimeState eventTime, List<StateFormat> formats) {
+        long[] watermarks = pin.keyGroupWatermarks();
+        long minimum = Arrays.stream(watermarks).min().orElseThrow();
+        long maximum = Arrays.stream(watermarks).max().orElseThrow();
+        return new ExportHeader(
+                FORMAT_VERSION,
+                pin.checkpoint().toString(),
+                pin.positions().stream()
+                        .<@Nullable Offset>map(position -> new Offset(
+                                position.source(),
+                                position.partition(),
+                                position.identity(),
+                                position.offset(),
+                                position.watermark(),
+                                position.generation() == 0 ? null : position.generation()))
+                        .toList(),
+                watermarks.length,
+                minimum,
+                maximum,
+                minimum == maximum
+                        ? null
+                        : Arrays.stream(watermarks)
+                                .<@Nullable Long>mapToObj(Long::valueOf)
+                                .toList(),
+                eventTime.expiryLimit(),
+                pin.catalog().listOperators().stream()
+                        .<@Nullable OperatorTime>map(name -> new OperatorTime(
+                                name,
+                                listWatermarks(eventTime, name, EventTimeState.Kind.EFFECTIVE, watermarks.length),
+                                listWatermarks(eventTime, name, EventTimeState.Kind.CLEANUP, watermarks.length)))
+                        .toList(),
+                formats.stream()
+                        .filter(StateFormat::hasBase64Values)
+                        .collect(Collectors.toMap(
+                                StateFormat::getName, format -> format.schema().valueFormat())));
+    }
+
+    /** Returns {@code formats} with conversions from the Base64 of the exported job. */
+    public List<StateFormat> adaptFormats(List<StateFormat> formats) {
+        return formats.stream()
+                .map(format -> {
+                    String exported = base64Formats == null ? null : base64Formats.get(format.getName());
+                    return (exported == null || !format.hasBase64Values()) ? format : format.withBase64Format(exported);
+                })
+                .toList();
+    }
+
+    /** @throws IllegalArgumentException if the bytes are not a valid header */
+    public static ExportHeader parseHeader(byte[] json, int offset, int length) {
+        ExportHeader header;
+        try {
+            // A later version may have fields that this one would refuse with another cause.
+            int version = ValueJson.MAPPER
+                    .readTree(json, offset, length)
+                    .path("format_version")
+                    .asInt(1);
+            if (version < 1 || version > FORMAT_VERSION) {
+                throw new IllegalArgumentException(
+                        "format_version=%d, but this release reads 1 to %d".formatted(version, FORMAT_VERSION));
+            }
+            header = ValueJson.MAPPER.readValue(json, offset, length, ExportHeader.class);
+        } catch (IOException exception) {
+            String cause =
+                    exception instanceof JacksonException jackson ? jackson.getOriginalMessage() : exception.toString();
+            throw new IllegalArgumentException("the header is malformed: " + cause, exception);
+        }
+        header.toPositions();
+        List<@Nullable Long> watermarks = header.keyGroupWatermarks;
+        if (header.keyGroupCount != null
+                && (header.keyGroupCount < 1 || header.keyGroupCount > Limits.MAX_KEY_GROUP_COUNT)) {
+            throw new IllegalArgumentException("key_group_count=%d must be between 1 and %d"
+                    .formatted(header.keyGroupCount, Limits.MAX_KEY_GROUP_COUNT));
+        } else if (watermarks != null
+                && (watermarks.contains(null) || !Objects.equals(header.keyGroupCount, watermarks.size()))) {
+            throw new IllegalArgumentException(
+                    "key_group_watermarks must have key_group_count=%d numbers; remove it to change the count"
+                            .formatted(header.keyGroupCount));
+        }
+        header.toEventTime(false);
+        return header;
+    }
+
+    /** Returns the positions. One without an identity has an empty one. */
+    public List<SourcePosition> toPositions() {
+        if (sourceOffsets == null) {
+            throw new IllegalArgumentException("source_offsets must be an array");
+        }
+        List<SourcePosition> positions = new ArrayList<>();
+        for (Offset element : sourceOffsets) {
+            if (element == null
+                    || element.source == null
+                    || element.partition == null
+                    || element.offset == null
+                    || element.offset < 0) {
+                throw new IllegalArgumentException(
+                        "source_offsets[%d] needs a source, a partition and an offset of at least 0"
+                                .formatted(positions.size()));
+            }
+            positions.add(new SourcePosition(
+                    element.source,
+                    element.partition,
+                    Objects.requireNonNullElse(element.identity, ""),
+                    element.offset,
+                    Objects.requireNonNullElse(element.watermark, getMinWatermark()),
+                    Objects.requireNonNullElse(element.generation, 0)));
+        }
+        return positions;
+    }
+
+    public long[] toWatermarks(int count) {
+        long[] watermarks = new long[count];
+        Arrays.setAll(
+                watermarks,
+                keyGroup -> keyGroupWatermarks == null
+                        ? getMinWatermark()
+                        : Objects.requireNonNull(keyGroupWatermarks.get(keyGroup)));
+        return watermarks;
+    }
+
+    /** Returns whether a job with {@code graph} adds both a source and an operator, which must then catch up. */
+    public boolean isExtendedBy(JobGraph graph) {
+        Set<String> sources = toPositions().stream().map(SourcePosition::source).collect(Collectors.toSet());
+        return operators != null
+                && keyGroupCount != null
+                && graph.getOperations(Operation.Read.class).stream().anyMatch(read -> !sources.contains(read.name()))
+                && graph.getOperations(Operation.Process.class).stream()
+                        .anyMatch(process -> !listOperators().contains(process.name()));
+    }
+
+    /** {@code isExtended} is the result of {@link #isExtendedBy}. Returns null if the header lists no operators. */
+    public @Nullable EventTimeState toEventTime(boolean isExtended) {
+        if (operators == null) {
+            return null;
+        }
+        var state = new EventTimeState(List.of(), Objects.requireNonNullElse(expiryLimit, Long.MAX_VALUE));
+        for (OperatorTime operator : operators) {
+            if (operator == null || operator.name == null) {
+                throw new IllegalArgumentException("each element of operators needs a name");
+            }
+            state = raiseWatermarks(state, operator.name, EventTimeState.Kind.EFFECTIVE, operator.watermarks);
+            state = raiseWatermarks(state, operator.name, EventTimeState.Kind.CLEANUP, operator.cleanupWatermarks);
+        }
+        return isExtended
+                ? state.keepWatermarks(listOperators(), toWatermarks(Objects.requireNonNull(keyGroupCount)))
+                : state;
+    }
+
+    private List<String> listOperators() {
+        return Objects.requireNonNull(operators).stream()
+                .map(operator -> Objects.requireNonNull(Objects.requireNonNull(operator).name))
+                .toList();
+    }
+
+    private EventTimeState raiseWatermarks(
+            EventTimeState state, String operator, EventTimeState.Kind kind, @Nullable List<@Nullable Long> numbers) {
+        if (numbers == null) {
+            return state;
+        } else if (keyGroupCount == null
+                || numbers.contains(null)
+                || (numbers.size() != 1 && numbers.size() != keyGroupCount)) {
+            throw new IllegalArgumentException(
+                    "the watermarks of operator='%s' need a key_group_count, and must be 1 or key_group_count=%d numbers"
+                            .formatted(operator, keyGroupCount));
+        }
+        long[] watermarks = new long[keyGroupCount];
+        Arrays.setAll(watermarks, keyGroup -> Objects.requireNonNull(numbers.get(keyGroup % numbers.size())));
+        return state.raiseWatermarks(new EventTimeState.OperatorEntry(operator, kind, watermarks));
+    }
+
+    private static @Nullable List<@Nullable Long> listWatermarks(
+            EventTimeState state, String operator, EventTimeState.Kind kind, int keyGroupCount) {
+        List<@Nullable Long> watermarks = IntStream.range(0, keyGroupCount)
+                .<@Nullable Long>mapToObj(keyGroup -> state.getWatermark(operator, kind, keyGroup))
+                .toList();
+        if (watermarks.stream().distinct().count() > 1) {
+            return watermarks;
+        }
+        return watermarks.contains(Long.MIN_VALUE) ? null : watermarks.subList(0, 1);
+    }
+
+    private long getMinWatermark() {
+        return Objects.requireNonNullElse(minWatermark, Long.MIN_VALUE);
+    }
+}

@@ -1,0 +1,57 @@
+package io.keylane.transfer.state;
+
+import io.keylane.admin.ClusterAccess;
+import io.keylane.engine.client.ClientContext;
+import io.keylane.engine.client.ClientSettings;
+import io.keylane.engine.client.PageReader;
+import io.keylane.engine.client.StateClient;
+import io.keylane.engine.edit.ShardRange;
+import io.keylane.node.ClientEnvironment;
+import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.protocol.message.StorageMessage;
+
+/** Reads pages of a pinned checkpoint from the storage nodes. The reader runs on the environment's main loop. */
+final class RemotePageSource implements CheckpointScanner.PageSource, AutoCloseable {
+    private static final int TOOL_CLIENT_INDEX = -2;
+    private static final int MAX_PAGE_ENTRY_COUNT = 4096;
+
+    private final PinnedCheckpoint checkpoint;
+    private final ClientEnvironment environment;
+    private final PageReader reader;
+
+    RemotePageSource(ClusterAccess access, PinnedCheckpoint checkpoint) {
+        this.checkpoint = checkpoint;
+        environment = ClientEnvironment.open(access.securityDirectory(), access.isTlsEnabled());
+        checkpoint.placement().nodes().forEach(environment.getTransport()::registerEndpoint);
+        var client = new StorageMessage.Client(
+                checkpoint.jobId(), checkpoint.checkpoint().attempt(), TOOL_CLIENT_INDEX);
+        reader = new PageReader(
+                new ClientContext(
+                        environment.getMainLoop(), environment.getTransport(), client, ClientSettings.DEFAULT),
+                checkpoint.placement());
+        environment.getTransport().setHandler((senderName, message) -> {
+            if (message instanceof StorageMessage response) {
+                reader.handleResponse(response);
+            }
+        });
+    }
+
+    @Override
+    public void requestPage(ShardRange range, StateClient.PageCallback callback) {
+        environment
+                .getMainLoop()
+                .execute(() -> reader.scanEntries(
+                        range.shard(),
+                        checkpoint.checkpoint(),
+                        true,
+                        range.fromKey(),
+                        range.toKey(),
+                        MAX_PAGE_ENTRY_COUNT,
+                        callback));
+    }
+
+    @Override
+    public void close() {
+        environment.close();
+    }
+}

@@ -1,0 +1,110 @@
+package io.keylane.transfer.state;
+
+import io.keylane.api.JobGraph;
+import io.keylane.api.graph.Operation;
+import io.keylane.api.serialization.FormatEvolution;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.MapState;
+import io.keylane.api.state.State;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the entries of one state, or the timers of one operator, convert to JSON.
+ *
+ * @param state null for timers, and for a state that the job no longer declares
+ * @param isDeclared whether the job still has the state; otherwise what cannot be decoded is Base64
+ */
+public record StateFormat(
+        int stateId,
+        StateSchema schema,
+        boolean isDeclared,
+        @Nullable State<?> state,
+        ValueJson<?> key,
+        ValueJson<?> mapKey,
+        ValueJson<?> value) {
+    private static final ValueJson<byte[]> BYTES = new ValueJson<>(Serializers.BYTES);
+
+    /** Returns the format of each state id. The job may be any version that can read the stored state. */
+    public static List<StateFormat> listFormats(JobGraph graph, StateCatalog stored) {
+        List<StateSchema> declared = StateSchema.describeGraph(graph);
+        String conflict = stored.findConflict(declared);
+        if (conflict != null) {
+            throw new StartupException("The job cannot read the stored state: " + conflict);
+        }
+        StateCatalog catalog = stored.withSchemas(declared);
+        return IntStream.range(0, catalog.schemas().size())
+                .mapToObj(stateId -> createFormat(graph, catalog, stateId))
+                .toList();
+    }
+
+    String getName() {
+        return schema.operator() + "/" + schema.state();
+    }
+
+    boolean hasBase64Values() {
+        return state != null && value.isBase64();
+    }
+
+    StateFormat withBase64Format(String exportedFormat) {
+        String conflict = FormatEvolution.findConflict(exportedFormat, schema.valueFormat());
+        conflict = conflict != null ? conflict : FormatEvolution.findRenamedField(exportedFormat, schema.valueFormat());
+        if (conflict != null) {
+            throw new StartupException("The job cannot read the values of '%s' in the header's base64_formats: %s"
+                    .formatted(getName(), conflict));
+        }
+        return new StateFormat(stateId, schema, isDeclared, state, key, mapKey, value.withBase64Format(exportedFormat));
+    }
+
+    /** Refuses a version of the job that the coordinators would refuse. */
+    public static void checkUpgrade(JobGraph graph, StateCatalog stored) {
+        listFormats(graph, stored);
+        String conflict = stored.findUpgradeConflict(StateSchema.describeGraph(graph));
+        if (conflict != null) {
+            throw new StartupException(conflict + " (with --dir, the option --confirm-removal)");
+        }
+    }
+
+    /** Returns the formats of one operator, its timers first. */
+    public static List<StateFormat> selectOperator(List<StateFormat> formats, String operator) {
+        List<StateFormat> selected = formats.stream()
+                .filter(format -> format.schema.operator().equals(operator))
+                .toList();
+        if (selected.isEmpty()) {
+            throw new StartupException("The job has no keyed operator '%s'; it has %s"
+                    .formatted(
+                            operator,
+                            formats.stream()
+                                    .map(format -> format.schema.operator())
+                                    .distinct()
+                                    .toList()));
+        }
+        return selected;
+    }
+
+    private static StateFormat createFormat(JobGraph graph, StateCatalog catalog, int stateId) {
+        StateSchema schema = catalog.schemas().get(stateId);
+        for (Operation.Process<?, ?, ?> process : graph.getOperations(Operation.Process.class)) {
+            if (process.name().equals(schema.operator())) {
+                ValueJson<?> key = new ValueJson<>(process.keySerializer());
+                for (State<?> state : process.states()) {
+                    if (state.getName().equals(schema.state())) {
+                        ValueJson<?> mapKey =
+                                state instanceof MapState<?, ?> map ? new ValueJson<>(map.getKeySerializer()) : BYTES;
+                        ValueJson<?> value = ValueJson.forState(catalog, stateId, state.getValueSerializer());
+                        return new StateFormat(stateId, schema, true, state, key, mapKey, value);
+                    }
+                }
+                return new StateFormat(
+                        stateId, schema, schema.kind() == StateSchema.Kind.TIMERS, null, key, BYTES, BYTES);
+            }
+        }
+        ValueJson<?> key =
+                schema.keyFormat().equals(Serializers.STRING.getFormat()) ? new ValueJson<>(Serializers.STRING) : BYTES;
+        return new StateFormat(stateId, schema, false, null, key, BYTES, BYTES);
+    }
+}

@@ -1,0 +1,99 @@
+package io.keylane.transfer.state;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.keylane.api.JobGraph;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.engine.chain.StoredStageWatermarks;
+import io.keylane.engine.edit.ShardRange;
+import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.PinnedCheckpoint;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.format.EntryCursor;
+import io.keylane.protocol.format.KeyGroups;
+import io.keylane.protocol.format.StorageKeys;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Writes all state of one checkpoint, or that of one key, as JSON. */
+final class StateQuery {
+    private final CheckpointScanner scanner;
+    private final PinnedCheckpoint checkpoint;
+    private final List<StateFormat> formats;
+    private final JsonGenerator generator;
+
+    StateQuery(CheckpointScanner scanner, JobGraph graph, JsonGenerator generator) {
+        this.scanner = scanner;
+        this.checkpoint = scanner.getCheckpoint();
+        this.formats = StateFormat.listFormats(graph, checkpoint.catalog());
+        this.generator = generator;
+    }
+
+    /** Writes a header line, then one line per entry. */
+    void writeAllEntries() throws IOException {
+        generator.setRootValueSeparator(null);
+        generator.writePOJO(ExportHeader.describeCheckpoint(checkpoint, readEventTime(), formats));
+        generator.writeRaw('\n');
+        scanner.scanRanges(ShardRange.listShardRanges(checkpoint.keyGroupWatermarks().length), entry -> {
+            writeEntry(entry);
+            generator.writeRaw('\n');
+        });
+    }
+
+    /** Writes one object with the key's entries. {@code keyText} is a string key itself, and otherwise JSON. */
+    void writeKeyEntries(String operator, String keyText) throws IOException {
+        List<StateFormat> operatorFormats = StateFormat.selectOperator(formats, operator);
+        byte[] key = operatorFormats.get(0).key().serializeArgument(keyText);
+        int shard = KeyGroups.getKeyGroup(key, checkpoint.keyGroupWatermarks().length);
+        generator.writeStartObject();
+        JsonNode header = ValueJson.MAPPER.valueToTree(
+                ExportHeader.describeCheckpoint(checkpoint, checkpoint.eventTime(), formats));
+        for (Map.Entry<String, JsonNode> field : header.properties()) {
+            if (!Set.of("key_group_watermarks", "operators", "base64_formats").contains(field.getKey())) {
+                generator.writePOJOField(field.getKey(), field.getValue());
+            }
+        }
+        generator.writeArrayFieldStart("entries");
+        for (StateFormat format : operatorFormats) {
+            List<ShardRange> ranges = format.schema().kind() == StateSchema.Kind.TIMERS
+                    ? ShardRange.listTimerRanges(shard)
+                    : List.of(ShardRange.ofState(shard, format.stateId(), key));
+            scanner.scanRanges(ranges, entry -> {
+                if (entry.key().stateId() == format.stateId()
+                        && Arrays.equals(entry.key().key(), key)) {
+                    writeEntry(entry);
+                }
+            });
+        }
+        generator.writeEndArray();
+        generator.writeEndObject();
+        generator.writeRaw('\n');
+    }
+
+    private EventTimeState readEventTime() throws IOException {
+        byte[] key = StorageKeys.getStageWatermarkKey();
+        var stored = new StoredStageWatermarks();
+        scanner.scanPages(
+                IntStream.range(0, checkpoint.keyGroupWatermarks().length)
+                        .mapToObj(shard -> new ShardRange(shard, key, StorageKeys.getPrefixEnd(key)))
+                        .toList(),
+                (shard, entries, isLast) -> {
+                    if (entries.length > 0) {
+                        EntryCursor entry = new EntryCursor();
+                        entry.readEntry(new ByteReader(entries));
+                        stored.addCell(
+                                shard,
+                                new ByteReader(entries, entry.getCellOffset(), entries.length - entry.getCellOffset()));
+                    }
+                });
+        return stored.raiseWatermarks(checkpoint.eventTime(), checkpoint.catalog(), checkpoint.keyGroupWatermarks());
+    }
+
+    private void writeEntry(StateEntry entry) throws IOException {
+        EntryRenderer.writeEntry(entry, formats.get(entry.key().stateId()), generator);
+    }
+}

@@ -1,0 +1,189 @@
+package io.keylane.transfer.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.keylane.api.Limits;
+import io.keylane.api.serialization.JsonMapping;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.StateCatalog;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the bytes of one serializer to JSON and back: through its {@link JsonMapping}, by binding its value class, or
+ * else as Base64. Thread-safe.
+ */
+public final class ValueJson<T> {
+    /** Binds the fields of values, not the results of their methods, and refuses whatever would lose information. */
+    static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .disable(JsonFactory.Feature.CHARSET_DETECTION)
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxStringLength(2 * Limits.MAX_VALUE_BYTES)
+                            .build())
+                    .build())
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .visibility(PropertyAccessor.GETTER, Visibility.NONE)
+            .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+            .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+            .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE, SerializationFeature.FAIL_ON_EMPTY_BEANS)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+            .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .addModule(CompositeMapKeys.createModule())
+            .build();
+
+    private final Serializer<T> declared;
+    private final Serializer<T> serializer;
+    private final @Nullable JsonMapping<T> mapping;
+    private final @Nullable ObjectReader reader;
+
+    /** Base64 has the bytes of this serializer, which do not depend on the state's format history. */
+    private final Serializer<T> portable;
+
+    private final JsonComparison comparison;
+
+    public ValueJson(Serializer<T> serializer) {
+        this(serializer, serializer, serializer);
+    }
+
+    @SuppressWarnings("unchecked") // A serializer maps its own values.
+    private ValueJson(Serializer<T> declared, Serializer<T> serializer, Serializer<T> portable) {
+        this.declared = declared;
+        this.serializer = serializer;
+        this.portable = portable;
+        this.mapping = declared instanceof JsonMapping<?> ? (JsonMapping<T>) declared : null;
+        Class<T> valueClass = declared.getValueClass();
+        this.reader = valueClass == null ? null : MAPPER.readerFor(valueClass);
+        this.comparison = new JsonComparison(declared.getFormat());
+    }
+
+    static <V> ValueJson<V> forState(StateCatalog catalog, int stateId, Serializer<V> declared) {
+        return new ValueJson<>(
+                declared,
+                catalog.bindSerializer(stateId, declared),
+                declared.withFormatHistory(List.of(declared.getValueFormat())));
+    }
+
+    boolean isBase64() {
+        return mapping == null && reader == null;
+    }
+
+    ValueJson<T> withBase64Format(String exportedFormat) {
+        return new ValueJson<>(
+                declared,
+                serializer,
+                declared.withFormatHistory(Stream.of(exportedFormat, declared.getValueFormat())
+                        .distinct()
+                        .toList()));
+    }
+
+    public Serializer<T> getSerializer() {
+        return serializer;
+    }
+
+    void writeField(JsonGenerator generator, String name, byte[] bytes) throws IOException {
+        generator.writeFieldName(name);
+        if (mapping != null) {
+            generator.writeRawValue(mapping.toJson(serializer.fromBytes(bytes)));
+        } else if (reader != null) {
+            generator.writePOJO(serializer.fromBytes(bytes));
+        } else {
+            generator.writeBinary(portable.toBytes(serializer.fromBytes(bytes)));
+        }
+    }
+
+    /**
+     * Parses one JSON value.
+     *
+     * @throws IllegalArgumentException that names {@code name} and the field within it, but no data
+     */
+    public T parseValue(String name, byte[] json, int offset, int length) {
+        T value;
+        String change;
+        try {
+            if (mapping != null) {
+                value = mapping.fromJson(new String(json, offset, length, UTF_8));
+            } else if (reader != null) {
+                value = reader.readValue(json, offset, length);
+            } else {
+                value = portable.fromBytes(MAPPER.readValue(json, offset, length, byte[].class));
+            }
+            change = value == null ? null : findChange(name, Arrays.copyOfRange(json, offset, offset + length), value);
+        } catch (IOException | RuntimeException exception) {
+            throw new IllegalArgumentException(describeMismatch(name, exception), exception);
+        }
+        if (value == null) {
+            throw new IllegalArgumentException(name + " must not be null");
+        } else if (change != null) {
+            throw new IllegalArgumentException(change);
+        }
+        return value;
+    }
+
+    private @Nullable String findChange(String name, byte[] input, T value) throws IOException {
+        if (isBase64()) {
+            return null;
+        }
+        byte[] stored = mapping != null ? mapping.toJson(value).getBytes(UTF_8) : MAPPER.writeValueAsBytes(value);
+        return Arrays.equals(input, stored)
+                ? null
+                : comparison.findChange(MAPPER.readTree(input), MAPPER.readTree(stored), name);
+    }
+
+    /** Returns the bytes of a key from the command line: a string as it is, and any other type as JSON. */
+    public byte[] serializeArgument(String text) {
+        if (serializer.getFormat().equals(Serializers.STRING.getFormat())) {
+            return Serializers.STRING.toBytes(text);
+        }
+        byte[] json = text.getBytes(UTF_8);
+        try {
+            return serializer.toBytes(parseValue("KEY", json, 0, json.length));
+        } catch (IllegalArgumentException exception) {
+            throw new StartupException(String.valueOf(exception.getMessage()), exception);
+        }
+    }
+
+    /** The messages of parsers quote their input, which is state data. */
+    private String describeMismatch(String name, Exception exception) {
+        if (mapping != null && exception instanceof MalformedBytesException) {
+            return name + ": " + exception.getMessage();
+        }
+        StringBuilder path = new StringBuilder(name);
+        if (exception instanceof JsonMappingException mismatch) {
+            for (JsonMappingException.Reference step : mismatch.getPath()) {
+                boolean isElement = step.getFieldName() == null || step.getFrom() instanceof Map;
+                path.append(isElement ? "[]" : "." + step.getFieldName());
+            }
+        }
+        if (exception instanceof ValueInstantiationException) {
+            return "the constructor of %s rejects its fields".formatted(path);
+        }
+        String problem = exception instanceof UnrecognizedPropertyException
+                ? "is not a field of"
+                : isBase64() ? "is not Base64 of" : "is not JSON of the type in";
+        return "%s %s format='%s'".formatted(path, problem, serializer.getFormat());
+    }
+}

@@ -1,0 +1,45 @@
+package io.keylane.transfer.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.protocol.SourcePosition;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The job reads partitions 0 and 1 of source {@code a}, whose identity is {@code x}. */
+class SourceAlignmentTest {
+    /** Each word is a source, a partition and an optional identity, such as {@code a0x}. */
+    private static List<SourcePosition> parsePositions(String words, long offset) {
+        return Arrays.stream(words.split(" ", -1))
+                .map(word ->
+                        new SourcePosition(word.substring(0, 1), word.charAt(1) - '0', word.substring(2), offset, 0))
+                .toList();
+    }
+
+    private static List<SourcePosition> alignPositions(String words) {
+        return SourceAlignment.alignPositions(parsePositions(words, 7), parsePositions("a0x a1x", 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a0 a1, a0x a1x", "a0x, a0x", "a0x a1x b0y, a0x a1x b0y"})
+    void acceptsCompleteOffsetsAndThoseOfOlderCheckpoints(String imported, String expected) {
+        assertThat(alignPositions(imported)).isEqualTo(parsePositions(expected, 7));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a0, lacks partition=1",
+        "a0 a1 a2, partition=2 of source='a'",
+        "a0 a1 b0, source='b'",
+        "a0x b1x, source='b'",
+        "a0y a1y, belongs to identity='y'",
+        "a0 a0 a1, two offsets",
+        "b0y, no offset for any"
+    })
+    void refusesOffsetsThatWouldSkipOrRepeatInput(String imported, String expectedCause) {
+        assertThatThrownBy(() -> alignPositions(imported)).hasMessageContaining(expectedCause);
+    }
+}

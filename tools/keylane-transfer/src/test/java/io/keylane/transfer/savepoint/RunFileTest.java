@@ -1,0 +1,115 @@
+package io.keylane.transfer.savepoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.ShardSnapshot;
+import io.keylane.store.StateStore;
+import io.keylane.store.StateStores;
+import io.keylane.store.StoreException;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RunFileTest {
+    @TempDir
+    Path directory;
+
+    private StateStore store;
+    private ShardSnapshot snapshot;
+    private long runId;
+    private Path file;
+
+    @BeforeEach
+    void createRun() {
+        ByteWriter entries = new ByteWriter();
+        for (int number = 0; number < 20_000; number++) {
+            byte[] key = ("key-" + number).getBytes(StandardCharsets.UTF_8);
+            Entries.writeKey(entries, key, 0, key.length);
+            Entries.writeCell(entries, new byte[50], 0, 50, Long.MAX_VALUE);
+        }
+        store = StateStores.open(directory.resolve("store"), 256 << 20, 1, new SimpleMeterRegistry());
+        store.applySegment(0, new ShardPosition(new CheckpointId(1, 1), 0), entries.toByteArray());
+        snapshot = store.openSnapshot(0);
+        runId = snapshot.listRuns().get(0).runId();
+        file = RunFile.getPath(directory, 0, runId);
+    }
+
+    @AfterEach
+    void closeStore() {
+        snapshot.close();
+        store.close();
+    }
+
+    private RunPage readPart(int partIndex) {
+        return snapshot.readRun(RunQuery.createForParts(0, runId, partIndex), 1);
+    }
+
+    /** Writes each part in a process of its own, which ends with a torn write. Returns the part count. */
+    private int writeWithInterruptions() throws IOException {
+        for (int partIndex = 0; ; partIndex++) {
+            try (RunFile writer = RunFile.openForWriting(file, runId)) {
+                assertThat(writer.getNextPartIndex()).isEqualTo(partIndex);
+                if (writer.isComplete()) {
+                    writer.finishFile();
+                    return partIndex;
+                }
+                writer.appendPage(readPart(partIndex));
+            }
+            Files.write(RunFile.getPartialPath(file), new byte[] {0, 0, 0, 1, 7}, StandardOpenOption.APPEND);
+        }
+    }
+
+    @Test
+    void resumesAfterTornWritesAndReadsFromAnyPart() throws IOException {
+        int partCount = writeWithInterruptions();
+
+        assertThat(partCount).isGreaterThan(3);
+        for (int partIndex = 0; partIndex < partCount; partIndex++) {
+            try (RunFile reader = RunFile.openForReading(file, runId)) {
+                assertThat(reader.readPage(partIndex).parts().get(0))
+                        .isEqualTo(readPart(partIndex).parts().get(0));
+            }
+        }
+    }
+
+    @Test
+    void refusesDamagedPartFromNode() throws IOException {
+        try (RunFile writer = RunFile.openForWriting(file, runId)) {
+            writer.appendPage(readPart(0));
+            RunPage page = readPart(1);
+            page.parts().get(0)[100]++;
+
+            assertThatThrownBy(() -> writer.appendPage(page)).isInstanceOf(StoreException.class);
+            assertThat(writer.getNextPartIndex()).isOne();
+        }
+    }
+
+    @Test
+    void namesFileWithDamagedHeaderOrPart() throws IOException {
+        writeWithInterruptions();
+        byte[] bytes = Files.readAllBytes(file);
+        for (int offset : new int[] {0, 1, 3, 4, 5, 7, 8, bytes.length / 2, bytes.length - 1}) {
+            byte[] damaged = bytes.clone();
+            damaged[offset] ^= (byte) 0x80;
+            Files.write(file, damaged);
+
+            assertThatThrownBy(() -> RunFile.readPages(file, runId, (page, partIndex) -> {}))
+                    .as("offset=%d", offset)
+                    .hasMessageStartingWith(file + " is damaged");
+        }
+    }
+}

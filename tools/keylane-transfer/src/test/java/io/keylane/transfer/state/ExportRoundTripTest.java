@@ -1,0 +1,268 @@
+package io.keylane.transfer.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.keylane.api.Job;
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.Callback;
+import io.keylane.api.function.KeyedFunction;
+import io.keylane.api.function.StateReader;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.JsonMapping;
+import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.ListState;
+import io.keylane.api.state.MapState;
+import io.keylane.api.state.ReducingState;
+import io.keylane.api.state.State;
+import io.keylane.api.state.ValueState;
+import io.keylane.json.JsonFormat;
+import io.keylane.transfer.load.ExportFiles;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Imports files, renders the stored entries again, and compares the lines. */
+class ExportRoundTripTest {
+    private static final String HEADER =
+            "{'source_offsets':[{'source':'input','partition':0,'offset':7}],'min_watermark':100}";
+    private static final List<String> LINES = List.of(
+            "{'operator':'op','key':{'id':1,'region':'é😀'},'state':'profile','value':{'is_open':true,'ratio':7.038531E-26,'mean':'NaN','digest':'AQI=','totals':{'{\\'id\\':2,\\'region\\':null}':9223372036854775807}}}",
+            "{'operator':'op','key':{'id':1,'region':'a'},'state':'seen','map_key':'x','value':5,'expiry':1004}",
+            "{'operator':'op','key':{'id':1,'region':'a'},'state':'history','index':3,'value':'line\\nbreak'}",
+            "{'operator':'op','key':{'id':1,'region':'a'},'state':'total','value':12}",
+            "{'operator':'op','key':{'id':1,'region':'a'},'state':'opaque','value':'AQ=='}",
+            "{'operator':'op','key':{'id':1,'region':'a'},'state':'mapped','value':[true]}",
+            "{'operator':'op','key':{'id':1,'region':'a'},'timer':101,'tag':'t'}",
+            "{'operator':'op','key':{'id':1,'region':'a'},'processing_timer':5,'tag':''}");
+
+    private record Key(int id, String region) {}
+
+    private record Profile(boolean isOpen, float ratio, double mean, byte[] digest, Map<Key, Long> totals) {}
+
+    private record Purchase(Long amount, List<Key> keys) {}
+
+    private static class OpaqueSerializer implements Serializer<Boolean> {
+        @Override
+        public void write(Boolean value, ByteWriter writer) {
+            Serializers.BOOLEAN.write(value, writer);
+        }
+
+        @Override
+        public Boolean read(ByteReader reader) {
+            return Serializers.BOOLEAN.read(reader);
+        }
+
+        @Override
+        public String getFormat() {
+            return "opaque";
+        }
+    }
+
+    private static final class MappedSerializer extends OpaqueSerializer implements JsonMapping<Boolean> {
+        @Override
+        public String toJson(Boolean value) {
+            return "[" + value + "]";
+        }
+
+        @Override
+        public Boolean fromJson(String json) {
+            return json.equals("[true]");
+        }
+    }
+
+    /** Only declares states. */
+    private static final class Declarations implements Job, Source<Key>, KeyedFunction<Key, Key, Key> {
+        @Override
+        public String getName() {
+            return "job";
+        }
+
+        @Override
+        public void defineGraph(JobGraph graph, List<String> arguments) {
+            graph.readFrom("input", this)
+                    .keyBy(key -> key, Serializers.forRecord(Key.class), Serializers.forRecord(Key.class))
+                    .process("op", this);
+        }
+
+        @Override
+        public List<State<?>> getStates() {
+            return List.of(
+                    ValueState.declare("profile", Serializers.forRecord(Profile.class)),
+                    MapState.declare("seen", Serializers.STRING, Serializers.LONG)
+                            .withTtl(Duration.ofSeconds(1), time -> time),
+                    ListState.declare("history", Serializers.STRING),
+                    ReducingState.declare("total", Long::sum, Serializers.LONG),
+                    ValueState.declare("opaque", new OpaqueSerializer()),
+                    ValueState.declare("mapped", new MappedSerializer()),
+                    ValueState.declare("json", JsonFormat.forClass(Purchase.class)));
+        }
+
+        @Override
+        public Callback<Key> processRecord(Key key, Key record, StateReader reader) {
+            return context -> {};
+        }
+
+        @Override
+        public List<PartitionOffset> discoverPartitions() {
+            return List.of();
+        }
+
+        @Override
+        public SourceReader<Key> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    private final JobGraph graph = JobGraph.buildGraph(new Declarations(), List.of());
+
+    @TempDir
+    Path directory;
+
+    private Path writeFile(String name, String text) throws IOException {
+        return Files.writeString(directory.resolve(name), text.replace('\'', '"'));
+    }
+
+    private List<String> importAndRender() throws IOException {
+        List<String> lines = new ArrayList<>();
+        try (var source = new ExportFiles(List.of(directory), graph)) {
+            source.seekProgress("", 1);
+            List<StateFormat> formats = StateFormat.listFormats(graph, source.getCatalog());
+            for (var batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+                CheckpointScanner.visitEntries(batch.entries().takeEntries().getOrDefault(0, new byte[0]), entry -> {
+                    var output = new ByteArrayOutputStream();
+                    try (JsonGenerator generator = ValueJson.MAPPER.createGenerator(output)) {
+                        EntryRenderer.writeEntry(entry, formats.get(entry.key().stateId()), generator);
+                    }
+                    lines.add(output.toString(UTF_8).replace('"', '\'').replace("\\uD83D\\uDE00", "😀"));
+                });
+            }
+        }
+        return lines;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\n", "\r", " \n\n\t\n"})
+    void keepsEachKindOfEntryWithAnyLineEndingAndByteOrderMark(String separator) throws IOException {
+        writeFile("a", "\uFEFF" + String.join(separator, LINES.subList(0, 3)));
+        writeFile(
+                "b",
+                "\uFEFF" + separator + HEADER + separator + String.join(separator, LINES.subList(3, LINES.size()))
+                        + separator);
+        writeFile("empty", "");
+        writeFile("_SUCCESS", "not JSON");
+        assertThat(importAndRender()).isEqualTo(LINES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1004", "false, 104"})
+    void replacesExpiryOnlyInAnExport(boolean isExported, String expectedExpiry) throws IOException {
+        writeFile(
+                "a",
+                (isExported ? "{'checkpoint':'1-1'," + HEADER.substring(1) : HEADER) + "\n"
+                        + LINES.get(1).replace("1004", "104"));
+        assertThat(importAndRender()).containsExactly(LINES.get(1).replace("1004", expectedExpiry));
+    }
+
+    @Test
+    void refusesBase64OfAnotherFormat() throws IOException {
+        writeFile("a", "{'base64_formats':{'op/opaque':'long'}," + HEADER.substring(1));
+        assertThatThrownBy(this::importAndRender).hasMessageContainingAll("op/opaque", "stored with format='long'");
+    }
+
+    @Test
+    void namesFileThatIsNotJsonLinesInUtf8() throws IOException {
+        Path file = writeFile("a", "[\n" + HEADER + "]");
+        assertThatThrownBy(this::importAndRender).hasMessageContaining("is a JSON array");
+        Files.writeString(file, HEADER, StandardCharsets.UTF_16);
+        assertThatThrownBy(this::importAndRender).hasMessageContaining("is UTF-16");
+        try (var output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            output.write(HEADER.getBytes(UTF_8));
+        }
+        assertThatThrownBy(this::importAndRender).hasMessageContaining("compressed with gzip");
+    }
+
+    @Test
+    void acceptsAnyFieldOrderAndDerivesExpiry() throws IOException {
+        writeFile(
+                "a",
+                HEADER
+                        + "\n{ 'value' : 5 , 'map_key':'x','state':'seen','key':{'region':'a','id':1},'operator':'op'}\n{'operator':'gone','is_removed':true}");
+        assertThat(importAndRender()).containsExactly(LINES.get(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'operator':'op','key':{'id':1},'state':'total','value':secret}          | not complete, valid JSON
+            {'operator':'op','key':{'id':1},'state':'total','value':1                | not complete, valid JSON
+            ['secret']                                                               | must be one JSON object
+            {'operator':'op','key':{'id':'secret'},'state':'total','value':1}        | key.id is not JSON of the type
+            {'operator':'op','key':{'idd':1},'state':'total','value':1}              | key.idd is not a field
+            {'operator':'op','key':{'id':1},'state':'total','value':1.5}             | value is not JSON of the type
+            {'operator':'op','key':{'id':1},'state':'total','value':null}            | value must not be null
+            {'operator':'op','key':{'id':1},'state':'total','value':1,'value':2}     | the same field twice
+            {'operator':'op','key':{'id':1},'state':'total','map_key':1,'value':1}   | has no field 'map_key'
+            {'operator':'op','key':{'id':1},'state':'seen','value':1}                | 'map_key' is missing
+            {'operator':'op','key':{'id':1},'state':'history','index':-1,'value':''} | index=-1
+            {'operator':'op','key':{'id':1},'state':'totals','value':1}              | must be one of [profile,
+            {'operator':'op','key':{'id':1},'timer':100}                             | would never fire
+            {'operator':'op','key':{'id':1},'state':'json','value':{'amout':5}}      | unknown field 'amout'
+            {'operator':'op','key':{'id':1},'state':'json','value':{'total':5}}      | value.total is not a field
+            {'operator':'op','key':{'id':1},'state':'json','value':{'keys':[{'id':1,'x':0}]}} | value.keys[].x is not a field
+            {'operator':'op','key':{'id':1},'state':'total','value':'12'}            | value is a JSON string
+            {'operator':'op','key':{'id':1},'state':'history','index':0,'value':1.10} | value is a JSON number
+            {'operator':'op','key':{'id':null},'state':'total','value':1}            | key.id must not be null
+            {'operator':'op','key':{'id':1},'state':'profile','value':{'is_open':1}} | value.is_open is a JSON number
+            {'operator':'op','key':{'id':1},'state':'profile','value':{'ratio':16777217}} | its type cannot hold
+            {'format_version':3,'source_offsets':[],'new_field':1}                   | format_version=3
+            {'source_offsets':[]}                                                    | differs from the first
+            """)
+    void reportsFileLineAndCauseWithoutData(String line, String expectedCause) throws IOException {
+        Path file = writeFile(
+                "a", HEADER + "\r\n" + (LINES.get(3) + "\r\n").repeat(20_000) + "\r\n" + line + "\r\n" + LINES.get(3));
+        assertThatThrownBy(this::importAndRender)
+                .hasMessageStartingWith(file + ":20003: ")
+                .hasMessageContaining(expectedCause)
+                .hasMessageNotContaining("secret");
+    }
+
+    @Test
+    void continuesAfterCorrectionOfLaterLineButNotOfEarlierOne() throws IOException {
+        String largeLine = LINES.get(2).replace("line", "x".repeat(3 << 20)) + "\n";
+        writeFile("a", HEADER + "\n" + largeLine.repeat(7) + "malformed");
+        String progress;
+        try (var source = new ExportFiles(List.of(directory), graph)) {
+            source.seekProgress("", 1);
+            progress = source.readBatch().progress();
+            assertThatThrownBy(source::readBatch).hasMessageContaining(":9: ");
+        }
+
+        writeFile("a", HEADER + "\n" + largeLine.repeat(7) + LINES.get(3));
+        try (var source = new ExportFiles(List.of(directory), graph)) {
+            assertThat(source.seekProgress(progress, 1)).isTrue();
+            source.readBatch();
+            assertThat(source.describeCounts()).isEqualTo("2 entries");
+            writeFile("a", HEADER + "\n" + largeLine.replace('x', 'y').repeat(7));
+            assertThat(source.seekProgress(progress, 1)).isFalse();
+        }
+    }
+}
