@@ -14,7 +14,7 @@ import java.util.Optional;
 public final class CoordinatorConfiguration {
     public static final Setting<Duration> CHECKPOINT_INTERVAL = new Setting<>(
             "checkpoint.interval",
-            "100ms",
+            "50ms",
             "The time between two checkpoints. Output becomes visible once per checkpoint.",
             SettingParsers.createDurationParser("5ms", "10m"));
     public static final Setting<Duration> CHECKPOINT_TIMEOUT = new Setting<>(

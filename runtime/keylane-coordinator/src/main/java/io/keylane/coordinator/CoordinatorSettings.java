@@ -66,7 +66,7 @@ public record CoordinatorSettings(
      *     twice as many epochs are open
      */
     public record Checkpoints(Duration interval, Duration timeout, int maxInProgressCount) {
-        public static final Checkpoints DEFAULTS = new Checkpoints(Duration.ofMillis(100), Duration.ofSeconds(5), 8);
+        public static final Checkpoints DEFAULTS = new Checkpoints(Duration.ofMillis(50), Duration.ofSeconds(5), 8);
     }
 
     /**

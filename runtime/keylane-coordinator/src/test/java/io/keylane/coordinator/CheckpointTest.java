@@ -31,7 +31,7 @@ final class CheckpointTest {
     @Test
     void commitsOneCheckpointPerIntervalWithPositionsAndWatermarks() {
         long firstEpoch = cluster.getJob().getCompleted().epoch();
-        cluster.runForMillis(2050);
+        cluster.runForMillis(1025);
         JobRecord job = cluster.getJob();
         long epoch = job.getCompleted().epoch();
         assertThat(epoch).isEqualTo(firstEpoch + 20);
