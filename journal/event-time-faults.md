@@ -24,3 +24,10 @@ affected entry again. That is linear in the state, with the job paused, and was 
 
 - Limiting the watermark that a task gives to storage also limited the one that a stage gives to the next, and chained jobs never finished.
 - The harness ran default methods of `KeyContext` on its proxy, so the new counts were 0 there.
+- The simulation's test of the lowering passed while the command itself threw on a missing job name.
+
+## Repeated callbacks
+
+Running ahead, warm-up and recovery all repeat user code, and recovery cannot avoid it. Refusing each callback that changes a field would refuse buffers
+and counters. The harness instead records the calls of such a callback, runs it again on the recorded values, and compares. It does not see static
+fields, captured variables or I/O.

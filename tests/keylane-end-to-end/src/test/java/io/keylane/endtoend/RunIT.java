@@ -50,6 +50,12 @@ class RunIT {
 
         Files.writeString(getInputFile(), "\uFEFF\r\n{\"bid\":{\"auction\":1,\"bidder\":2,\"price\":\"high\"}}\r\n");
         runCommand(createArguments(1)).requireFailure("events.jsonl, line 2: field 'bid.price'");
+        List<Object> target = List.of("--dir", directory.resolve("state"));
+        runCommand("skip", target, "events", 0, 2).requireSuccess();
+        runCommand("state", "lower-watermark", target, "yesterday").requireFailure("TIME='yesterday'");
+        runCommand("state", "lower-watermark", target, "2026-06-30T21:15:00-04:00")
+                .requireSuccess();
+        assertThat(runCommand(createArguments(1)).requireSuccess().output()).contains("1 skipped record in 'events'");
         runCommand("new", directory).requireFailure("is not empty");
     }
 
