@@ -30,8 +30,7 @@ import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests of one transactional id to its coordinator, under transaction version 2: a partition joins the
- * transaction with its first batch, and the end of each transaction returns a new producer epoch, which fences all its delayed
+ * The requests of one transactional id to its coordinator, under transaction version 2: the end of each transaction returns a new producer epoch, which fences all its delayed
  * requests.
  */
 final class TransactionSession {
@@ -82,7 +81,14 @@ final class TransactionSession {
         }
     }
 
-    /** Before a commit, every batch of the transaction must have been confirmed. */
+    /**
+ * Adds all {@code partitions} to the transaction at once. Their leaders would each add their own, and all but one would then find
+ * the coordinator busy and wait for 20 ms.
+ */
+void addPartitions(List<TopicPartition> partitions) { var request = AddPartitionsToTxnRequest.Builder.forClient(transactionalId, producer.producerId, producer.epoch, partitions);
+ coordinator.callCoordinator(beginOperation("begin a transaction"), request, AddPartitionsToTxnResponse.class); }
+
+/** Before a commit, every batch of the transaction must have been confirmed. */
     void endTransaction(boolean isCommitted) {
         var request = new EndTxnRequest.Builder(
                 new EndTxnRequestData()
@@ -105,9 +111,7 @@ final class TransactionSession {
         for (List<TopicPartition> open = partitions; !open.isEmpty(); ) {
             RetryLoop retries = beginOperation("write missing transaction markers");
             long producerId = producer.producerId;
-            var request =
-                    AddPartitionsToTxnRequest.Builder.forClient(transactionalId, producerId, producer.epoch, open);
-            coordinator.callCoordinator(retries, request, AddPartitionsToTxnResponse.class);
+            addPartitions(open);
             endTransaction(isCommitted);
             while (isWritingMarkers(retries)) {
                 retries.waitBeforeRetry();
