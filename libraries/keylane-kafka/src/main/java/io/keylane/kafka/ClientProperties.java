@@ -40,7 +40,7 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
             "enable.metrics.push",
             "false");
 
-    /** The broker answers a fetch when it has 1 MiB or after 20 ms, so the cost per fetch is paid 50 times per second. */
+    /** The broker answers a fetch when it has 1 MiB or after 8 ms, which bounds both the delay and the fetch rate. */
     private static final Map<String, String> CONSUMER_DEFAULTS = Map.of(
             "fetch.min.bytes",
             "1048576",
