@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -207,7 +208,9 @@ class KafkaSinkTest extends BrokerFixture {
     void stopsWhenKafkaRefusesStoredRecord() {
         broker.createTopic("shrunk", Map.of("max.message.bytes", "1000"));
         ByteWriter stored = new ByteWriter();
-        new KafkaRecordWriter("shrunk".getBytes(UTF_8), stored).writeValue("x".repeat(2000));
+        byte[] incompressible = new byte[2000];
+        new Random(1).nextBytes(incompressible);
+        new KafkaRecordWriter("shrunk".getBytes(UTF_8), stored).writeValue(incompressible);
         try (StreamWriter writer = openStream(0)) {
             assertThatThrownBy(() -> writer.publishRecords(
                             consumer -> consumer.accept(new ByteReader(stored.toByteArray())), new byte[1]))

@@ -274,7 +274,15 @@ public final class StreamProducer implements AutoCloseable {
                 Stream.concat(Stream.of(progressOutput), outputs.stream()).toList();
         ProducerIdAndEpoch producer = session.getProducer();
         progressOutput.beginTransaction(producer);
-        List<TopicPartition> partitions = listPartitions(allOutputs); if (partitions.stream().map(transactionClient.getView()::findLeader).distinct().count() > 1) { session.addPartitions(partitions); } transactionSender.sendRecords(allOutputs);
+        List<TopicPartition> partitions = listPartitions(allOutputs);
+        if (partitions.stream()
+                        .map(transactionClient.getView()::findLeader)
+                        .distinct()
+                        .count()
+                > 1) {
+            session.addPartitions(partitions);
+        }
+        transactionSender.sendRecords(allOutputs);
         session.endTransaction(true);
         session.awaitMarkers(outputs, producer.producerId, config.catalog());
         outputs.forEach(PartitionOutput::endTransaction);

@@ -82,13 +82,16 @@ final class TransactionSession {
     }
 
     /**
- * Adds all {@code partitions} to the transaction at once. Their leaders would each add their own, and all but one would then find
- * the coordinator busy and wait for 20 ms.
- */
-void addPartitions(List<TopicPartition> partitions) { var request = AddPartitionsToTxnRequest.Builder.forClient(transactionalId, producer.producerId, producer.epoch, partitions);
- coordinator.callCoordinator(beginOperation("begin a transaction"), request, AddPartitionsToTxnResponse.class); }
+     * Adds all {@code partitions} to the transaction at once. Their leaders would each add their own, and all but one would then find
+     * the coordinator busy and wait for 20 ms.
+     */
+    void addPartitions(List<TopicPartition> partitions) {
+        var request = AddPartitionsToTxnRequest.Builder.forClient(
+                transactionalId, producer.producerId, producer.epoch, partitions);
+        coordinator.callCoordinator(beginOperation("begin a transaction"), request, AddPartitionsToTxnResponse.class);
+    }
 
-/** Before a commit, every batch of the transaction must have been confirmed. */
+    /** Before a commit, every batch of the transaction must have been confirmed. */
     void endTransaction(boolean isCommitted) {
         var request = new EndTxnRequest.Builder(
                 new EndTxnRequestData()
