@@ -12,6 +12,7 @@ import io.keylane.store.ShardPosition;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
 import io.keylane.store.StateStores;
+import io.keylane.store.StoreMemory;
 import io.keylane.transfer.savepoint.SavepointRuns.SavedRun;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
@@ -26,7 +27,7 @@ import java.util.function.UnaryOperator;
 
 /** Rewrites one shard of a savepoint with only some of its entries, through a temporary store. */
 final class RunFilter {
-    private static final long CACHE_BYTES = 256 << 20;
+    private static final StoreMemory MEMORY = new StoreMemory(256 << 20, 16 << 20);
     private static final int PAGE_BYTES = 1 << 20;
     private static final long INPUT_SHARD = 0;
     private static final long OUTPUT_SHARD = 1;
@@ -44,8 +45,8 @@ final class RunFilter {
             Path directory, SavepointRuns runs, int shard, Path storeDirectory, UnaryOperator<byte[]> filter)
             throws IOException {
         PrivateFiles.createDirectory(storeDirectory);
-        try (StateStore store = StateStores.open(
-                storeDirectory, CACHE_BYTES, new SecureRandom().nextLong(), new CompositeMeterRegistry())) {
+        try (StateStore store =
+                StateStores.open(storeDirectory, MEMORY, new SecureRandom().nextLong(), new CompositeMeterRegistry())) {
             loadRuns(store, directory, runs, shard);
             copyEntries(store, filter);
             List<List<SavedRun>> shards = new ArrayList<>(runs.shards());

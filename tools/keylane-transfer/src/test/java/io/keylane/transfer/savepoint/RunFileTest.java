@@ -13,6 +13,7 @@ import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StateStore;
 import io.keylane.store.StateStores;
 import io.keylane.store.StoreException;
+import io.keylane.store.StoreMemory;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -41,7 +42,8 @@ class RunFileTest {
             Entries.writeKey(entries, key, 0, key.length);
             Entries.writeCell(entries, new byte[50], 0, 50, Long.MAX_VALUE);
         }
-        store = StateStores.open(directory.resolve("store"), 256 << 20, 1, new SimpleMeterRegistry());
+        store = StateStores.open(
+                directory.resolve("store"), new StoreMemory(256 << 20, 16 << 20), 1, new SimpleMeterRegistry());
         store.applySegment(0, new ShardPosition(new CheckpointId(1, 1), 0), entries.toByteArray());
         snapshot = store.openSnapshot(0);
         runId = snapshot.listRuns().get(0).runId();
