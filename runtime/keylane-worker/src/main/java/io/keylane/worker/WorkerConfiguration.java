@@ -24,6 +24,10 @@ import java.util.Optional;
 public final class WorkerConfiguration {
     private static final int MAX_AUTOMATIC_TASK_COUNT = 24;
     private static final long MIN_TASK_CACHE_BYTES = 64 << 10;
+
+    /** An uncommitted write is in the cache, a segment and a request, and these copies may fill half of the heap. */
+    private static final int HEAP_BYTES_PER_EFFECT_BYTE = 6;
+
     private static final TaskLimits DEFAULT_LIMITS = TaskLimits.createDefault(MIN_TASK_CACHE_BYTES);
 
     public static final Setting<String> JOB = new Setting<>(
@@ -178,7 +182,8 @@ public final class WorkerConfiguration {
                         ExchangeSettings.DEFAULT,
                         new PublisherSettings(
                                 PublisherSettings.DEFAULT.maxTransactionBytes(), configuration.get(OUTPUT_BUFFER)))
-                .withMaxThreadCount(configuration.get(THREADS))
+                .withResources(
+                        configuration.get(THREADS), Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_EFFECT_BYTE)
                 .withMembership(MembershipSettings.DEFAULT.withWarmUp(configuration.get(WARM_UP)));
     }
 

@@ -96,6 +96,11 @@ public final class FlowController {
         growthLimitBytes += round.finishedBytes();
     }
 
+    /** Lowers the growth limit to {@code recordCount} records, from which it then grows again. */
+    public void limitGrowth(long recordCount) {
+        growthLimitBytes = Math.min(growthLimitBytes, (long) (recordCount * getMeanRecordBytes()));
+    }
+
     /** {@code queueRecordCount} is the input that keeps the queues of slow keys and external calls within their bounds. */
     public void updateLimit(long unfinishedBytes, long queueRecordCount) {
         peakUnfinishedBytes = Math.max(peakUnfinishedBytes, unfinishedBytes);

@@ -5,6 +5,7 @@ import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
+import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.engine.timer.TimerCursor;
@@ -44,6 +45,9 @@ public final class KeyedExecutor implements TimerExecutor {
         void handleProgress();
 
         void handleFinishedRecord(int senderIndex, int byteCount);
+
+        /** An invocation has applied at least {@link EffectBudget#LARGE_EFFECT_BYTES} of writes and output. */
+        default void handleLargeEffects(long byteCount) {}
     }
 
     private final EpochQueue epochs;
@@ -370,6 +374,10 @@ public final class KeyedExecutor implements TimerExecutor {
             }
         }
         effects.applyEffects(queue, invocation, writeSet);
+        long effectBytes = (long) writeSet.entries.getSize() + writeSet.output.getSize();
+        if (effectBytes >= EffectBudget.LARGE_EFFECT_BYTES) {
+            listener.handleLargeEffects(effectBytes);
+        }
         writeSet.clear();
         loader.releaseReads(invocation);
         queue.releaseKey();

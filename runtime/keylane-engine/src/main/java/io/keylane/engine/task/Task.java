@@ -119,6 +119,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
             parts.timers.completeCheckpoint(new CheckpointId(parts.attempt, epoch));
             parts.services.getCollections().completeCheckpoint(new CheckpointId(parts.attempt, epoch));
             parts.epochs.completeCheckpoint(epoch);
+            parts.effects.completeCheckpoint(epoch, parts.epochs.getIncompleteBytes());
             scheduleRound();
         }
     }
@@ -151,6 +152,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
             isClosed = true;
             isRunning = false;
             parts.client.close();
+            parts.effects.close();
             parts.services.getCalls().close();
             parts.idlePartitions.close();
             parts.meters.removeMeters();
@@ -201,6 +203,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
     private void applyBarrier(long epoch) {
         parts.epochs.closeEpoch(epoch);
         parts.flow.finishEpoch();
+        parts.effects.closeEpoch(epoch);
         parts.timerAdmission.beginEpoch();
         parts.executor.releaseHeldRecords();
     }

@@ -9,6 +9,7 @@ import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.epoch.RecordCounter;
+import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.keyed.KeyMonitor;
@@ -61,6 +62,7 @@ final class TaskComponents {
     final RecordRouter router;
     final KeyMonitor keyMonitor;
     final FlowController flow;
+    final EffectBudget.Account effects;
     final TaskBudgets budgets;
     final WatermarkLatency watermarkLatency;
     final SourceDriver sources;
@@ -136,9 +138,10 @@ final class TaskComponents {
         if (!limits.isPrefetchEnabled()) {
             executor.disablePrefetch();
         }
+        effects = environment.effectBudget().openAccount(attempt);
         flow = new FlowController(
                 limits.pendingRecordBytes(),
-                limits.epochBytes(),
+                Math.min(limits.epochBytes(), environment.effectBudget().getTaskBytes()),
                 limits.drainTimeNanos(),
                 assignment.workers().size(),
                 loop.getNanos());
@@ -203,6 +206,11 @@ final class TaskComponents {
         @Override
         public void handleProgress() {
             onProgress.run();
+        }
+
+        @Override
+        public void handleLargeEffects(long byteCount) {
+            effects.addLargeEffects(byteCount, epochs.getIncompleteBytes(), executor.getPendingCount());
         }
 
         @Override

@@ -79,6 +79,7 @@ final class TaskRounds {
         long nowNanos = parts.loop.getNanos();
         long oldLimitBytes = parts.flow.getLimitBytes();
         parts.flow.recordRound(round, nowNanos);
+        parts.flow.limitGrowth(parts.effects.updateRecordLimit(round.finishedCount()));
         long callLimit =
                 parts.services.getCalls().updateRecordLimit(round.finishedCount(), parts.limits.drainTimeNanos());
         parts.flow.updateLimit(

@@ -136,7 +136,8 @@ final class TaskHandle {
 
     private void createTask(List<? extends TaskListener> listeners) {
         var client = group.getReader().createClient(taskIndex, context.registry());
-        var environment = new TaskEnvironment(context.environment()::getEpochMillis, context.isWarmUp());
+        var environment =
+                new TaskEnvironment(context.environment()::getEpochMillis, context.isWarmUp(), context.effectBudget());
         var factory = new TaskFactory(
                 taskIndex,
                 assignment,

@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.StreamPosition;
 import io.keylane.protocol.message.ControlMessage;
@@ -71,7 +72,13 @@ public final class Worker implements MessageHandler {
                 .mapToObj(threadIndex -> new TimedLoop(environment.createLoop("task-" + threadIndex)))
                 .toList();
         this.context = new WorkerContext(
-                environment, job, job.graphs().get(0).getDestination(), taskLoops, settings, registry);
+                environment,
+                job,
+                job.graphs().get(0).getDestination(),
+                taskLoops,
+                new EffectBudget(settings.maxEffectBytes(), job.graphs().size()),
+                settings,
+                registry);
         this.transport = environment.getTransport();
         this.link = new CoordinatorLink(environment, coordinators, this::createReport);
         this.onRefusal = onRefusal;

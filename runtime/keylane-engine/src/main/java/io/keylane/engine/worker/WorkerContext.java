@@ -1,6 +1,7 @@
 package io.keylane.engine.worker;
 
 import io.keylane.api.connector.Destination;
+import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.runtime.Environment;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -18,6 +19,7 @@ record WorkerContext(
         PreparedJob job,
         @Nullable Destination destination,
         List<TimedLoop> taskLoops,
+        EffectBudget effectBudget,
         WorkerSettings settings,
         MeterRegistry registry) {
     /** Slot i runs the worker's task i with graph i of {@code job}. */
@@ -32,6 +34,6 @@ record WorkerContext(
     /** Returns a context on the same task slots, whose messages, output and meters are separate. */
     WorkerContext createIsolatedContext(Environment newEnvironment, Destination newDestination) {
         return new WorkerContext(
-                newEnvironment, job, newDestination, taskLoops, settings, new CompositeMeterRegistry());
+                newEnvironment, job, newDestination, taskLoops, effectBudget, settings, new CompositeMeterRegistry());
     }
 }

@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param taskLimits the budgets of each task
  * @param reportIntervalNanos the time between two heartbeats
  * @param maxThreadCount the most threads that run tasks
+ * @param maxEffectBytes the most memory for the uncommitted writes and output of all tasks
  * @param discoveryIntervalNanos the time between two lookups of the source partitions
  */
 public record WorkerSettings(
@@ -22,6 +23,7 @@ public record WorkerSettings(
         MembershipSettings membership,
         long reportIntervalNanos,
         int maxThreadCount,
+        long maxEffectBytes,
         long discoveryIntervalNanos) {
     public static final long DEFAULT_REPORT_INTERVAL_NANOS =
             Duration.ofMillis(100).toNanos();
@@ -39,6 +41,7 @@ public record WorkerSettings(
                 MembershipSettings.DEFAULT,
                 DEFAULT_REPORT_INTERVAL_NANOS,
                 Integer.MAX_VALUE,
+                Long.MAX_VALUE,
                 DEFAULT_DISCOVERY_INTERVAL_NANOS);
     }
 
@@ -56,10 +59,11 @@ public record WorkerSettings(
                 newMembership,
                 reportIntervalNanos,
                 maxThreadCount,
+                maxEffectBytes,
                 discoveryIntervalNanos);
     }
 
-    public WorkerSettings withMaxThreadCount(int threadCount) {
+    public WorkerSettings withResources(int threadCount, long effectBytes) {
         return new WorkerSettings(
                 taskLimits,
                 client,
@@ -68,6 +72,7 @@ public record WorkerSettings(
                 membership,
                 reportIntervalNanos,
                 threadCount,
+                effectBytes,
                 discoveryIntervalNanos);
     }
 }

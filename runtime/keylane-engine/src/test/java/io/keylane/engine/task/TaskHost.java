@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.JobGraph;
 import io.keylane.engine.chain.TaskFactory;
+import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage.Assignment;
@@ -44,7 +45,9 @@ final class TaskHost {
             exchangeEnds.add(new ExchangeEnd(exchangeEnds.size()));
         }
         var environment = new TaskEnvironment(
-                () -> SimulatedNode.START_EPOCH_MILLIS + cluster.simulation.getNanos() / 1_000_000, false);
+                () -> SimulatedNode.START_EPOCH_MILLIS + cluster.simulation.getNanos() / 1_000_000,
+                false,
+                new EffectBudget(Long.MAX_VALUE, 1));
         this.task = new TaskFactory(taskIndex, assignment, graph, cluster.limits, loop, environment, registry)
                 .createTask(client, exchangeEnds);
         for (ExchangeEnd end : exchangeEnds) {

@@ -117,7 +117,7 @@ public record ClusterConfiguration(
                         new PublisherSettings(
                                 chooseOne(random, 1, 500, LARGE_BYTES),
                                 chooseOne(random, 1, 5000, LARGE_BYTES, LARGE_BYTES)))
-                .withMaxThreadCount(chooseOne(random, 1, 2, Integer.MAX_VALUE))
+                .withResources(chooseOne(random, 1, 2, Integer.MAX_VALUE), Long.MAX_VALUE)
                 .withMembership(new MembershipSettings(
                         chooseOne(random, 0, 300, 1000) * MILLISECOND,
                         chooseOne(random, 300, 3000) * MILLISECOND,
