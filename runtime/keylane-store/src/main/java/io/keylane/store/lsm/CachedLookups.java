@@ -1,6 +1,9 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.key.Keys;
+import io.keylane.store.key.SortedCursor;
 import io.keylane.store.memory.EntryCache;
+import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.LookupGroup;
 
 /**
@@ -27,6 +30,8 @@ final class CachedLookups {
             this.owner = owner;
         }
     }
+
+    private static final int UPDATE_BATCH_SIZE = 64;
 
     private final int[] missedKeys = new int[LookupGroup.MAX_KEY_COUNT];
     private int missCount;
@@ -72,6 +77,30 @@ final class CachedLookups {
                 int key = missedKeys[index];
                 if (keys.hasCell(key) && shards[key].cacheVersion == versions[key]) {
                     keys.addToCache(key, cache, versions[key].owner);
+                }
+            }
+        }
+    }
+
+    /** Writes a sealed memtable through to the cached keys of its shard. */
+    static void updateCells(StoreContext context, Shard shard, Memtable memtable) {
+        // An owner that the shard gets later has no key of this memtable, because lookups find those in the memtable.
+        int owner = shard.cacheVersion.owner;
+        if (owner == EntryCache.NO_OWNER) {
+            return;
+        }
+        SortedCursor leading = memtable.openCursor(Keys.EMPTY, Keys.EMPTY);
+        SortedCursor trailing = memtable.openCursor(Keys.EMPTY, Keys.EMPTY);
+        long[] hashes = new long[UPDATE_BATCH_SIZE];
+        for (int count = hashes.length; count == hashes.length; ) {
+            for (count = 0; count < hashes.length && leading.advance(); count++) {
+                hashes[count] =
+                        context.hasher().hashKey(leading.getKeyArray(), leading.getKeyOffset(), leading.getKeyLength());
+            }
+            synchronized (context.cache()) {
+                context.cache().prefetchBuckets(hashes, count);
+                for (int index = 0; index < count && trailing.advance(); index++) {
+                    context.cache().updateCell(owner, hashes[index], trailing);
                 }
             }
         }

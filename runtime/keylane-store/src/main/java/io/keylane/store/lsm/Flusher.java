@@ -77,6 +77,7 @@ final class Flusher implements BackgroundTask {
             }
             previousWatermark = sealed.shard().flushedPosition.watermark();
         }
+        CachedLookups.updateCells(context, sealed.shard(), sealed.memtable());
         return new Flush(sealed, RunMerger.createFlush(context, sealed, previousWatermark, scratch));
     }
 

@@ -117,7 +117,11 @@ public final class LsmStateStore implements StateStore {
         for (int index = 0; index < context.getSizes().mergeThreadCount(); index++) {
             threads.startTask("compaction-" + index, new MergeTask(context, compactor));
         }
-        threads.startTask("memory", new MemoryBalancer(context));
+        MetadataLoads loads = new MetadataLoads(context);
+        for (int index = 0; index < MetadataLoads.TASK_COUNT; index++) {
+            threads.startTask("load-" + index, loads.createTask());
+        }
+        threads.startTask("memory", new MemoryBalancer(context, loads));
         threads.startTask("flush", flusher);
         threads.startTask("purge", purger);
         threads.startTask("commit", committer);

@@ -2,23 +2,19 @@ package io.keylane.store.lsm;
 
 import io.keylane.store.BackgroundTask;
 import io.keylane.store.RunExchange.Role;
+import io.keylane.store.lsm.MetadataLoads.Load;
 import io.keylane.store.memory.EntryCache;
 import io.keylane.store.run.LookupDemand;
 import io.keylane.store.run.MetadataLoader;
 import io.keylane.store.run.MetadataPlanner;
 import io.keylane.store.run.Run;
-import io.keylane.store.run.RunSlice;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * Divides the off-heap budget between the entry cache and the metadata of runs, so that the last byte of each saves equally
- * many reads, and loads the planned metadata one shard at a time.
+ * many reads.
  */
 final class MemoryBalancer implements BackgroundTask {
     private static final int SYNC_INTERVALS_PER_PLAN = 4;
@@ -44,15 +40,15 @@ final class MemoryBalancer implements BackgroundTask {
     private final EntryCache cache;
     private final MetadataPlanner planner;
     private final MetadataLoader loader;
-    private final Map<Shard, List<RunSlice>> pendingLoads = new LinkedHashMap<>();
-    private volatile long dueNanos = NOW;
-    private long planNanos = NOW;
+    private final MetadataLoads loads;
+    private volatile long planNanos = NOW;
     private double cacheFraction = 0.2;
 
     /** In samples, and decayed together with the demand. */
     private float ghostHitCount;
 
-    MemoryBalancer(StoreContext context) {
+    MemoryBalancer(StoreContext context, MetadataLoads loads) {
+        this.loads = loads;
         this.context = context;
         cache = context.cache();
         planner =
@@ -62,7 +58,7 @@ final class MemoryBalancer implements BackgroundTask {
 
     @Override
     public long getDueNanos() {
-        return context.shardsWithNewRuns().isEmpty() ? dueNanos : NOW;
+        return context.shardsWithNewRuns().isEmpty() ? planNanos : NOW;
     }
 
     @Override
@@ -72,19 +68,12 @@ final class MemoryBalancer implements BackgroundTask {
             changedShards = List.copyOf(context.shardsWithNewRuns());
             context.shardsWithNewRuns().clear();
         }
-        ReadEpochs.Epoch epoch = context.readEpochs().beginRead();
-        try {
-            if (context.runtime().getNanos() >= planNanos) {
-                planMemory();
-            }
-            changedShards.forEach(shard -> loadSlices(shard, planner.planNewRuns(describeShard(shard))));
-            pendingLoads.keySet().stream()
-                    .findFirst()
-                    .ifPresent(shard -> loadSlices(shard, pendingLoads.remove(shard)));
-        } finally {
-            context.readEpochs().endRead(epoch);
+        if (context.runtime().getNanos() >= planNanos) {
+            planMemory();
         }
-        dueNanos = pendingLoads.isEmpty() ? planNanos : NOW;
+        for (Shard shard : changedShards) {
+            planner.planNewRuns(describeShard(shard)).forEach(run -> loads.addUrgentLoad(new Load(shard, run)));
+        }
     }
 
     private void planMemory() {
@@ -96,16 +85,28 @@ final class MemoryBalancer implements BackgroundTask {
                 shards.stream().map(this::describeShard).toList();
         planner.planAllRuns(descriptions, lookupCount, (long) ((1 - RESERVED_FRACTION - cacheFraction) * maxBytes));
 
-        pendingLoads.clear();
-        // After a start or a failover, the shards with the most lookups load first.
-        double[] lookupCounts = descriptions.stream()
-                .mapToDouble(shard -> shard.demand().sumCounts() + shard.assumedLookupCount())
-                .toArray();
-        IntStream.range(0, shards.size())
-                .boxed()
-                .sorted(Comparator.comparingDouble(index -> -lookupCounts[index]))
-                .forEach(index ->
-                        applyPlan(shards.get(index), descriptions.get(index).runs()));
+        record RankedLoad(Load load, double bytesPerLookup) {}
+        List<Load> shrunkRuns = new ArrayList<>();
+        List<RankedLoad> grownRuns = new ArrayList<>();
+        for (int index = 0; index < shards.size(); index++) {
+            MetadataPlanner.ShardRuns shard = descriptions.get(index);
+            double shardLookupCount = shard.demand().sumCounts() + shard.assumedLookupCount();
+            for (Run run : shard.runs()) {
+                if (MetadataLoader.exceedsPlan(run)) {
+                    shrunkRuns.add(new Load(shards.get(index), run));
+                }
+                if (MetadataLoader.needsLoad(run)) {
+                    grownRuns.add(new RankedLoad(
+                            new Load(shards.get(index), run),
+                            run.getStatistics().dataBytes() / shardLookupCount));
+                }
+            }
+        }
+        loads.changeMetadata(shrunkRuns, runs -> runs.forEach(loader::shrinkRun));
+        loads.replaceQueue(grownRuns.stream()
+                .sorted(Comparator.comparingDouble(RankedLoad::bytesPerLookup))
+                .map(RankedLoad::load)
+                .toList());
         planNanos = context.runtime().getNanos()
                 + Math.max(
                         SYNC_INTERVALS_PER_PLAN * context.getSizes().syncIntervalNanos(),
@@ -133,7 +134,7 @@ final class MemoryBalancer implements BackgroundTask {
         return factor * lookupCount;
     }
 
-    /** Releases the monitor after each page, so that lookups continue. */
+    /** Releases the monitor after each page, so that lookups continue. The pool is closed only after this task has ended. */
     private void limitCache(long maxBytes) {
         for (boolean isWithinLimit = false; !isWithinLimit; ) {
             synchronized (cache) {
@@ -144,48 +145,8 @@ final class MemoryBalancer implements BackgroundTask {
 
     private MetadataPlanner.ShardRuns describeShard(Shard shard) {
         return new MetadataPlanner.ShardRuns(
-                listAllocatedRuns(shard),
+                shard.view.runs(),
                 shard.demand,
                 context.getRole(shard) == Role.CONSUMER ? ASSUMED_CONSUMER_LOOKUP_COUNT : ASSUMED_LOOKUP_COUNT);
-    }
-
-    /** Returns runs that are not freed during the current read epoch. A deleted shard keeps its last view. */
-    private static Run[] listAllocatedRuns(Shard shard) {
-        return (shard.isDeleted ? ShardView.EMPTY : shard.view).runs();
-    }
-
-    private void applyPlan(Shard shard, Run[] runs) {
-        boolean hasChanged = false;
-        for (Run run : runs) {
-            for (RunSlice slice : run.getSlices()) {
-                hasChanged |= loader.shrinkSlice(slice);
-                if (MetadataLoader.needsLoad(slice)) {
-                    pendingLoads
-                            .computeIfAbsent(shard, key -> new ArrayList<>())
-                            .add(slice);
-                }
-            }
-        }
-        if (hasChanged) {
-            refreshView(shard);
-        }
-    }
-
-    private void loadSlices(Shard shard, List<RunSlice> plannedSlices) {
-        List<Run> runs = Arrays.asList(listAllocatedRuns(shard));
-        List<RunSlice> slices = plannedSlices.stream()
-                .filter(slice -> runs.contains(slice.getRun()))
-                .toList();
-        loader.loadSlices(slices);
-        if (slices.stream().anyMatch(slice -> !slice.getRun().isCompact())) {
-            refreshView(shard);
-        }
-    }
-
-    /** A view refers to the Bloom filters that were in memory when it was created. */
-    private void refreshView(Shard shard) {
-        try (var unused = context.lock().acquire()) {
-            shard.view = new ShardView(shard.view.memtables(), shard.view.runs());
-        }
     }
 }

@@ -5,7 +5,6 @@ import io.keylane.api.state.State;
 import io.keylane.store.key.CursorMerger;
 import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
-import io.keylane.store.memory.EntryCache;
 import io.keylane.store.run.KeySample;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunStatistics;
@@ -29,7 +28,6 @@ final class RunMerger {
 
     private final StoreContext context;
     private final Shard shard;
-    private final int cacheOwner;
 
     /** All runs of the shard that are older than the sources. Only their filters are used. */
     private final Run[] olderRuns;
@@ -62,8 +60,7 @@ final class RunMerger {
         this.endWatermark = endWatermark;
         this.watermark = watermark;
         this.scratch = scratch;
-        // An owner that the shard gets later has no key of this memtable, because lookups find those in the memtable.
-        cacheOwner = inputBytes == 0 ? shard.cacheVersion.owner : EntryCache.NO_OWNER;
+
         merger = new CursorMerger(sources);
         writer = new RunWriter(
                 context.file(),
@@ -155,11 +152,7 @@ final class RunMerger {
 
     private void copyEntry(SortedCursor entry) {
         long hash = context.hasher().hashKey(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
-        if (cacheOwner != EntryCache.NO_OWNER) {
-            synchronized (context.cache()) {
-                context.cache().updateCell(cacheOwner, hash, entry);
-            }
-        }
+
         long expiry = entry.getExpiry();
         if (!entry.isTombstone() && (expiry > watermark || expiry == State.NO_EXPIRY)) {
             int entryBytes = writer.addEntry(entry, hash, expiry);

@@ -77,6 +77,16 @@ final class CacheBucket {
         return -1;
     }
 
+    /** Returns the offset of an entry with {@code tag}, or 0, and reads only the slots. */
+    int findEntryOffset(char tag) {
+        for (int index = getEntryCount() - 1; index >= 0; index--) {
+            if (getTag(index) == tag) {
+                return getStart(index);
+            }
+        }
+        return 0;
+    }
+
     /** Appends the entry's cell, and counts a hit. */
     void readCell(int index, ByteWriter cells) {
         int cellStart = getCellStart(index);

@@ -15,6 +15,8 @@ import java.util.function.LongPredicate;
 public final class EntryCache {
     public static final int NO_OWNER = 0;
 
+    private static final int CACHE_LINE_BYTES = 64;
+
     private final PagePool pool;
     private final KeyHasher hasher;
     private final CacheBucket bucket;
@@ -62,11 +64,25 @@ public final class EntryCache {
     /** Overlaps the cache misses of the lookups of the first {@code count} hashes. */
     public void prefetchBuckets(long[] hashes, int count) {
         long sum = 0;
+        int[] entryOffsets = new int[count];
         for (int index = 0; index < count && !pages.isEmpty(); index++) {
-            int page = pages.getInt(getBucketIndex(hashes[index]));
-            sum += pool.getSlab(page).get(pool.getSlabOffset(page));
+            sum += loadTwoLines(hashes[index], 0);
+        }
+        for (int index = 0; index < count && !pages.isEmpty(); index++) {
+            bucket.moveToPage(pages.getInt(getBucketIndex(hashes[index])));
+            entryOffsets[index] = bucket.findEntryOffset((char) hashes[index]);
+        }
+        for (int index = 0; index < count && !pages.isEmpty(); index++) {
+            sum += loadTwoLines(hashes[index], entryOffsets[index]);
         }
         prefetchSink = sum;
+    }
+
+    private int loadTwoLines(long hash, int offset) {
+        int page = pages.getInt(getBucketIndex(hash));
+        int start = pool.getSlabOffset(page);
+        return pool.getSlab(page).get(start + offset)
+                + pool.getSlab(page).get(start + ((offset + CACHE_LINE_BYTES) & (pool.getPageBytes() - 1)));
     }
 
     /** Appends the key's cell, and returns whether the cache has it. */

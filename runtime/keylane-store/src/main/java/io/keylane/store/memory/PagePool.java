@@ -95,7 +95,7 @@ public final class PagePool {
             return false;
         }
         Memory memory = new Memory(Math.min(MAX_SLAB_BYTES, (long) (maxPageCount - createdPageCount) << pageShift));
-        if (memory.size() == MAX_SLAB_BYTES) {
+        if (memory.size() >= MAX_SLAB_BYTES / 4) {
             SystemMemory.requestHugePages(Pointer.nativeValue(memory), memory.size());
         }
         slabs[allocations.size()] = memory.getByteBuffer(0, memory.size()).order(ByteOrder.BIG_ENDIAN);

@@ -11,6 +11,7 @@ import io.keylane.store.memory.PagedBytes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,13 +24,17 @@ public final class MetadataLoader {
 
     private static final int BATCH_RANGE_COUNT = 128;
 
-    private record FilterLoad(RunSlice slice, Section section) {
+    private record FilterLoad(RunSlice slice, Section section, int level) {
+        boolean isNeeded() {
+            return section.getLevel() < level && !section.isFilterUnreadable;
+        }
+
         int getFirstArray() {
             return slice.isCompact ? section.getLevel() : 0;
         }
 
         int getByteCount() {
-            return (slice.isCompact ? slice.plannedLevel - section.getLevel() : 1) * section.layout.getArrayBytes();
+            return (slice.isCompact ? level - section.getLevel() : 1) * section.layout.getArrayBytes();
         }
     }
 
@@ -44,34 +49,46 @@ public final class MetadataLoader {
         this.pool = pool;
     }
 
-    /** Frees what exceeds the plan, and returns whether a Bloom filter has changed. */
-    public boolean shrinkSlice(RunSlice slice) {
-        if (!slice.isIndexPlanned) {
-            slice.dropIndex();
-        }
-        boolean hasChanged = false;
-        for (Section section : slice.getSections()) {
-            if (slice.isCompact) {
-                section.limitPlanes(slice.plannedLevel);
-            } else if (section.getLevel() > slice.plannedLevel) {
-                installBloomFilter(slice, section, section.getFilter());
-                hasChanged = true;
-            }
-        }
-        return hasChanged;
+    public static boolean exceedsPlan(Run run) {
+        return hasSection(
+                run,
+                (slice, section) ->
+                        section.getLevel() > slice.plannedLevel || (slice.index != null && !slice.isIndexPlanned));
     }
 
-    public static boolean needsLoad(RunSlice slice) {
-        for (Section section : slice.getSections()) {
-            if (needsFilter(slice, section)) {
-                return true;
+    /** Frees what exceeds the plan. */
+    public void shrinkRun(Run run) {
+        for (RunSlice slice : run.slices) {
+            if (!slice.isIndexPlanned) {
+                slice.dropIndex();
+            }
+            for (Section section : slice.getSections()) {
+                if (slice.isCompact) {
+                    section.limitPlanes(slice.plannedLevel);
+                } else if (section.getLevel() > slice.plannedLevel) {
+                    installBloomFilter(slice, section, section.getFilter());
+                }
             }
         }
-        return needsIndex(slice);
+    }
+
+    public static boolean needsLoad(Run run) {
+        return hasSection(run, (slice, section) -> needsFilter(slice, section) || needsIndex(slice));
+    }
+
+    private static boolean hasSection(Run run, BiPredicate<RunSlice, Section> condition) {
+        for (RunSlice slice : run.slices) {
+            for (Section section : slice.getSections()) {
+                if (condition.test(slice, section)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private static boolean needsFilter(RunSlice slice, Section section) {
-        return section.getLevel() < slice.plannedLevel && !section.isFilterUnreadable;
+        return new FilterLoad(slice, section, slice.plannedLevel).isNeeded();
     }
 
     private static boolean needsIndex(RunSlice slice) {
@@ -79,14 +96,17 @@ public final class MetadataLoader {
     }
 
     /** Loads what fits in memory. Lookups work without the rest, and without what is damaged. */
-    public void loadSlices(List<RunSlice> slices) {
+    public void loadRuns(List<Run> runs) {
+        List<RunSlice> slices =
+                runs.stream().flatMap(run -> run.slices.stream()).toList();
         List<FilterLoad> batch = new ArrayList<>();
         long batchBytes = 0;
         for (RunSlice slice : slices) {
             for (Section section : slice.getSections()) {
-                if (needsFilter(slice, section)) {
-                    batch.add(new FilterLoad(slice, section));
-                    batchBytes += batch.get(batch.size() - 1).getByteCount();
+                FilterLoad load = new FilterLoad(slice, section, slice.plannedLevel);
+                if (load.isNeeded()) {
+                    batch.add(load);
+                    batchBytes += load.getByteCount();
                 }
                 if (batchBytes >= BATCH_BYTES || batch.size() == BATCH_RANGE_COUNT) {
                     loadFilters(batch);
@@ -109,9 +129,7 @@ public final class MetadataLoader {
                 loads.get(0).section.isFilterUnreadable = true;
             } else {
                 // The exception does not name the filter.
-                loads.stream()
-                        .filter(load -> needsFilter(load.slice, load.section))
-                        .forEach(load -> loadFilters(List.of(load)));
+                loads.stream().filter(FilterLoad::isNeeded).forEach(load -> loadFilters(List.of(load)));
             }
         }
     }

@@ -43,13 +43,13 @@ public final class MetadataPlanner {
         shards.forEach(shard -> requestMemory(shard, run -> true, true));
     }
 
-    /** Plans the compact runs that are newer than the last plan, by that plan's thresholds, and returns their slices. */
-    public List<RunSlice> planNewRuns(ShardRuns shard) {
+    /** Plans the compact runs that are newer than the last plan, by that plan's thresholds, and returns them. */
+    public List<Run> planNewRuns(ShardRuns shard) {
         List<Run> runs = Arrays.stream(shard.runs())
                 .filter(run -> !run.isPlanned && run.isCompact())
                 .toList();
         requestMemory(shard, runs::contains, true);
-        return runs.stream().flatMap(run -> run.slices.stream()).toList();
+        return runs;
     }
 
     public float getMarginalReadsPerOffHeapByte() {

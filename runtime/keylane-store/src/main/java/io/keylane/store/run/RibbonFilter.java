@@ -79,19 +79,26 @@ final class RibbonFilter {
 
     /** {@code planes} holds any number of planes of {@code wordCount} words each. */
     static boolean mayContainHash(PagedBytes planes, int wordCount, long hash) {
-        int slot = getFirstSlot(hash, wordCount);
-        long coefficients = getCoefficients(hash);
-        long lowMask = coefficients << slot;
-        long highMask = coefficients >>> 1 >>> ~slot;
-        for (int offset = slot / Long.SIZE * Long.BYTES;
+        for (int offset = getFirstOffset(hash, wordCount);
                 offset < planes.getLength();
                 offset += wordCount * Long.BYTES) {
-            long bits = (planes.getLong(offset) & lowMask) ^ (planes.getLong(offset + Long.BYTES) & highMask);
-            if ((Long.bitCount(bits) & 1) != 0) {
+            if (testExclusion(planes, offset, wordCount, hash) != 0) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** Returns the offset of the key's two words in the first plane. */
+    static int getFirstOffset(long hash, int wordCount) {
+        return getFirstSlot(hash, wordCount) / Long.SIZE * Long.BYTES;
+    }
+
+    /** Returns 1 if the plane with the key's words at {@code offset} excludes the key, and otherwise 0. */
+    static int testExclusion(PagedBytes planes, int offset, int wordCount, long hash) {
+        int slot = getFirstSlot(hash, wordCount);
+        long bits = (planes.getLong(offset) >>> slot) | (planes.getLong(offset + Long.BYTES) << 1 << ~slot);
+        return Long.bitCount(bits & getCoefficients(hash)) & 1;
     }
 
     private static int getFirstSlot(long hash, int wordCount) {

@@ -27,6 +27,9 @@ public final class RunGroup extends InterleavedFilters {
     final RunSlice[] slices;
     final int runCount;
 
+    /** Bit {@code age} is set for each compact run among the first 64. */
+    final long compactAges;
+
     /** A hint, so races are harmless. */
     private int sampledLookupCount;
 
@@ -35,14 +38,17 @@ public final class RunGroup extends InterleavedFilters {
         runCount = runs.length;
         filters = new long[runs.length][];
         onlyTables = new Table[runs.length];
+        long mask = 0;
         for (int age = 0; age < runs.length; age++) {
             RunSlice slice = Objects.requireNonNull(runs[age].slicesByClass[keyClass]);
             List<Section> sections = slice.getSections();
             slices[age] = slice;
+            mask |= slice.isCompact && age < Long.SIZE ? 1L << age : 0;
             filters[age] = sections.size() == 1 ? sections.get(0).getFilter() : BloomFilter.MATCH_ALL;
             onlyTables[age] =
                     slice.firstTable == slice.lastTable && !slice.isCompact ? runs[age].tables[slice.firstTable] : null;
         }
+        compactAges = mask;
     }
 
     /** Returns the group of each key class. */

@@ -9,6 +9,7 @@ import java.util.function.IntFunction;
  */
 public final class RunLookups {
     private final TableLookups tableLookups = new TableLookups();
+    private final RibbonProbes ribbonProbes = new RibbonProbes();
 
     /** Bit {@code age} is set if the filter of that run excludes the key. */
     private final long[] exclusions = new long[LookupGroup.MAX_KEY_COUNT];
@@ -38,7 +39,8 @@ public final class RunLookups {
             openKeys[key] = key;
             ages[key] = -1;
         }
-        prefetchSink = FilterProbes.queryFilters(groups, keys.hashes, keys.keyCount, exclusions);
+        prefetchSink = FilterProbes.queryFilters(groups, keys.hashes, keys.keyCount, exclusions)
+                + ribbonProbes.queryFilters(groups, keys, exclusions);
         int openCount = selectRuns(keys, groups, keys.keyCount);
         for (; openCount > 0; openCount = selectRuns(keys, groups, openCount)) {
             Table[] tables = findTables(keys, groups, openCount);
@@ -77,7 +79,8 @@ public final class RunLookups {
                 return false;
             }
             if (age < group.getInterleavedCount()
-                    || (age < Long.SIZE && group.filters[age] != BloomFilter.MATCH_ALL)
+                    || (age < Long.SIZE
+                            && (group.filters[age] != BloomFilter.MATCH_ALL || (group.compactAges & (1L << age)) != 0))
                     || group.slices[age].mayContainKey(
                             keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key], keys.hashes[key])) {
                 return true;

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keys of one class in a run. It is the unit to which the {@link MetadataPlanner} gives memory.
  *
- * <p>Thread ownership: readers use the lookup methods in a read epoch. One task plans and loads, also in a read epoch, so
- * never while the run is freed.
+ * <p>Thread ownership: readers use the lookup methods in a read epoch. One task plans, and one at a time loads, also in a
+ * read epoch, so never while the run is freed.
  */
 public final class RunSlice {
     private static final float[] BLOOM_FALSE_POSITIVE_RATES = {1, 0.24f, 0.03f, 0.003f};
@@ -20,8 +20,8 @@ public final class RunSlice {
     final int firstTable;
     final int lastTable;
     volatile @Nullable CompactIndex index;
-    int plannedLevel;
-    boolean isIndexPlanned;
+    volatile int plannedLevel;
+    volatile boolean isIndexPlanned;
     boolean isIndexUnreadable;
 
     /** An estimate until the index is first loaded. */
@@ -45,10 +45,6 @@ public final class RunSlice {
         indexBytes = getTables().stream().mapToLong(Table::getIndexBytes).sum() / SPARSE_BYTES_PER_COMPACT_BYTE;
     }
 
-    public Run getRun() {
-        return run;
-    }
-
     List<Section> getSections() {
         return Arrays.asList(run.sections).subList(firstSection, lastSection + 1);
     }
@@ -59,10 +55,15 @@ public final class RunSlice {
 
     /** Returns true also if the key's filter is not in memory. */
     boolean mayContainKey(byte[] key, int offset, int length, long hash) {
-        int number = firstSection == lastSection
-                ? firstSection
-                : SparseIndex.findPart(run.directory.sectionIndex(), firstSection, lastSection, key, offset, length);
-        return run.sections[number].mayContainHash(hash);
+        return findSection(key, offset, length).mayContainHash(hash);
+    }
+
+    Section findSection(byte[] key, int offset, int length) {
+        return run.sections[
+                firstSection == lastSection
+                        ? firstSection
+                        : SparseIndex.findPart(
+                                run.directory.sectionIndex(), firstSection, lastSection, key, offset, length)];
     }
 
     int findTableNumber(byte[] key, int offset, int length) {

@@ -128,6 +128,11 @@ final class Section {
                 : RibbonFilter.mayContainHash(residentPlanes, wholeWordCount, hash);
     }
 
+    @Nullable
+    PagedBytes getPlanes() {
+        return planes;
+    }
+
     int getLevel() {
         PagedBytes residentPlanes = planes;
         if (residentPlanes != null) {
