@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -133,18 +132,16 @@ class ReleasedDataIT extends AccountClusterFixture {
         String export = runInStartDirectory("state export").requireSuccess().output();
         runCommand("cluster stop").requireSuccess();
         assertThat(output.get()).containsExactlyInAnyOrderElementsOf(expectedOutput);
-        assertThat(export.lines().skip(1))
+        assertThat(export.lines().skip(1).map(ReleasedDataIT::removeSessionTimerTime))
                 .containsExactlyInAnyOrderElementsOf(
                         Files.readAllLines(fixtureDirectory.resolve("expected-state.jsonl")).stream()
-                                .map(ReleasedDataIT::delaySessionTimer)
+                                .map(ReleasedDataIT::removeSessionTimerTime)
                                 .toList());
     }
 
-    /** A session now fires at its end. Release 0.1.0 fired it 1 ms earlier. */
-    private static String delaySessionTimer(String line) {
-        return Pattern.compile("(\"sessions\".*\"timer\":)(\\d+)")
-                .matcher(line)
-                .replaceAll(match -> match.group(1) + (Long.parseLong(match.group(2)) + 1));
+    /** A session's timer moves to the session's end only when it becomes due, so its time depends on when watermarks arrive. */
+    private static String removeSessionTimerTime(String line) {
+        return line.replaceFirst("(\"sessions\".*\"timer\":)\\d+", "$1");
     }
 
     private List<String> readFileOutput() {

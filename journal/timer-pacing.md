@@ -1,0 +1,25 @@
+# Pacing timers
+
+**Problem.** When 200,000 merchant windows close, each of 60 tasks has about 3,300 due timers. A quota of 2,500 per epoch put them into two or three
+checkpoints, and a shorter interval made that denser. On separate machines with a 50 ms interval, the p99 of scores was 350 ms in those seconds and 210 ms in
+the others. All phases of those checkpoints grew, because the windows' reads, writes and output share the links with the records.
+
+| Option | Outcome |
+|---|---|
+| A lower quota per epoch | Not chosen. It fits one interval and one task count: with 8 tasks, the same windows would miss their deadline of 1 s. |
+| Run timers only when no record waits | Not built. The tasks are not the bottleneck, so the burst would pass almost unchanged. |
+| A fixed rate per second | Not chosen: it is either too slow for few tasks or too dense for many. |
+| The lowest even rate that ends the burst in 600 ms | Chosen. The loaded timers are sorted, so counting the due ones is a binary search per shard. |
+
+A burst that needs more than five times `worker.timer-rate` misses its deadline anyway, and fires at that rate. The rate at which timers are being set is
+always added to the floor, as the old quota did by count. That lets a burst of periodic timers raise its own rate linearly, until the task's budgets limit it.
+
+## Measured
+
+`timer-burst` at 50,000 events/s with 500,000 cards, on three cores of a heavily loaded machine, one verified run: 5 million holds expired within 27 s, the p99
+of scores was 532 ms, and a worker's old generation peaked at 497 MiB. The old quota was not run beside it.
+
+## Costs
+
+The watermark that functions see now waits up to 600 ms for a burst of more than about 1,750 timers per task, which shows in `keylane_task_watermark_latency_seconds`.
+In a chained job, each stage with such a burst adds that time.
