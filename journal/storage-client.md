@@ -62,3 +62,7 @@ deletions and expired holds than usual, and only the ratios carry over.
 | Zstandard 1 (chosen) | 20%, 1.5 / 0.6 | 12%, 1.2 / 0.4 |
 
 A mistake: `StorageNode` dropped the new query, because it lists request types by hand. 121 of 1,000 simulation seeds stalled.
+
+A second mistake: a node first reported every segment that it lacked. With tiny budgets it evicted the resent ones again,
+the next in the chain first, and workers sent 200,000 requests in 158 simulated seconds (seed 831). A node now asks only
+for the segment that continues a chain, and evicts that one last.

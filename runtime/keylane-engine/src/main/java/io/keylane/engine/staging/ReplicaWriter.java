@@ -33,6 +33,7 @@ final class ReplicaWriter {
         final BitSet unsentShards = new BitSet();
         final BitSet missingShards = new BitSet();
         long lastRequestId = -1;
+        boolean isQueried;
 
         Transfer(StagedEpoch epoch) {
             this.epoch = epoch;
@@ -81,13 +82,23 @@ final class ReplicaWriter {
     }
 
     void handleAcknowledgment(StageResponse response) {
+        long epoch = response.checkpoint().epoch();
+        boolean hasProgressed = false;
         for (int shard : response.durableShards()) {
-            if (isAssigned(shard)) {
-                acknowledgedEpochs[shard] = Math.max(
-                        acknowledgedEpochs[shard], response.checkpoint().epoch());
+            if (isAssigned(shard) && !hasAcknowledged(shard, epoch)) {
+                acknowledgedEpochs[shard] = epoch;
+                hasProgressed = true;
             }
         }
         sendQueuedSegments();
+        // A node asks only for the next segment of a chain, so after a loss each acknowledgment prompts the next query.
+        Transfer transfer = transfersByEpoch.get(epoch);
+        Transfer nextTransfer = transfersByEpoch.get(epoch + 1);
+        if (hasProgressed
+                && nextTransfer != null
+                && (nextTransfer.isQueried || (transfer != null && transfer.isQueried))) {
+            sendQuery(nextTransfer);
+        }
     }
 
     void handleMissingSegments(SegmentsMissing response) {
@@ -109,22 +120,24 @@ final class ReplicaWriter {
             return;
         }
         for (Transfer transfer : transfersByEpoch.values()) {
-            StagedEpoch epoch = transfer.epoch;
-            if (epoch.stagedNanos() - maxStagedNanos > 0
-                    || !transfer.unsentShards.isEmpty()
-                    || !transfer.missingShards.isEmpty()) {
-                return;
+            if (transfer.epoch.stagedNanos() - maxStagedNanos <= 0) {
+                sendQuery(transfer);
             }
-            int[] shards = assignedShards.stream()
-                    .filter(shard -> !hasAcknowledged(shard, epoch.getEpoch()))
-                    .toArray();
-            if (shards.length > 0) {
-                context.transport()
-                        .sendMessage(
-                                nodeName,
-                                new StageQuery(
-                                        context.client(), nextRequestId++, epoch.checkpoint(), epoch.parent(), shards));
-            }
+        }
+    }
+
+    private void sendQuery(Transfer transfer) {
+        StagedEpoch epoch = transfer.epoch;
+        int[] shards = assignedShards.stream()
+                .filter(shard -> !hasAcknowledged(shard, epoch.getEpoch()))
+                .toArray();
+        if (shards.length > 0 && transfer.unsentShards.isEmpty() && transfer.missingShards.isEmpty()) {
+            transfer.isQueried = true;
+            context.transport()
+                    .sendMessage(
+                            nodeName,
+                            new StageQuery(
+                                    context.client(), nextRequestId++, epoch.checkpoint(), epoch.parent(), shards));
         }
     }
 

@@ -95,7 +95,7 @@ public sealed interface StorageMessage extends Message {
         }
     }
 
-    /** When the query {@code requestId} arrived, the node had no segment of {@code shards} at {@code checkpoint}. */
+    /** When the query {@code requestId} arrived, {@code shards} lacked the segment at {@code checkpoint} and no earlier one. */
     record SegmentsMissing(Client client, long requestId, CheckpointId checkpoint, int[] shards)
             implements StorageMessage {
         @Override

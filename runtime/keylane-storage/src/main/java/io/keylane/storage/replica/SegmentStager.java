@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -80,9 +81,10 @@ public final class SegmentStager {
         }
     }
 
-    /** Repeats acknowledgments, and asks for the segments that are neither logged nor held, if it can take them now. */
+    /** Repeats acknowledgments, and asks for the segments that would continue their chains and are not held. */
     public void handleQuery(String senderName, StageQuery query) {
-        if (job.getProgress().isFenced(query.checkpoint().attempt()) || job.isOverloaded()) {
+        if (job.getProgress().isFenced(query.checkpoint().attempt())
+                || !job.getLog().getFailure().isEmpty()) {
             return;
         }
         BitSet heldShards = new BitSet();
@@ -101,7 +103,7 @@ public final class SegmentStager {
             Link link = shard.findLink(query.checkpoint(), query.parent());
             if (link == Link.DUPLICATE && job.isServing(shard)) {
                 loggedShards.add(index);
-            } else if ((link == Link.NEXT || link == Link.GAP) && !heldShards.get(index)) {
+            } else if (link == Link.NEXT && !heldShards.get(index)) {
                 missingShards.add(index);
             }
         }
@@ -227,14 +229,27 @@ public final class SegmentStager {
         orphanBytes += orphan.getWeightBytes();
         orphanSegmentCount += orphan.batch.segments().size();
         while (isOrphanBufferFull()) {
-            List<PendingRequest> oldestOrphans = orphansByParent.firstEntry().getValue();
-            PendingRequest evicted = oldestOrphans.remove(0);
-            if (oldestOrphans.isEmpty()) {
-                orphansByParent.pollFirstEntry();
+            PendingRequest evicted = orphansByParent.values().stream()
+                    .flatMap(List::stream)
+                    .filter(request -> !continuesChain(request))
+                    .findFirst()
+                    .orElse(orphan);
+            List<PendingRequest> siblings = Objects.requireNonNull(orphansByParent.get(evicted.batch.parent()));
+            siblings.remove(evicted);
+            if (siblings.isEmpty()) {
+                orphansByParent.remove(evicted.batch.parent());
             }
             releaseOrphan(evicted);
             evicted.batch.segments().forEach(segment -> evictedShards.set(segment.shard()));
         }
+    }
+
+    /** Returns whether {@code request} waits only for the backlog, so that its eviction would open a gap. */
+    private boolean continuesChain(PendingRequest request) {
+        return request.batch.segments().stream()
+                .map(segment -> job.findShard(segment.shard()))
+                .anyMatch(shard -> shard != null
+                        && shard.findLink(request.batch.checkpoint(), request.batch.parent()) == Link.NEXT);
     }
 
     /**
