@@ -1,6 +1,7 @@
 package io.keylane.kafka;
 
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.kafka.publish.OutputRecord;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,10 @@ public final class KafkaRecordWriter {
     private final ByteWriter output;
     private final int fieldsStart;
     private int headerCount;
-    private boolean hasKey;
+    private int keyEnd;
+    private int keyLength = OutputRecord.NULL_LENGTH;
+    private int valueEnd;
+    private int valueLength = OutputRecord.NULL_LENGTH;
 
     KafkaRecordWriter(byte[] topic, ByteWriter output) {
         this.output = output;
@@ -48,8 +52,8 @@ public final class KafkaRecordWriter {
 
     /** Writes the bytes that {@code encoder}, such as {@code serializer::write}, appends for {@code key}. */
     public <K> void writeKey(K key, BiConsumer<? super K, ByteWriter> encoder) {
-        writeField(KEY_TAG, key, encoder);
-        hasKey = true;
+        keyLength = writeField(KEY_TAG, key, encoder);
+        keyEnd = output.getSize();
     }
 
     /** Writes the value as UTF-8. */
@@ -65,7 +69,8 @@ public final class KafkaRecordWriter {
 
     /** Writes the bytes that {@code encoder}, such as {@code serializer::write}, appends for {@code value}. */
     public <V> void writeValue(V value, BiConsumer<? super V, ByteWriter> encoder) {
-        writeField(VALUE_TAG, value, encoder);
+        valueLength = writeField(VALUE_TAG, value, encoder);
+        valueEnd = output.getSize();
     }
 
     /** Adds a header whose value is UTF-8. */
@@ -83,7 +88,16 @@ public final class KafkaRecordWriter {
     }
 
     boolean hasKey() {
-        return hasKey;
+        return keyLength != OutputRecord.NULL_LENGTH;
+    }
+
+    /** Returns a view of the key and the value, which is valid until the next write. */
+    OutputRecord viewRecord() {
+        var record = new OutputRecord();
+        record.resetRecord(output.getArray());
+        record.setKey(keyEnd - keyLength, keyLength);
+        record.setValue(valueEnd - valueLength, valueLength);
+        return record;
     }
 
     /** Returns the size of the key, value and headers with their lengths. */
@@ -96,10 +110,11 @@ public final class KafkaRecordWriter {
         output.writeVarLong(partition);
     }
 
-    private <V> void writeField(byte tag, V value, BiConsumer<? super V, ByteWriter> encoder) {
+    /** Returns the length of the field's bytes. */
+    private <V> int writeField(byte tag, V value, BiConsumer<? super V, ByteWriter> encoder) {
         output.writeByte(tag);
         int start = output.beginSized();
         encoder.accept(value, output);
-        output.endSized(start);
+        return output.endSized(start);
     }
 }

@@ -13,7 +13,7 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** Assigns the records of one topic to a fixed number of partitions, as {@code KafkaProducer} does. Not thread-safe. */
+/** Assigns the records of one topic to a fixed number of partitions, as {@code KafkaProducer} does.  Threads race only for a sticky partition. */
 final class RecordPartitioner {
     /** Records without a key go to one partition until it has this many bytes. */
     private static final int STICKY_BYTES = 16 << 10;

@@ -1,6 +1,5 @@
 package io.keylane.kafka;
 
-import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.kafka.publish.TopicCatalog;
 import io.keylane.kafka.publish.TopicSettings;
@@ -11,8 +10,8 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores one task's records for one topic. It fixes each record's partition, and refuses what Kafka would refuse: such a record
- * would block all later output once it is committed.
+ * Stores records for one topic. It fixes each record's partition, and refuses what Kafka would refuse: such a record
+ * would block all later output once it is committed. Several tasks may share it, if the job shares its sink.
  */
 final class TopicEncoder {
     /** Covers the batch header (61 bytes), the record header (at most 21 bytes), lengths and a compression frame. */
@@ -26,8 +25,7 @@ final class TopicEncoder {
     private final TopicCatalog catalog;
     private final int maxRequestBytes;
     private final @Nullable Partitioner userPartitioner;
-    private final RecordDecoder decoder = new RecordDecoder();
-    private final ByteReader reader = new ByteReader(new byte[0]);
+
     private volatile RecordPartitioner partitioner;
 
     TopicEncoder(String topic, SharedClients clients) {
@@ -53,12 +51,11 @@ final class TopicEncoder {
     }
 
     <T> void encodeRecord(T record, KafkaEncoder<? super T> encoder, ByteWriter output) {
-        int start = output.getSize();
+
         KafkaRecordWriter writer = new KafkaRecordWriter(topicBytes, output);
         encoder.encodeRecord(record, writer);
         checkRecord(writer, catalog.getSettings(topic));
-        writer.writePartition(partitioner.selectPartition(
-                decoder.decodeRecord(reader.reset(output.getArray(), start, output.getSize() - start))));
+        writer.writePartition(partitioner.selectPartition(writer.viewRecord()));
     }
 
     private void checkRecord(KafkaRecordWriter record, TopicSettings settings) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A reusable view of one record to produce. Its key and value are ranges of one array. */
 public final class OutputRecord {
-    static final int NULL_LENGTH = -1;
+    public static final int NULL_LENGTH = -1;
 
     byte[] array = {};
     int keyOffset;
