@@ -31,3 +31,11 @@ affected entry again. That is linear in the state, with the job paused, and was 
 Running ahead, warm-up and recovery all repeat user code, and recovery cannot avoid it. Refusing each callback that changes a field would refuse buffers
 and counters. The harness instead records the calls of such a callback, runs it again on the recorded values, and compares. It does not see static
 fields, captured variables or I/O.
+
+## A timer that fired twice
+
+Watermarks per operator introduced a bug, which simulation seed 810 found within the same release. After a rescale, an
+operator's watermark can be above the start of its shard's timer scan. A record then set a late timer, which waits in its
+key's queue; a scan page loaded it from the uncommitted changes meanwhile, and the cursor fired it again. The dispatcher now
+ignores loaded timers at or below the operator's restored watermark. The seed passes with only this change; the case has no
+test of its own.

@@ -35,7 +35,7 @@ public final class TimerDispatcher {
         foreignOperatorIds.add(operatorId);
     }
 
-    /** Returns false if the timer belongs to another stage. The timer of an operator that the job no longer has is deleted. */
+    /** Returns false if the timer is ignored. The timer of an operator that the job no longer has is deleted. */
     public boolean dispatchTimer(int shard, byte[] timerKey) {
         StorageKeys.DecodedKey decoded = StorageKeys.decodeKey(timerKey);
         KeyedOperator operator = operatorsById.get(decoded.stateId());
@@ -45,6 +45,11 @@ public final class TimerDispatcher {
             }
             epochs.getOpenEpoch().getTimerChanges().recordChange(shard, timerKey, false);
             return true;
+        }
+        if (decoded.timeMillis() <= operator.restoredWatermarks[shard]) {
+            // The timer was late when it was set, so its key's queue fires it. A scan has loaded it while it waited
+            // there.
+            return false;
         }
         int keyHash = KeyGroups.hashKey(decoded.key(), 0, decoded.key().length);
         OperatorKey key = new OperatorKey(operator, decoded.key(), keyHash, keyGroupCount);
