@@ -9,7 +9,10 @@ tests:
       - {series: 'keylane_job_state{job_name="fraud",state="RUNNING"}', values: 1x30 0x30}
       - {series: 'keylane_job_state{job_name="fraud",state="FAILED"}', values: 0x30 1x30}
       - {series: 'keylane_job_attempt{job_name="fraud"}', values: 1x30 2+3x30}
-      - {series: 'keylane_job_unpublished_epochs{job_name="fraud"}', values: 1x30 600+600x30}
+      - {series: 'keylane_job_output_age_seconds{job_name="fraud"}', values: 0.1x30 60+60x30}
+      - {series: 'keylane_job_findings{job_name="fraud",cause="STATE_LOST"}', values: 0x30 1x30}
+      - {series: 'keylane_job_findings{job_name="fraud",cause="CONNECTOR_UNREACHABLE"}', values: 0x30 1x30}
+      - {series: 'keylane_job_findings{job_name="fraud",cause="LINK_DOWN"}', values: 0x30 1x30}
       - {series: 'keylane_job_checkpoint_duration_seconds{job_name="fraud"}', values: 0.1x30 3x30}
       - {series: 'keylane_job_slow_keys{job_name="fraud"}', values: 0x30 1x30}
       - {series: 'keylane_job_watermark_seconds{job_name="fraud"}', values: 0+60x30 1800x30}
@@ -31,6 +34,9 @@ tests:
           - {labels: '{alertname="KeylaneJobRestarting"}', value: 1}
           - {labels: '{alertname="KeylaneOutputDelayed"}', value: 1}
           - {labels: '{alertname="KeylaneCheckpointsSlow"}', value: 1}
+          - {labels: '{alertname="KeylaneStateLost"}', value: 1}
+          - {labels: '{alertname="KeylaneConnectorUnreachable"}', value: 1}
+          - {labels: '{alertname="KeylanePartialFailure"}', value: 1}
           - {labels: '{alertname="KeylaneSlowKey"}', value: 1}
           - {labels: '{alertname="KeylaneWatermarkStuck"}', value: 1}
           - {labels: '{alertname="KeylaneUnderReplicated"}', value: 1}

@@ -42,13 +42,37 @@ groups:
           summary: "{{ $labels.job_name }} restarts repeatedly"
           runbook: docs/operations/runbook.md#the-job-is-not-running
       - alert: KeylaneOutputDelayed
-        expr: keylane_job_unpublished_epochs > 100
-        for: 1m
+        expr: keylane_job_output_age_seconds > 10 unless on (job_name) keylane_job_state{state="STOPPED"} == 1
+        for: 30s
         labels:
           severity: critical
         annotations:
-          summary: "The output of {{ $labels.job_name }} is not being published"
+          summary: "The visible output of {{ $labels.job_name }} is {{ $value | humanizeDuration }} old"
           runbook: docs/operations/runbook.md#output-is-delayed
+      - alert: KeylaneStateLost
+        expr: keylane_job_findings{cause="STATE_LOST"} > 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "No replica has some state of {{ $labels.job_name }}"
+          runbook: docs/operations/runbook.md#state-is-lost
+      - alert: KeylaneConnectorUnreachable
+        expr: keylane_job_findings{cause="CONNECTOR_UNREACHABLE"} > 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.job_name }} cannot reach its source or sink"
+          runbook: docs/operations/runbook.md#the-job-is-not-running
+      - alert: KeylanePartialFailure
+        expr: keylane_job_findings{cause=~"LINK_DOWN|WORKER_EXCLUDED|WORKER_SLOW"} > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.job_name }} has a node that is slow or cut off"
+          runbook: docs/operations/runbook.md#a-node-is-down
       - alert: KeylaneCheckpointsSlow
         expr: keylane_job_checkpoint_duration_seconds > 1
         for: 5m

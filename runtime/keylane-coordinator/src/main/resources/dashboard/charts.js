@@ -5,15 +5,15 @@ const HEIGHT = 110;
 const LEFT = 36;
 const TOP = 6;
 const BOTTOM = HEIGHT - 16;
+const PHASES = ["BARRIER", "DRAIN", "STAGING", "COMMIT", "PUBLICATION"];
 
 /** Each chart's series, as functions of a sample. A null value leaves a gap. */
 const CHARTS = {
-  "Throughput, records/s": { input: (sample) => sample.measurements.records_per_second },
-  "Checkpoint phases, longest per second, ms": {
-    "drain and stage": (sample) => sample.drain_millis,
-    commit: (sample) => sample.commit_millis,
-    publish: (sample) => sample.publish_millis,
-  },
+  "Age of the visible output, ms": { age: (sample) => sample.output_age_millis },
+  "Checkpoint phases, longest per second, ms": Object.fromEntries(
+    PHASES.map((phase) => [phase.toLowerCase(), (sample) => sample.phase_millis[phase] ?? null]),
+  ),
+  "Input, records/s": { read: (sample) => sample.measurements.records_per_second },
   "State read latency, mean, ms": { "slowest worker": (sample) => sample.measurements.read_latency_millis },
   "Source lag, records": {
     unread: (sample) => (sample.measurements.source_lag < 0 ? null : sample.measurements.source_lag),

@@ -27,14 +27,30 @@ export function formatTime(epochMillis) {
   return new Date(epochMillis).toLocaleTimeString("en-GB");
 }
 
-/** Replaces a table's rows. `columns` maps each heading to a function of the item. */
+export function formatDuration(millis) {
+  if (millis === null) {
+    return "n/a";
+  }
+  if (millis < 1000) {
+    return `${millis} ms`;
+  }
+  return millis < 600_000 ? `${formatNumber(millis / 1000)} s` : `${Math.round(millis / 60_000)} min`;
+}
+
+/** Returns text that wraps only at spaces, so that a name such as storage-1 stays whole. */
+export function createSentence(text) {
+  const words = text.split(" ").flatMap((word) => [" ", createElement("span", {}, word)]);
+  return createElement("div", { class: "sentence" }, ...words.slice(1));
+}
+
+/** Replaces a table's rows. `columns` maps each heading to a function of the item. Only sentences wrap. */
 export function renderTable(id, items, columns, hasProblem) {
   const headings = Object.keys(columns).map((heading) => createElement("th", {}, heading));
   const rows = items.map((item) =>
     createElement(
       "tr",
       hasProblem(item) ? { class: "problem" } : {},
-      ...Object.values(columns).map((readCell) => createElement("td", {}, String(readCell(item)))),
+      ...Object.values(columns).map((readCell) => createElement("td", {}, readCell(item))),
     ),
   );
   document

@@ -1,16 +1,24 @@
 import { createCharts } from "./charts.js";
-import { createElement, formatNumber, formatTime, renderTable } from "./elements.js";
+import { createElement, createSentence, formatDuration, formatNumber, formatTime, renderTable } from "./elements.js";
 import { createGraph } from "./graph.js";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
-const REQUEST_TIMEOUT_MILLIS = 10_000;
+const REQUEST_TIMEOUT_MILLIS = 8000;
+const MAX_INCIDENT_COUNT = 20;
 const TOKEN_KEY = "keylane-token";
 
 const getElement = (id) => document.getElementById(id);
 
+/** The time of the data on the page, or null. */
+let dataEpochMillis = null;
+
 function showDiagnosis(text) {
-  getElement("diagnosis").textContent = text;
+  getElement("diagnosis").replaceChildren(createSentence(text));
   getElement("diagnosis").dataset.condition = text.split(":")[0];
+}
+
+function showSummary(items) {
+  getElement("summary").replaceChildren(...items.map((item) => createElement("span", {}, item)));
 }
 
 function renderHeader({ jobs, status, samples }) {
@@ -25,25 +33,45 @@ function renderHeader({ jobs, status, samples }) {
     ),
   );
   const watermark = new Date(samples.at(-1)?.watermark ?? Number.NaN).toJSON() ?? "none";
-  getElement("summary").textContent = [
+  showSummary([
     status.job_state,
     `attempt ${status.attempt}`,
     `watermark ${watermark}`,
     `${status.under_replicated_shard_count} of ${status.key_group_count} shards under-replicated`,
     `leader ${status.leader}`,
-  ].join(" · ");
+  ]);
   showDiagnosis(status.diagnosis);
 }
 
-function renderTables({ status, checkpoints }) {
+function renderFigures({ diagnosis, findings, measurements, output_age_millis }) {
+  const figures = {
+    "Age of the visible output": formatDuration(output_age_millis),
+    "Input, records/s": formatNumber(measurements.records_per_second),
+    "Unread records": formatNumber(measurements.source_lag < 0 ? null : measurements.source_lag),
+  };
+  getElement("figures").replaceChildren(
+    ...Object.entries(figures).map(([title, value]) =>
+      createElement("section", {}, createElement("h2", {}, title), value),
+    ),
+  );
+  getElement("findings").replaceChildren(
+    ...findings
+      .filter(({ description }) => !diagnosis.includes(description))
+      .map(({ description }) => createElement("li", {}, createSentence(description))),
+  );
+}
+
+function renderJobTables({ status, checkpoints }) {
   renderTable(
     "keys",
     status.keys,
     {
       Operator: (key) => key.operator,
       Key: (key) => key.key,
-      "Key group": (key) => key.key_group,
       "Records/s": (key) => formatNumber(key.records_per_second),
+      Task: (key) => key.task,
+      Worker: (key) => key.worker,
+      "Key group": (key) => key.key_group,
       Queued: (key) => key.queue_length,
       "Drain, ms": (key) => key.drain_millis,
     },
@@ -56,9 +84,45 @@ function renderTables({ status, checkpoints }) {
       Identifier: (checkpoint) => checkpoint.identifier,
       Time: (checkpoint) => formatTime(checkpoint.completion_epoch_millis),
       ms: (checkpoint) => checkpoint.duration_millis,
-      Outcome: (checkpoint) => checkpoint.decline_reason || "completed",
+      Outcome: (checkpoint) => createSentence(checkpoint.decline_reason || "completed"),
     },
     (checkpoint) => checkpoint.outcome === "DECLINED",
+  );
+  renderTable(
+    "tasks",
+    status.busiest_tasks,
+    {
+      Task: (task) => task.task,
+      Worker: (task) => task.worker,
+      "Records/s": (task) => formatNumber(task.records_per_second),
+      "Thread busy": (task) => `${Math.round(100 * task.busy_fraction)}%`,
+    },
+    (task) => task.busy_fraction >= 0.85,
+  );
+  renderTable(
+    "incidents",
+    status.incidents.slice(-MAX_INCIDENT_COUNT).reverse(),
+    {
+      Time: (incident) => new Date(incident.epoch_millis).toLocaleString("en-GB"),
+      Node: (incident) => incident.node,
+      "Output gap": ({ output_gap_millis }) => (output_gap_millis < 0 ? "ongoing" : formatDuration(output_gap_millis)),
+      Description: (incident) => createSentence(incident.description),
+    },
+    (incident) => incident.output_gap_millis < 0,
+  );
+}
+
+function renderNodeTables(status) {
+  renderTable(
+    "coordinators",
+    status.coordinators,
+    {
+      Node: (node) => node.name,
+      Role: (node) => (node.name === status.leader ? "leader" : "follower"),
+      Health: (node) => (node.is_alive ? "alive" : "unreachable"),
+      "Cut off from": (node) => createSentence(node.unreachable_nodes.join(", ")),
+    },
+    (node) => !node.is_alive || node.unreachable_nodes.length > 0,
   );
   renderTable(
     "workers",
@@ -68,7 +132,7 @@ function renderTables({ status, checkpoints }) {
       Tasks: (worker) => worker.task_count,
       Acknowledged: (worker) => worker.acknowledged_epoch,
       Published: (worker) => worker.published_epoch,
-      "Waits for": (worker) => (worker.is_alive ? worker.wait_reason : "unreachable"),
+      "Waits for": (worker) => createSentence(worker.is_alive ? worker.wait_reason : "unreachable"),
     },
     (worker) => !worker.is_alive,
   );
@@ -81,48 +145,80 @@ function renderTables({ status, checkpoints }) {
       Shards: (node) => node.shard_count,
       Lagging: (node) => node.lagging_shard_count,
       "Repaired bytes": (node) => formatNumber(node.repaired_bytes),
-      Health: (node) => (node.is_alive ? node.disk_failure || "alive" : "unreachable"),
+      Health: (node) => createSentence(node.is_alive ? node.disk_failure || "alive" : "unreachable"),
     },
     (node) => !node.is_alive || node.lagging_shard_count > 0 || node.disk_failure !== "",
   );
 }
 
 async function refreshPage() {
+  const token = sessionStorage.getItem(TOKEN_KEY) ?? localStorage.getItem(TOKEN_KEY) ?? "";
   const response = await fetch(`/dashboard/data${location.search}`, {
-    headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY) ?? "")}` },
+    headers: { Authorization: `Bearer ${encodeURIComponent(token)}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
   });
   getElement("login").hidden = response.status !== 401;
   const data = await response.json();
   if (!response.ok) {
-    throw new Error(response.status === 401 ? "the monitor token is missing or wrong" : data.error);
+    throw new Error(response.status === 401 ? "the token is missing or wrong" : data.error);
   }
   renderHeader(data);
-  renderTables(data);
+  renderFigures(data.status);
+  renderJobTables(data);
+  renderNodeTables(data.status);
   getElement("graph").replaceChildren(createGraph(data.graph));
   getElement("charts").replaceChildren(...createCharts(data.samples));
   getElement("content").hidden = false;
 }
 
+function markStale(error) {
+  const isUnreachable = error instanceof TypeError || error.name === "TimeoutError";
+  showDiagnosis(`No data: ${isUnreachable ? `${location.host} does not answer` : error.message}`);
+  getElement("content").classList.add("stale");
+  if (dataEpochMillis !== null) {
+    const age = formatDuration(Date.now() - dataEpochMillis);
+    showSummary(["state unknown", `the data below is ${age} old`, `from ${formatTime(dataEpochMillis)}`]);
+  }
+}
+
 async function refreshPeriodically() {
   try {
     await refreshPage();
+    dataEpochMillis = Date.now();
     getElement("content").classList.remove("stale");
   } catch (error) {
-    showDiagnosis(`No data: ${error.message}`);
-    getElement("content").classList.add("stale");
+    markStale(error);
   }
   setTimeout(refreshPeriodically, REFRESH_INTERVAL_MILLIS);
 }
 
-// A fragment is never sent to a server. It also leaves the address bar at once.
-const linkToken = new URLSearchParams(location.hash.slice(1)).get("token");
-if (linkToken !== null) {
-  sessionStorage.setItem(TOKEN_KEY, linkToken);
-  history.replaceState(null, "", location.pathname + location.search);
+/**
+ * Stores the token of a link for all tabs, and returns whether `link` has one. It expires with its `keylane dashboard`
+ * process. The cluster's monitor.token does not expire, so it stays in the tab in which it was entered.
+ */
+function storeLinkToken(link) {
+  const token = link.split("#token=")[1];
+  if (token) {
+    sessionStorage.removeItem(TOKEN_KEY);
+    localStorage.setItem(TOKEN_KEY, token);
+  }
+  return Boolean(token);
 }
+
+/** A fragment is never sent to a server. It also leaves the address bar at once. */
+function consumeFragment() {
+  if (storeLinkToken(location.hash)) {
+    history.replaceState(null, "", location.pathname + location.search);
+  }
+}
+
+addEventListener("hashchange", consumeFragment);
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());
+  const text = getElement("token").value.trim();
+  if (!storeLinkToken(text)) {
+    sessionStorage.setItem(TOKEN_KEY, text);
+  }
 });
+consumeFragment();
 refreshPeriodically();

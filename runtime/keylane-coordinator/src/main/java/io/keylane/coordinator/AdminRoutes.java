@@ -48,7 +48,8 @@ final class AdminRoutes {
                 "GET",
                 "/status",
                 query -> callLeader(leader -> leader.getStatus(query.get("job"), "true".equals(query.get("keys")))));
-        DashboardAssets.addRoutes((path, handler) -> context.addAdminRoute("GET", path, handler));
+        DashboardAssets.addRoutes(
+                "Content of monitor.token", (path, handler) -> context.addAdminRoute("GET", path, handler));
         for (boolean showsKeys : new boolean[] {true, false}) {
             context.addAdminRoute(
                     "GET",

@@ -116,7 +116,8 @@ public final class Coordinator implements MessageHandler, ReplicatedLog.Listener
     public void handleLeadership(long term) {
         handleLeadershipLoss();
         LOG.info("Leading in term={}", term);
-        leader = new Leader(environment, settings, state, log, term, sentMessageCount, meterRegistry);
+        leader = new Leader(
+                environment, settings, state, log, term, sentMessageCount, meterRegistry, leadership::listCoordinators);
     }
 
     @Override

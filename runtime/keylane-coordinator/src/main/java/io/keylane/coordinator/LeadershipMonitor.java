@@ -1,5 +1,6 @@
 package io.keylane.coordinator;
 
+import io.keylane.coordinator.admin.CoordinatorStatus;
 import io.keylane.coordinator.log.ReplicatedLog;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
@@ -10,11 +11,13 @@ import io.keylane.protocol.runtime.Environment;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +50,7 @@ final class LeadershipMonitor {
     /** The workers that do not hear this coordinator. */
     private final Set<String> oneWayWorkers = new HashSet<>();
 
+    private final FollowerHealth followerHealth = new FollowerHealth();
     private final Map<String, Follower> followers = new TreeMap<>();
     private long tick;
     private int confirmedTickCount;
@@ -68,6 +72,7 @@ final class LeadershipMonitor {
             lastMessageTicks.put(senderName, tick);
         } else if (message instanceof FollowerReport report) {
             followers.put(senderName, new Follower(report.reachableNodeCount(), tick));
+            followerHealth.handleReport(senderName, report.reachableNodes(), listReachableNodes(), tick);
         } else if (message instanceof HealthReport report) {
             if (report.unreachableNodes().contains(environment.getEndpoint().name())) {
                 oneWayWorkers.add(senderName);
@@ -75,6 +80,22 @@ final class LeadershipMonitor {
                 oneWayWorkers.remove(senderName);
             }
         }
+    }
+
+    /** Returns all coordinators, ordered by name. Requires that this one leads. */
+    List<CoordinatorStatus> listCoordinators() {
+        return Stream.concat(
+                        Stream.of(
+                                new CoordinatorStatus(environment.getEndpoint().name(), true, List.of())),
+                        log.getPeerNames().stream().map(name -> followerHealth.describeFollower(name, tick)))
+                .sorted(Comparator.comparing(CoordinatorStatus::name))
+                .toList();
+    }
+
+    private List<String> listReachableNodes() {
+        return lastMessageTicks.keySet().stream()
+                .filter(name -> !oneWayWorkers.contains(name))
+                .toList();
     }
 
     private void handleTick() {
@@ -87,10 +108,10 @@ final class LeadershipMonitor {
             compareWithFollowers(reachableNodeCount);
         } else {
             confirmedTickCount = 0;
+            followerHealth.resetTimeouts(tick);
             retryDelayTicks = FIRST_RETRY_TICKS;
-            log.getPeerNames()
-                    .forEach(name ->
-                            environment.getTransport().sendMessage(name, new FollowerReport(reachableNodeCount)));
+            var report = new FollowerReport(reachableNodeCount, listReachableNodes());
+            log.getPeerNames().forEach(name -> environment.getTransport().sendMessage(name, report));
         }
         scheduleTick();
     }

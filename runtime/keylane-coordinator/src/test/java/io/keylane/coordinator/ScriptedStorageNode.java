@@ -68,7 +68,8 @@ final class ScriptedStorageNode implements MessageHandler {
                     version,
                     job == null ? 0 : job.attempt(),
                     job == null ? CheckpointId.INITIAL : job.completed(),
-                    laggingShards));
+                    laggingShards,
+                    new int[0]));
         });
         StorageReport report = new StorageReport(
                 environment.getEndpoint(),

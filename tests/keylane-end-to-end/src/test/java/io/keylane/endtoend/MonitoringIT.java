@@ -16,6 +16,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.MatchResult;
@@ -23,6 +25,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -33,6 +36,14 @@ class MonitoringIT extends AccountClusterFixture {
     private static final File BROWSER = new File("/usr/bin/chromium");
     private static final File DRIVER = new File("/usr/bin/chromedriver");
     private static final Pattern METRIC_NAME = Pattern.compile("keylane_[a-z_]+");
+
+    private static final String LIST_BROKEN_WORDS = """
+            return [...document.querySelectorAll("th, td:not(:has(*)), .sentence span")].filter((element) => {
+              const range = document.createRange();
+              range.selectNodeContents(element);
+              return range.getClientRects().length > 1;
+            }).map((element) => element.textContent);
+            """;
 
     private final HttpClient httpClient = HttpClient.newHttpClient();
 
@@ -119,6 +130,15 @@ class MonitoringIT extends AccountClusterFixture {
         waitForText(
                 browser, "diagnosis", "Stuck: No checkpoint completes: 16 shards have fewer than 2 available replicas");
         assertThat(runCommand("status").output()).contains(readText(browser, "diagnosis"));
+        waitForText(browser, "figures", "Age of the visible output");
+        for (int width : new int[] {390, 1280}) {
+            browser.executeCdpCommand(
+                    "Emulation.setDeviceMetricsOverride",
+                    Map.of("width", width, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+            assertThat(browser.executeScript(LIST_BROKEN_WORDS))
+                    .as("width=%d", width)
+                    .isEqualTo(List.of());
+        }
     }
 
     private void checkCommandPage(ChromeDriver browser) throws IOException {
@@ -130,6 +150,16 @@ class MonitoringIT extends AccountClusterFixture {
             waitForText(browser, "keys", AccountJob.HOT_KEY);
             assertThat(browser.getCurrentUrl()).doesNotContain("token");
             assertThat(browser.findElements(By.cssSelector("img, b"))).isEmpty();
+
+            String address = browser.getCurrentUrl();
+            browser.switchTo().newWindow(WindowType.TAB).get(address);
+            waitForText(browser, "summary", "RUNNING");
+            cluster.killNode("coordinator-0");
+            cluster.killNode("coordinator-1");
+            waitForText(browser, "diagnosis", "'coordinator-1' is unreachable");
+            assertThat(readText(browser, "summary"))
+                    .doesNotContain("RUNNING")
+                    .containsPattern("data below is [0-9.]+ s old");
         } finally {
             command.destroy();
         }

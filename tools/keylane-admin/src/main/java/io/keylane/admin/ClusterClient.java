@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,8 +211,10 @@ public final class ClusterClient {
             return PROBE_EXECUTOR.invokeAny(probes);
         } catch (ExecutionException exception) {
             failures.values().forEach(ClusterClient::throwIfInvalid);
-            Map<String, String> reasons = new TreeMap<>();
-            failures.forEach((name, failure) -> reasons.put(name, String.valueOf(failure.getMessage())));
+            String reasons = new TreeMap<>(failures)
+                    .entrySet().stream()
+                            .map(failure -> describeFailure(failure.getKey(), failure.getValue()))
+                            .collect(Collectors.joining("; "));
             throw new IOException("No coordinator answers as the leader: " + reasons, exception);
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
@@ -228,6 +231,14 @@ public final class ClusterClient {
             failures.put(endpoint.name(), exception);
             throw exception;
         }
+    }
+
+    private static String describeFailure(String nodeName, IOException failure) {
+        String message = String.valueOf(failure.getMessage());
+        if (failure instanceof AdminException) {
+            return message.contains("'" + nodeName + "'") ? message : "'%s': %s".formatted(nodeName, message);
+        }
+        return "'%s' is unreachable (%s)".formatted(nodeName, message);
     }
 
     private static void throwIfInvalid(IOException failure) {

@@ -3,7 +3,7 @@ package io.keylane.coordinator.admin;
 /**
  * A fault to which the coordinators have reacted.
  *
- * @param node the worker, or the new leader
+ * @param node the faulty node, or the new leader
  * @param description one line, without keys or values
  * @param epochMillis the leader's wall-clock time of the reaction
  * @param readmissionDelayMillis the time after {@code epochMillis} in which the worker gets no tasks
@@ -27,7 +27,9 @@ public record Incident(
         PEER_UNREACHABLE,
         STORAGE_UNREACHABLE,
         CONNECTOR_UNREACHABLE,
-        LEADER_CHANGED
+        LEADER_CHANGED,
+        STORAGE_LOST,
+        COORDINATOR_LOST
     }
 
     public Incident withOutputGap(long gapMillis) {

@@ -16,13 +16,17 @@ public record KeyStatus(
         long recordsPerSecond,
         int queueLength,
         long drainMillis,
-        boolean isSlow) {
+        boolean isSlow,
+        int task,
+        String worker) {
     /** As on a receipt, a mask leaves the last four characters of a key that has at least twelve. */
     private static final int VISIBLE_LENGTH = 4;
 
     private static final int MIN_PARTLY_VISIBLE_LENGTH = 12;
 
-    public static KeyStatus fromReport(KeyReport report, StateCatalog catalog, int keyGroupCount, boolean showsKey) {
+    public static KeyStatus fromReport(
+            KeyReport report, StateCatalog catalog, int[] keyGroupOwners, String workerName, boolean showsKey) {
+        int keyGroup = KeyGroups.getKeyGroup(report.key(), keyGroupOwners.length);
         String text = formatKey(report, catalog);
         int length = text.codePointCount(0, text.length());
         String tail = length < MIN_PARTLY_VISIBLE_LENGTH
@@ -32,11 +36,13 @@ public record KeyStatus(
                 report.operator(),
                 // A control character could end the line of a diagnosis, or reprogram a terminal.
                 (showsKey ? text : "****" + tail).replaceAll("\\p{Cc}", "?"),
-                KeyGroups.getKeyGroup(report.key(), keyGroupCount),
+                keyGroup,
                 report.recordsPerSecond(),
                 report.queueLength(),
                 report.drainMillis(),
-                report.isSlow());
+                report.isSlow(),
+                keyGroupOwners[keyGroup],
+                workerName);
     }
 
     /** The coordinators do not have the job's classes, so they decode only built-in formats. */

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param incidents the most recent ones, oldest first
  * @param recordCounts the irregular records since the job was created or imported, through the last checkpoint
  * @param skippedRecords those that commands have named
+ * @param outputAgeMillis the time since the trigger of the newest checkpoint whose output is visible; null before the first
+ * @param findings all that apply, the most severe first; never empty
  */
 public record StatusResponse(
         String job,
@@ -48,9 +50,31 @@ public record StatusResponse(
         List<KeyStatus> keys,
         List<Incident> incidents,
         List<RecordCount> recordCounts,
-        List<SkippedRecord> skippedRecords) {
+        List<SkippedRecord> skippedRecords,
+        List<CoordinatorStatus> coordinators,
+        @Nullable Long outputAgeMillis,
+        List<TaskStatus> busiestTasks,
+        List<Finding> findings) {
 
-    public StatusResponse withDiagnosis(String newDiagnosis, Measurements newMeasurements, List<KeyStatus> newKeys) {
+    public StatusResponse withFigures(
+            Measurements newMeasurements,
+            List<KeyStatus> newKeys,
+            @Nullable Long newOutputAgeMillis,
+            List<TaskStatus> newTasks) {
+        return copyStatus(diagnosis, newMeasurements, newKeys, newOutputAgeMillis, newTasks, findings);
+    }
+
+    public StatusResponse withDiagnosis(String newDiagnosis, List<Finding> newFindings) {
+        return copyStatus(newDiagnosis, measurements, keys, outputAgeMillis, busiestTasks, newFindings);
+    }
+
+    private StatusResponse copyStatus(
+            String newDiagnosis,
+            Measurements newMeasurements,
+            List<KeyStatus> newKeys,
+            @Nullable Long newOutputAgeMillis,
+            List<TaskStatus> newTasks,
+            List<Finding> newFindings) {
         return new StatusResponse(
                 job,
                 jobState,
@@ -73,7 +97,11 @@ public record StatusResponse(
                 newKeys,
                 incidents,
                 recordCounts,
-                skippedRecords);
+                skippedRecords,
+                coordinators,
+                newOutputAgeMillis,
+                newTasks,
+                newFindings);
     }
 
     /** @param taskCount the worker's tasks in the current attempt; 0 if it stands by */
@@ -98,5 +126,13 @@ public record StatusResponse(
             int laggingShardCount,
             long repairedBytes,
             String diskFailure,
-            ScrubReport scrub) {}
+            ScrubReport scrub) {
+        /** Returns why the node acknowledges nothing, or an empty string. */
+        public String describeFailure() {
+            if (!isAlive) {
+                return "storage node '%s' is unreachable".formatted(name);
+            }
+            return diskFailure.isEmpty() ? "" : "storage node '%s' has a disk failure: %s".formatted(name, diskFailure);
+        }
+    }
 }

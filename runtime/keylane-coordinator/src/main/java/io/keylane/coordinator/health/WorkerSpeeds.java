@@ -72,7 +72,7 @@ public final class WorkerSpeeds {
     }
 
     /** A throttled thread counts both as paused and as waiting, so the two fractions are not multiplied. */
-    private static double computeSpeed(ProcessorSample sample) {
+    public static double computeSpeed(ProcessorSample sample) {
         double usedCores = sample.usedCores() + IDLE_CORES;
         return Math.min(1 - sample.pausedFraction(), usedCores / (usedCores + sample.waitingThreads()));
     }

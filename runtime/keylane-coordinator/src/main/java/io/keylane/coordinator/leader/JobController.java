@@ -1,7 +1,6 @@
 package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
-import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.ChangePlacement;
@@ -40,6 +39,8 @@ final class JobController {
     final EditScheduler edits;
     final SkipRequests skips = new SkipRequests();
     final JobBackups backups;
+    final ShardMonitor shards;
+    final IncidentRecorder incidents;
 
     /** Is completed by the leader, which drops this controller with the job. */
     @Nullable
@@ -53,8 +54,6 @@ final class JobController {
     private final StopRequests stopRequests = new StopRequests();
     private @Nullable CheckpointTracker tracker;
     private EventLoop.@Nullable ScheduledAction intervalAction;
-    /** The change of leader that is still to be recorded. */
-    private @Nullable Incident leaderChange;
 
     private long proposedRevision = -1;
     private long proposalNanos;
@@ -67,6 +66,8 @@ final class JobController {
         this.scheduler = new AttemptScheduler(context, workers, storage);
         this.pins = new PinLeases(context);
         this.backups = new JobBackups(context);
+        this.shards = new ShardMonitor(context, storage);
+        this.incidents = new IncidentRecorder(context);
         this.messenger = new WorkerMessenger(context, workers);
         this.placements = new PlacementScheduler(context, storage);
         this.edits = new EditScheduler(context, storage, jobName);
@@ -81,17 +82,6 @@ final class JobController {
     @Nullable
     JobRecord findJob() {
         return context.state.findJob(jobName);
-    }
-
-    void recordLeaderChange() {
-        String name = context.environment.getEndpoint().name();
-        leaderChange = new Incident(
-                name,
-                Incident.Cause.LEADER_CHANGED,
-                "coordinator '%s' became the leader in term %d".formatted(name, context.term),
-                context.environment.getEpochMillis(),
-                0,
-                Incident.UNFINISHED_GAP);
     }
 
     boolean isUnused() {
@@ -181,8 +171,8 @@ final class JobController {
             workers.repeatAdmissions(job);
             workers.timeouts.handleAttemptStart(job.attempt());
             messenger.broadcastAssignment(job);
-        } else if (change instanceof Change.RecordIncident) {
-            leaderChange = null;
+        } else if (change instanceof Change.RecordIncident addition) {
+            incidents.handleCommit(addition);
         } else if (change instanceof HaltJob) {
             scheduler.recordPhaseStart();
         }
@@ -250,7 +240,7 @@ final class JobController {
         return Stream.<Supplier<@Nullable Change>>of(
                         () -> planLogLoss(job, checkpoints),
                         () -> scheduler.planFailure(job, checkpoints),
-                        () -> leaderChange == null ? null : new Change.RecordIncident(leaderChange),
+                        incidents::planChange,
                         () -> deletion == null || deletion.isDone() ? null : new Change.DeleteJob(),
                         () -> edits.hasEditor() ? null : skips.planSkip(job),
                         () -> edits.planEdit(job, checkpoints),

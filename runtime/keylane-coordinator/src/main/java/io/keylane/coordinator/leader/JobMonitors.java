@@ -2,11 +2,14 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.CheckpointsResponse;
+import io.keylane.coordinator.admin.CoordinatorStatus;
 import io.keylane.coordinator.admin.DashboardResponse;
 import io.keylane.coordinator.admin.PhaseDuration;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.monitoring.JobMonitor;
 import io.keylane.coordinator.monitoring.PhaseMonitor;
+import io.keylane.coordinator.monitoring.ShardHealth;
+import io.keylane.coordinator.monitoring.WorkerObservation;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
@@ -16,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds the monitors of a leadership's jobs, and builds the responses that show them. */
@@ -28,14 +32,19 @@ final class JobMonitors {
     private final Map<String, PhaseMonitor> phaseMonitors = new HashMap<>();
     private final MeterRegistry registry;
 
-    JobMonitors(LeaderContext context, StorageRegistry storage, MeterRegistry registry) {
+    JobMonitors(
+            LeaderContext context,
+            StorageRegistry storage,
+            MeterRegistry registry,
+            Supplier<List<CoordinatorStatus>> coordinators) {
         this.registry = registry;
         this.context = context;
-        this.reporter = new StatusReporter(context, storage);
+        this.reporter = new StatusReporter(context, storage, coordinators);
     }
 
     JobMonitor getMonitor(String jobName) {
-        return monitors.computeIfAbsent(jobName, name -> new JobMonitor(context.environment));
+        return monitors.computeIfAbsent(
+                jobName, name -> new JobMonitor(context.environment, context.settings, context.state));
     }
 
     void removeMonitor(String jobName) {
@@ -47,13 +56,15 @@ final class JobMonitors {
     }
 
     PhaseMonitor getPhases(String jobName) {
-        return phaseMonitors.computeIfAbsent(
-                jobName,
-                name -> new PhaseMonitor(
-                        name,
-                        context.environment.getEndpoint().name(),
-                        context.environment.getMainLoop()::getNanos,
-                        registry));
+        return phaseMonitors.computeIfAbsent(jobName, name -> {
+            var phases = new PhaseMonitor(
+                    name,
+                    context.environment.getEndpoint().name(),
+                    context.environment.getMainLoop()::getNanos,
+                    registry);
+            phases.addListener(getMonitor(name)::handleTimeline);
+            return phases;
+        });
     }
 
     void close() {
@@ -88,9 +99,13 @@ final class JobMonitors {
 
     void updateProgress(JobController controller) {
         JobRecord job = controller.findJob();
-        if (job != null) {
-            getMonitor(job.name())
-                    .updateProgress(job, controller.getTracker(job).getVisibleEpoch(job));
+        if (job != null
+                && getMonitor(job.name())
+                        .updateProgress(job, controller.getTracker(job).getVisibleEpoch(job))) {
+            StatusResponse status = reporter.createStatus(controller, assessShards(controller, job), true);
+            if (!job.lifecycle().needsNewWorker() && !job.attempt().workers().isEmpty()) {
+                controller.incidents.recordNodeLosses(status);
+            }
         }
     }
 
@@ -99,9 +114,34 @@ final class JobMonitors {
     }
 
     private StatusResponse createStatus(@Nullable JobController controller, boolean showsKeys, boolean masksFailure) {
-        StatusResponse status = reporter.createStatus(controller, masksFailure);
         JobRecord job = controller == null ? null : controller.findJob();
-        return job == null ? status : getMonitor(job.name()).diagnoseStatus(status, job, showsKeys);
+        if (controller == null || job == null) {
+            return reporter.createStatus(controller, ShardHealth.HEALTHY, masksFailure);
+        }
+        ShardHealth shards = assessShards(controller, job);
+        return getMonitor(job.name())
+                .diagnoseStatus(
+                        reporter.createStatus(controller, shards, masksFailure),
+                        job,
+                        shards,
+                        observeWorkers(controller, job),
+                        showsKeys);
+    }
+
+    private static ShardHealth assessShards(JobController controller, JobRecord job) {
+        return controller.shards.assessShards(job, controller.getTracker(job).getTriggeredEpoch());
+    }
+
+    private static List<WorkerObservation> observeWorkers(JobController controller, JobRecord job) {
+        return controller.workers.getSessions().stream()
+                .filter(session -> session.detector.isAlive())
+                .map(session -> new WorkerObservation(
+                        session.getName(),
+                        session.health.connectorOutage,
+                        session.health.report == null ? List.of() : session.health.report.unreachableNodes(),
+                        session.isMemberOf(job) ? session.health.findSample() : null,
+                        session.exclusion == null ? "" : session.exclusion.description()))
+                .toList();
     }
 
     DashboardResponse createDashboard(List<String> jobNames, @Nullable JobController controller, boolean showsKeys) {

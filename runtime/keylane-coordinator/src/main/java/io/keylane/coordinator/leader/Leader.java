@@ -3,6 +3,7 @@ package io.keylane.coordinator.leader;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.ClusterResponse;
+import io.keylane.coordinator.admin.CoordinatorStatus;
 import io.keylane.coordinator.admin.DashboardResponse;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StopResponse;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,11 +61,12 @@ public final class Leader implements MessageHandler {
             ReplicatedLog log,
             long term,
             AtomicLong sentMessageCount,
-            MeterRegistry registry) {
+            MeterRegistry registry,
+            Supplier<List<CoordinatorStatus>> coordinators) {
         this.context = new LeaderContext(environment, settings, state, log, term, sentMessageCount);
         this.storage = new StorageRegistry(context);
         this.storageAdmin = new StorageAdmin(context, storage);
-        this.monitors = new JobMonitors(context, storage, registry);
+        this.monitors = new JobMonitors(context, storage, registry, coordinators);
         this.controllers = new JobControllers(context, storage);
         this.tickAction =
                 environment.getMainLoop().schedule(settings.timeouts().tick().toNanos(), this::handleTick);
@@ -96,6 +99,7 @@ public final class Leader implements MessageHandler {
             controllers.claimWorker(senderName, registration.jobName()).handleRegistration(registration);
         } else if (message instanceof LoadReport report && controllers.hasController(report.jobName())) {
             controllers.getController(report.jobName()).handleLoadReport(senderName, report);
+            monitors.getMonitor(report.jobName()).handleLoadReport(senderName, report);
         } else if (message instanceof HealthReport report && controllers.hasController(report.jobName())) {
             controllers.getController(report.jobName()).workers.handleHealthReport(senderName, report);
         } else if (message instanceof EditRequest request) {

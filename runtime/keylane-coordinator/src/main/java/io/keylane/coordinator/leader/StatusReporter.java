@@ -1,9 +1,12 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.coordinator.admin.CoordinatorStatus;
+import io.keylane.coordinator.admin.Finding;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StatusResponse.StorageNodeStatus;
 import io.keylane.coordinator.admin.StatusResponse.WorkerStatus;
+import io.keylane.coordinator.monitoring.ShardHealth;
 import io.keylane.coordinator.planning.StorageNodeView;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.Failure;
@@ -15,20 +18,19 @@ import io.keylane.protocol.message.ControlMessage.StorageReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a job and the cluster for {@code GET /status}. */
 final class StatusReporter {
     private record Condition(JobState state, String reason) {}
 
-    private record ShardHealth(int underReplicatedCount, int withoutQuorumCount) {}
-
     private final LeaderContext context;
     private final StorageRegistry storage;
+    private final Supplier<List<CoordinatorStatus>> coordinators;
 
-    StatusReporter(LeaderContext context, StorageRegistry storage) {
+    StatusReporter(LeaderContext context, StorageRegistry storage, Supplier<List<CoordinatorStatus>> coordinators) {
+        this.coordinators = coordinators;
         this.context = context;
         this.storage = storage;
     }
@@ -42,7 +44,7 @@ final class StatusReporter {
      *
      * @param masksFailure whether to apply {@link Failure#maskMessage}
      */
-    StatusResponse createStatus(@Nullable JobController controller, boolean masksFailure) {
+    StatusResponse createStatus(@Nullable JobController controller, ShardHealth shards, boolean masksFailure) {
         JobRecord job = controller == null ? null : controller.findJob();
         List<StorageNodeView> nodes = storage.getViews(job);
         String leader = context.environment.getEndpoint().name();
@@ -80,9 +82,12 @@ final class StatusReporter {
                     List.of(),
                     List.of(),
                     List.of(),
-                    List.of());
+                    List.of(),
+                    coordinators.get(),
+                    null,
+                    List.of(),
+                    List.of(new Finding(Finding.Cause.STARTING, List.of(), reason)));
         }
-        ShardHealth shards = countUnhealthyShards(job.placement(), nodes);
         Failure storedFailure = job.lifecycle().failure();
         Failure failure = masksFailure && storedFailure != null ? storedFailure.maskMessage() : storedFailure;
         Condition condition = findCondition(controller, job, shards, failure);
@@ -109,7 +114,11 @@ final class StatusReporter {
                 List.of(),
                 context.state.getIncidents(job.name()).incidents(),
                 job.recoveryPoint().getRecordCounts(),
-                job.skippedRecords());
+                job.skippedRecords(),
+                coordinators.get(),
+                null,
+                List.of(),
+                List.of());
     }
 
     private Condition findCondition(
@@ -136,8 +145,7 @@ final class StatusReporter {
         AssignedWorker lostWorker = controller.workers.findLostWorker(job.attempt());
         String handoverCause = controller.scheduler.findHandoverCause(job);
         String delay = shards.withoutQuorumCount() > 0
-                ? "%d shards have fewer than %d available replicas"
-                        .formatted(shards.withoutQuorumCount(), Placement.WRITE_QUORUM)
+                ? shards.describeMissingQuorum()
                 : tracker.describeDelay(job.decidedEpoch() + 1);
         if (controller.edits.hasEditor()) {
             return new Condition(JobState.RESTARTING, "A command is changing the stored state");
@@ -160,51 +168,7 @@ final class StatusReporter {
         } else if (tracker.isStalled(job) || shards.withoutQuorumCount() > 0) {
             return new Condition(JobState.STALLED, "No checkpoint completes: " + delay);
         }
-        return new Condition(
-                JobState.RUNNING,
-                shards.underReplicatedCount() == 0
-                        ? describeSharedHosts(job.placement())
-                        : "%d shards are under-replicated".formatted(shards.underReplicatedCount()));
-    }
-
-    /** Returns an empty string if no host has a quorum of a shard. Nodes on loopback are a test cluster. */
-    private static String describeSharedHosts(Placement placement) {
-        long shardCount = IntStream.range(0, placement.getShardCount())
-                .filter(shard -> {
-                    List<String> hosts = IntStream.range(0, Placement.REPLICA_COUNT)
-                            .mapToObj(index -> placement
-                                    .nodes()
-                                    .get(placement.getReplica(shard, index))
-                                    .host())
-                            .filter(host ->
-                                    !host.startsWith("127.") && !host.equals("localhost") && !host.equals("::1"))
-                            .toList();
-                    return Set.copyOf(hosts).size() < hosts.size();
-                })
-                .count();
-        return shardCount == 0
-                ? ""
-                : "%d shards have two replicas on one host; add storage nodes on other hosts".formatted(shardCount);
-    }
-
-    private static ShardHealth countUnhealthyShards(Placement placement, List<StorageNodeView> nodes) {
-        int underReplicatedCount = 0;
-        int withoutQuorumCount = 0;
-        for (int shard = 0; shard < placement.getShardCount(); shard++) {
-            int reachableCount = 0;
-            int currentCount = 0;
-            for (int index = 0; index < Placement.REPLICA_COUNT; index++) {
-                StorageNodeView node = nodes.get(placement.getReplica(shard, index));
-                reachableCount += node.isUnavailable() ? 0 : 1;
-                boolean isCurrent = node.isAvailable()
-                        && node.placementVersion() > 0
-                        && !node.laggingShards().contains(shard);
-                currentCount += isCurrent ? 1 : 0;
-            }
-            underReplicatedCount += currentCount < Placement.REPLICA_COUNT ? 1 : 0;
-            withoutQuorumCount += reachableCount < Placement.WRITE_QUORUM ? 1 : 0;
-        }
-        return new ShardHealth(underReplicatedCount, withoutQuorumCount);
+        return new Condition(JobState.RUNNING, shards.describeRedundancy());
     }
 
     private static List<WorkerStatus> describeWorkers(JobController controller, @Nullable JobRecord job) {

@@ -84,6 +84,7 @@ final class WorkerRegistry {
         }
         if (session != null) {
             recordMessage(session);
+            session.health.connectorOutage = report.connectorOutage();
             if (report.phase().compareTo(session.phase) > 0) {
                 session.phase = report.phase();
                 session.leaveNanos = context.clock.getNanos();

@@ -1,7 +1,9 @@
 package io.keylane.coordinator.monitoring;
 
+import io.keylane.api.function.RecordOutcome;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.DashboardResponse;
+import io.keylane.coordinator.admin.Finding;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.KeyStatus;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -12,6 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The gauges of all jobs. Only the leader has them. Thread ownership: the main loop. */
 public final class JobMeters {
@@ -20,6 +24,7 @@ public final class JobMeters {
     private final MeterRegistry registry;
     private final List<Figure> figures = new ArrayList<>();
     private final MultiGauge states;
+    private final MultiGauge findings;
     private final MultiGauge recordCounts;
 
     public JobMeters(MeterRegistry registry, LongSupplier epochMillis) {
@@ -27,9 +32,16 @@ public final class JobMeters {
         states = MultiGauge.builder("keylane.job.state")
                 .description("1 for the job's current state, 0 for the others")
                 .register(registry);
+        findings = MultiGauge.builder("keylane.job.findings")
+                .description("The number of findings of the diagnosis with each cause")
+                .register(registry);
         recordCounts = MultiGauge.builder("keylane.job.record.outcomes")
                 .description("The committed number of irregular records since the job was created or imported")
                 .register(registry);
+        addFigure(
+                "keylane.job.output.age.seconds",
+                "The time since the trigger of the newest checkpoint whose output is visible",
+                job -> toSeconds(job.status().outputAgeMillis()));
         addFigure("keylane.job.attempt", "The current attempt", job -> job.status()
                 .attempt());
         addFigure(
@@ -71,15 +83,27 @@ public final class JobMeters {
         }
         recordCounts.register(
                 jobs.stream()
-                        .flatMap(job -> job.status().recordCounts().stream()
-                                .map(count -> MultiGauge.Row.of(
-                                        createTags(job)
-                                                .and(
-                                                        "outcome",
-                                                        count.outcome().getLabel(),
-                                                        "operator",
-                                                        count.operator()),
-                                        count.count())))
+                        .flatMap(job -> Stream.concat(
+                                createZeroRows(job),
+                                job.status().recordCounts().stream()
+                                        .map(count -> MultiGauge.Row.of(
+                                                createTags(job)
+                                                        .and(
+                                                                "outcome",
+                                                                count.outcome().getLabel(),
+                                                                "operator",
+                                                                count.operator()),
+                                                count.count()))))
+                        .toList(),
+                true);
+        findings.register(
+                jobs.stream()
+                        .flatMap(job -> Arrays.stream(Finding.Cause.values())
+                                .map(cause -> MultiGauge.Row.of(
+                                        createTags(job).and("cause", cause.name()),
+                                        job.status().findings().stream()
+                                                .filter(finding -> finding.cause() == cause)
+                                                .count())))
                         .toList(),
                 true);
         states.register(
@@ -90,6 +114,14 @@ public final class JobMeters {
                                         job.status().jobState() == state ? 1 : 0)))
                         .toList(),
                 true);
+    }
+
+    /** Gives each outcome a series before its first record, so that a sum over operators rises from 0. */
+    private static Stream<MultiGauge.Row<Number>> createZeroRows(DashboardResponse job) {
+        return Arrays.stream(RecordOutcome.values())
+                .filter(outcome -> job.status().recordCounts().stream().noneMatch(count -> count.outcome() == outcome))
+                .map(outcome ->
+                        MultiGauge.Row.of(createTags(job).and("outcome", outcome.getLabel(), "operator", ""), 0));
     }
 
     private void addFigure(String name, String description, ToDoubleFunction<DashboardResponse> reader) {
@@ -110,6 +142,10 @@ public final class JobMeters {
         Long watermark = job.samples().isEmpty()
                 ? null
                 : job.samples().get(job.samples().size() - 1).watermark();
-        return watermark == null ? Double.NaN : watermark / 1e3;
+        return toSeconds(watermark);
+    }
+
+    private static double toSeconds(@Nullable Long millis) {
+        return millis == null ? Double.NaN : millis / 1e3;
     }
 }

@@ -1,26 +1,33 @@
 package io.keylane.coordinator.monitoring;
 
 import io.keylane.api.function.Timer;
+import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.JobSample;
+import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.KeyStatus;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
+import io.keylane.coordinator.state.ClusterState;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.GraphVertex;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.Measurements;
-import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage.LoadReport;
 import io.keylane.protocol.message.ControlMessage.WorkerStatistics;
+import io.keylane.protocol.message.HealthMessage.ProcessorSample;
 import io.keylane.protocol.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the statistics of one job for one leadership. It affects no decision. Thread ownership: the main loop. */
 public final class JobMonitor {
@@ -28,14 +35,20 @@ public final class JobMonitor {
     private static final long STATISTICS_LIFETIME_NANOS = 3 * SAMPLE_INTERVAL_NANOS;
     private static final int MAX_SAMPLE_COUNT = 300;
     private static final int MAX_KEY_COUNT = 10;
+    private static final int MAX_TASK_COUNT = 5;
     private static final int MAX_UNPUBLISHED_COUNT = 1024;
 
     private record Received(WorkerStatistics statistics, long nanos) {}
 
-    private record Commit(long epoch, long nanos) {}
+    private record Commit(long epoch, long nanos, long triggerEpochMillis) {}
 
     private final Environment environment;
+    private final CoordinatorSettings settings;
+    private final ClusterState state;
+    private final TaskLoads taskLoads = new TaskLoads();
+    private final RecentPhases recentPhases = new RecentPhases();
     private final Map<String, Received> statisticsByWorker = new TreeMap<>();
+    private final Set<String> seenWorkers = new HashSet<>();
     private final ArrayDeque<JobSample> samples = new ArrayDeque<>();
     private final ArrayDeque<Commit> unpublishedCommits = new ArrayDeque<>();
     private List<GraphVertex> graph = List.of();
@@ -43,74 +56,88 @@ public final class JobMonitor {
     private long sampleNanos;
     private long watermark = Long.MIN_VALUE;
     private long watermarkDelayNanos;
-    private long drainMillis;
-    private long commitMillis;
-    private long publishMillis;
 
-    public JobMonitor(Environment environment) {
+    /** The trigger time of the newest checkpoint of this leadership whose output is visible, or 0. */
+    private long visibleEpochMillis;
+
+    public JobMonitor(Environment environment, CoordinatorSettings settings, ClusterState state) {
+        this.settings = settings;
+        this.state = state;
         this.environment = environment;
         this.sampleNanos = getNanos();
     }
 
     public void handleStatistics(String workerName, WorkerStatistics statistics) {
         statisticsByWorker.put(workerName, new Received(statistics, getNanos()));
+        seenWorkers.add(workerName);
         graph = statistics.graph();
         maxEventTimeLeadMillis = statistics.maxEventTimeLeadMillis();
     }
 
-    public void handleCompletion(CompleteCheckpoint completion) {
-        drainMillis = Math.max(drainMillis, completion.durationMillis());
-        commitMillis = Math.max(commitMillis, environment.getEpochMillis() - completion.completionEpochMillis());
-        if (unpublishedCommits.size() < MAX_UNPUBLISHED_COUNT) {
-            unpublishedCommits.addLast(new Commit(completion.checkpoint().epoch(), getNanos()));
-        }
+    public void handleLoadReport(String workerName, LoadReport report) {
+        taskLoads.handleReport(workerName, report);
     }
 
-    /** Called at each tick and report. {@code visibleEpoch} is the epoch through which all output is published. */
-    public void updateProgress(JobRecord job, long visibleEpoch) {
-        while (!unpublishedCommits.isEmpty() && unpublishedCommits.getFirst().epoch() <= visibleEpoch) {
-            publishMillis = Math.max(
-                    publishMillis,
-                    TimeUnit.NANOSECONDS.toMillis(
-                            getNanos() - unpublishedCommits.removeFirst().nanos()));
+    public void handleTimeline(CheckpointTimeline timeline) {
+        recentPhases.addCheckpoint(
+                timeline.computePhases(environment.getEndpoint().name()), getNanos());
+    }
+
+    public void handleCompletion(CompleteCheckpoint completion) {
+        if (unpublishedCommits.size() == MAX_UNPUBLISHED_COUNT) {
+            unpublishedCommits.removeLast();
         }
-        if (getNanos() - sampleNanos >= SAMPLE_INTERVAL_NANOS) {
+        unpublishedCommits.addLast(
+                new Commit(completion.checkpoint().epoch(), getNanos(), completion.triggerEpochMillis()));
+    }
+
+    /**
+     * Called at each tick and report. Returns whether it has added a sample.
+     *
+     * @param visibleEpoch the epoch through which all output is visible
+     */
+    public boolean updateProgress(JobRecord job, long visibleEpoch) {
+        while (!unpublishedCommits.isEmpty() && unpublishedCommits.getFirst().epoch() <= visibleEpoch) {
+            visibleEpochMillis = unpublishedCommits.removeFirst().triggerEpochMillis();
+        }
+        boolean isSampleDue = getNanos() - sampleNanos >= SAMPLE_INTERVAL_NANOS;
+        if (isSampleDue) {
             addSample(job);
         }
+        return isSampleDue;
     }
 
-    /** Returns {@code status} with the diagnosis, the figures and the keys. */
-    public StatusResponse diagnoseStatus(StatusResponse status, JobRecord job, boolean showsKeys) {
-        List<KeyStatus> keys = statisticsByWorker.values().stream()
-                .flatMap(received -> received.statistics().keys().stream())
-                .sorted(KeyReport.BY_SEVERITY)
-                .limit(MAX_KEY_COUNT)
-                .map(report -> KeyStatus.fromReport(
-                        report, job.catalog(), job.placement().getShardCount(), showsKeys))
-                .toList();
-        Set<String> sources = GraphVertex.listEventTimeSources(graph);
-        SourcePosition slowestPartition = job.recoveryPoint().positions().stream()
-                .filter(position -> !sources.isEmpty() && !position.hasEnded())
-                // A source without event time holds back the watermark once the others have ended.
-                .min(Comparator.comparingLong(
-                        position -> sources.contains(position.source()) ? position.watermark() : Long.MAX_VALUE))
-                .orElse(null);
-        Duration outputDelay = Duration.ofNanos(
-                unpublishedCommits.isEmpty()
-                        ? 0
-                        : getNanos() - unpublishedCommits.getFirst().nanos());
-        Measurements figures = combineMeasurements();
-        var diagnosis = new Diagnosis(
-                status,
-                figures,
-                keys,
-                outputDelay,
-                Duration.ofNanos(watermarkDelayNanos),
-                slowestPartition,
-                EventTimeDiagnosis.findFutureWatermark(
-                        job.recoveryPoint(), environment.getEpochMillis(), maxEventTimeLeadMillis),
-                EventTimeDiagnosis.findRecentCount(status.recordCounts(), environment.getEpochMillis()));
-        return status.withDiagnosis(diagnosis.describeCondition(), figures, keys);
+    /** Returns {@code baseStatus} with the figures and the diagnosis. */
+    public StatusResponse diagnoseStatus(
+            StatusResponse baseStatus,
+            JobRecord job,
+            ShardHealth shards,
+            List<WorkerObservation> workers,
+            boolean showsKeys) {
+        StatusResponse status = baseStatus.withFigures(
+                combineMeasurements(),
+                listKeys(job, showsKeys),
+                computeOutputAgeMillis(job),
+                taskLoads.listBusiestTasks(job.attempt(), MAX_TASK_COUNT));
+        long nowMillis = environment.getEpochMillis();
+        ProgressDiagnosis progress = createProgressDiagnosis(status);
+        var findings = new Findings();
+        findings.addFinding(progress.findHalt());
+        findings.addFindings(new StorageDiagnosis(status, shards, progress.isCheckpointOverdue()).listFindings());
+        findings.addFindings(new NodeDiagnosis(status, workers, seenWorkers, settings.expectedWorkerCount(), nowMillis)
+                .listFindings());
+        findings.addFindings(createSpeedDiagnosis(status, workers).listFindings());
+        findings.addFinding(
+                EventTimeDiagnosis.findFutureWatermark(job.recoveryPoint(), nowMillis, maxEventTimeLeadMillis));
+        findings.addFinding(EventTimeDiagnosis.findRecentCount(status.recordCounts(), nowMillis));
+        // The watermark advances only with checkpoints.
+        if (status.jobState() == JobState.RUNNING && !progress.isCheckpointOverdue()) {
+            findings.addFinding(EventTimeDiagnosis.findStuckWatermark(
+                    job.recoveryPoint().positions(),
+                    GraphVertex.listEventTimeSources(graph),
+                    Duration.ofNanos(watermarkDelayNanos)));
+        }
+        return findings.applyTo(status);
     }
 
     public List<GraphVertex> getGraph() {
@@ -119,6 +146,54 @@ public final class JobMonitor {
 
     public List<JobSample> getSamples() {
         return List.copyOf(samples);
+    }
+
+    private ProgressDiagnosis createProgressDiagnosis(StatusResponse status) {
+        CheckpointSummary checkpoint = status.lastCheckpoint();
+        return new ProgressDiagnosis(
+                status,
+                checkpoint == null
+                        ? Duration.ZERO
+                        : Duration.ofMillis(environment.getEpochMillis() - checkpoint.completionEpochMillis())
+                                .minus(settings.checkpoints().interval()),
+                Duration.ofNanos(
+                        unpublishedCommits.isEmpty()
+                                ? 0
+                                : getNanos() - unpublishedCommits.getFirst().nanos()));
+    }
+
+    private SpeedDiagnosis createSpeedDiagnosis(StatusResponse status, List<WorkerObservation> workers) {
+        Map<String, ProcessorSample> processors = new TreeMap<>();
+        Map<String, Double> readMillisByWorker = new TreeMap<>();
+        for (WorkerObservation worker : workers) {
+            if (worker.processor() != null) {
+                processors.put(worker.name(), worker.processor());
+            }
+        }
+        statisticsByWorker.forEach((name, received) -> readMillisByWorker.put(
+                name, received.statistics().measurements().readLatencyMillis()));
+        readMillisByWorker.values().removeIf(millis -> millis == 0);
+        return new SpeedDiagnosis(status, processors, readMillisByWorker, recentPhases.findLongestPhase(getNanos()));
+    }
+
+    private List<KeyStatus> listKeys(JobRecord job, boolean showsKeys) {
+        return job.attempt().workers().stream()
+                .map(worker -> worker.endpoint().name())
+                .flatMap(name -> Stream.ofNullable(statisticsByWorker.get(name))
+                        .flatMap(received -> received.statistics().keys().stream())
+                        .map(report -> Map.entry(name, report)))
+                .sorted(Map.Entry.comparingByValue(KeyReport.BY_SEVERITY))
+                .limit(MAX_KEY_COUNT)
+                .map(entry -> KeyStatus.fromReport(
+                        entry.getValue(), job.catalog(), job.attempt().keyGroupOwners(), entry.getKey(), showsKeys))
+                .toList();
+    }
+
+    /** Until output becomes visible in this leadership, the replicated time of the last output applies. */
+    private @Nullable Long computeOutputAgeMillis(JobRecord job) {
+        long epochMillis =
+                visibleEpochMillis == 0 ? state.getIncidents(job.name()).outputEpochMillis() : visibleEpochMillis;
+        return epochMillis == 0 ? null : Math.max(0, environment.getEpochMillis() - epochMillis);
     }
 
     private void addSample(JobRecord job) {
@@ -140,13 +215,9 @@ public final class JobMonitor {
                 environment.getEpochMillis(),
                 figures,
                 hasWatermark ? watermark : null,
-                drainMillis,
-                commitMillis,
-                publishMillis));
+                computeOutputAgeMillis(job),
+                recentPhases.computeMaxMillis(sampleNanos)));
         sampleNanos = getNanos();
-        drainMillis = 0;
-        commitMillis = 0;
-        publishMillis = 0;
     }
 
     private Measurements combineMeasurements() {

@@ -3,9 +3,11 @@ package io.keylane.coordinator.monitoring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.coordinator.admin.CheckpointPhase;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.KeyStatus;
+import io.keylane.coordinator.admin.PhaseDuration;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
@@ -13,16 +15,21 @@ import io.keylane.protocol.Measurements;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.message.HealthMessage.ProcessorSample;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DiagnosisTest {
-    private static final KeyStatus HOT_KEY = new KeyStatus("card", "****4242", 3, 60_000, 10, 0, false);
-    private static final KeyStatus SLOW_KEY = new KeyStatus("card", "****4242", 3, 150, 1200, 8000, true);
+    private static final KeyStatus HOT_KEY = new KeyStatus("card", "****4242", 3, 60_000, 10, 0, false, 0, "worker-0");
+    private static final KeyStatus SLOW_KEY =
+            new KeyStatus("card", "****4242", 3, 150, 1200, 8000, true, 0, "worker-0");
 
     private JobState state = JobState.RUNNING;
     private String reason = "";
@@ -31,43 +38,51 @@ class DiagnosisTest {
     private Measurements figures = new Measurements(100_000, 5000, 6, 700, 0, 900, 10, 0.4);
     private List<KeyStatus> keys = List.of(HOT_KEY);
     private Duration outputDelay = Duration.ofMillis(50);
+    private Duration checkpointDelay = Duration.ZERO;
+    private ShardHealth shards = ShardHealth.HEALTHY;
+    private Map<String, ProcessorSample> processors = Map.of();
+    private Map<String, Double> readMillisByWorker = Map.of();
+    private final RecentPhases phases = new RecentPhases();
     private Duration watermarkDelay = Duration.ZERO;
 
     private String describeCondition() {
-        var worker = new StatusResponse.WorkerStatus("worker-0", true, 4, 9, 9, "");
+        var worker = new StatusResponse.WorkerStatus("worker-0", true, 4, 9, 9, "a storage quorum");
         var status = new StatusResponse(
-                "job",
-                state,
-                reason,
-                1,
-                "leader",
-                1,
-                lastCheckpoint,
-                9,
-                16,
-                1,
-                0,
-                0,
-                failure,
-                3,
-                List.of(worker),
-                List.of(),
-                "",
-                Measurements.NONE,
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of());
-        return new Diagnosis(
-                        status,
-                        figures,
-                        keys,
-                        outputDelay,
-                        watermarkDelay,
-                        new SourcePosition("payments", 2, "", 0, 0),
+                        "job",
+                        state,
+                        reason,
+                        1,
+                        "leader",
+                        1,
+                        lastCheckpoint,
+                        9,
+                        16,
+                        1,
+                        0,
+                        0,
+                        failure,
+                        3,
+                        List.of(worker),
+                        List.of(),
+                        "",
+                        Measurements.NONE,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
                         null,
-                        null)
-                .describeCondition();
+                        List.of(),
+                        List.of())
+                .withFigures(figures, keys, 0L, List.of());
+        var findings = new Findings();
+        findings.addFinding(new ProgressDiagnosis(status, checkpointDelay, outputDelay).findHalt());
+        findings.addFindings(new StorageDiagnosis(status, shards, false).listFindings());
+        findings.addFindings(
+                new SpeedDiagnosis(status, processors, readMillisByWorker, phases.findLongestPhase(0)).listFindings());
+        findings.addFinding(EventTimeDiagnosis.findStuckWatermark(
+                List.of(new SourcePosition("payments", 2, "", 0, 0)), Set.of("payments"), watermarkDelay));
+        return findings.applyTo(status).diagnosis();
     }
 
     @Test
@@ -75,18 +90,12 @@ class DiagnosisTest {
         assertThat(describeCondition()).isEqualTo("Healthy: 100,000 records/s");
         figures = Measurements.NONE;
         assertThat(describeCondition()).isEqualTo("Healthy: no new input");
-        reason = "5 shards are under-replicated";
+        shards = new ShardHealth(5, 0, 0, 0, List.of(), false);
         assertThat(describeCondition()).isEqualTo("Degraded: 5 shards are under-replicated; no new input");
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "STARTING, Starting",
-        "RESTARTING, Starting",
-        "STALLED, Stuck",
-        "STOPPING, Stopping",
-        "STOPPED, Stopped",
-        "FAILED, Failed"
+    @CsvSource({"STARTING, Starting", "RESTARTING, Starting", "STOPPING, Stopping", "STOPPED, Stopped", "FAILED, Failed"
     })
     void namesReasonOfJobThatDoesNotRun(JobState haltedState, String expectedPrefix) {
         state = haltedState;
@@ -145,9 +154,10 @@ class DiagnosisTest {
         assertThat(describeCondition())
                 .isEqualTo("Slow: a checkpoint takes 4,115 ms, because the tasks wait for 16 external calls");
         state = JobState.STALLED;
-        reason = "No checkpoint completes";
+        checkpointDelay = Duration.ofSeconds(40);
         assertThat(describeCondition())
-                .isEqualTo("Stuck: No checkpoint completes; the tasks wait for 16 external calls");
+                .isEqualTo(
+                        "Stuck: No checkpoint completes: the next one is 40 s late; worker 'worker-0' waits for a storage quorum; the tasks wait for 16 external calls");
     }
 
     private static CheckpointSummary createCheckpoint(long durationMillis) {
@@ -162,10 +172,56 @@ class DiagnosisTest {
     }
 
     @Test
+    void blamesWorkerForReadsThatAreSlowOnlyThere() {
+        figures = new Measurements(100, 0, 400, 700, 0, 900, 10, 0.1);
+        readMillisByWorker = Map.of("worker-0", 8.0, "worker-1", 400.0);
+        assertThat(describeCondition()).startsWith("Slow: a state read takes 400 ms on 'worker-1' and 8 ms elsewhere");
+        processors = Map.of("worker-0", new ProcessorSample(0, 1, 0, 4), "worker-1", new ProcessorSample(0, 0.1, 3, 4));
+        assertThat(describeCondition()).startsWith("Slow: worker 'worker-1' runs at 5% of the others' speed");
+        processors = Map.of("worker-1", new ProcessorSample(0, 0.1, 3, 4));
+        assertThat(describeCondition()).startsWith("Slow: the threads of 'worker-1' are paused or wait for a core");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "BARRIER, those of worker 'node'",
+        "DRAIN, on worker 'node'",
+        "STAGING, storage quorum",
+        "COMMIT, commit by 'node'",
+        "PUBLICATION, destination"
+    })
+    void namesPhaseThatIsLongInTwoCheckpoints(CheckpointPhase longPhase, String expectedText) {
+        addPhases(longPhase, 10);
+        addPhases(longPhase, 900);
+        assertThat(describeCondition()).startsWith("Healthy");
+        addPhases(longPhase, 800);
+        assertThat(describeCondition()).startsWith("Slow").contains("800 ms", expectedText);
+    }
+
+    private void addPhases(CheckpointPhase longPhase, long longMillis) {
+        phases.addCheckpoint(
+                Stream.of(CheckpointPhase.values())
+                        .map(phase -> phase == longPhase
+                                ? new PhaseDuration(phase, 1000 * longMillis, "node")
+                                : new PhaseDuration(phase, 5000, "other"))
+                        .toList(),
+                0);
+    }
+
+    @Test
+    void formatsLostShardsAsRanges() {
+        assertThat(StorageDiagnosis.formatRanges(List.of(0, 1, 2, 7, 200, 201))).isEqualTo("0-2, 7, 200-201");
+    }
+
+    @Test
     void masksShortKeysEntirelyAndKeepsKeysOnOneLine() {
         var catalog = new StateCatalog(List.of(new StateSchema("card", "", StateSchema.Kind.TIMERS, "string", "", "")));
         BiFunction<String, Boolean, String> formatKey = (key, isShown) -> KeyStatus.fromReport(
-                        new KeyReport("card", key.getBytes(UTF_8), 1, 1, 0, false), catalog, 16, isShown)
+                        new KeyReport("card", key.getBytes(UTF_8), 1, 1, 0, false),
+                        catalog,
+                        new int[16],
+                        "worker-0",
+                        isShown)
                 .key();
         assertThat(formatKey.apply("4111111111114242", false)).isEqualTo("****4242");
         assertThat(formatKey.apply("card-123456", false)).isEqualTo("****");

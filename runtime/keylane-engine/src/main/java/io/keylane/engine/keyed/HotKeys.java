@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 
@@ -14,43 +15,56 @@ import java.util.function.ToIntFunction;
  * <p>Thread ownership: the task's loop.
  */
 final class HotKeys {
-    /** A prime, so that a periodic input is sampled evenly. */
-    private static final int SAMPLE_INTERVAL = 127;
+    /** The sampling interval follows the input rate, so that a period has about this many samples. */
+    private static final int TARGET_SAMPLE_COUNT = 1000;
 
-    private static final int MAX_KEY_COUNT = 4096;
-    private static final int MIN_SAMPLE_COUNT = 4;
+    private static final int MIN_SAMPLE_COUNT = 8;
     private static final double MIN_SHARE = 0.02;
 
-    private Map<OperatorKey, Integer> sampleCounts = new LinkedHashMap<>();
-    private int recordsUntilSample = SAMPLE_INTERVAL;
-    private long totalSampleCount;
+    /** Random gaps sample a periodic input evenly. The constant seed keeps simulations reproducible. */
+    private final SplittableRandom random = new SplittableRandom(0);
+
+    private Map<OperatorKey, Long> estimatedCounts = new LinkedHashMap<>();
+    private long estimatedTotalCount;
+    private int sampleInterval = 1;
+    private int recordsUntilSample = 1;
+    private int sampleCount;
 
     void countRecord(OperatorKey key) {
         if (--recordsUntilSample == 0) {
-            recordsUntilSample = SAMPLE_INTERVAL;
-            totalSampleCount++;
-            if (sampleCounts.size() < MAX_KEY_COUNT || sampleCounts.containsKey(key)) {
-                sampleCounts.merge(key, 1, Integer::sum);
-            }
+            addSample(key);
         }
     }
 
     /** Returns the hot keys of the last {@code elapsedNanos}, the hottest first, and starts a new sample. */
     List<KeyReport> reportKeys(long elapsedNanos, ToIntFunction<OperatorKey> queueLengths) {
-        double minCount = Math.max(MIN_SAMPLE_COUNT, MIN_SHARE * totalSampleCount);
-        double ratePerSample = (double) SAMPLE_INTERVAL * TimeUnit.SECONDS.toNanos(1) / Math.max(1, elapsedNanos);
-        List<KeyReport> reports = sampleCounts.entrySet().stream()
+        double minCount = Math.max((double) MIN_SAMPLE_COUNT * sampleInterval, MIN_SHARE * estimatedTotalCount);
+        double ratePerRecord = (double) TimeUnit.SECONDS.toNanos(1) / Math.max(1, elapsedNanos);
+        List<KeyReport> reports = estimatedCounts.entrySet().stream()
                 .filter(entry -> entry.getValue() >= minCount)
                 .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
                 .map(entry -> entry.getKey()
                         .createReport(
-                                Math.round(entry.getValue() * ratePerSample),
+                                Math.round(entry.getValue() * ratePerRecord),
                                 queueLengths.applyAsInt(entry.getKey()),
                                 0,
                                 false))
                 .toList();
-        sampleCounts = new LinkedHashMap<>();
-        totalSampleCount = 0;
+        sampleInterval = (int) (1 + estimatedTotalCount / TARGET_SAMPLE_COUNT);
+        recordsUntilSample = Math.min(recordsUntilSample, sampleInterval);
+        estimatedCounts = new LinkedHashMap<>();
+        estimatedTotalCount = 0;
+        sampleCount = 0;
         return reports;
+    }
+
+    private void addSample(OperatorKey key) {
+        estimatedCounts.merge(key, (long) sampleInterval, Long::sum);
+        estimatedTotalCount += sampleInterval;
+        // Bounds the samples, and so the keys, of a period in which the input rate rises.
+        if (++sampleCount % (2 * TARGET_SAMPLE_COUNT) == 0) {
+            sampleInterval *= 8;
+        }
+        recordsUntilSample = random.nextInt(1, 2 * sampleInterval);
     }
 }

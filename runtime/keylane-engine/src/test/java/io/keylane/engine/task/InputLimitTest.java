@@ -91,6 +91,22 @@ class InputLimitTest {
     }
 
     @Test
+    void reportsHotKeyOfSlowPeriodicInputInEachSecond() {
+        Callback<String> noEffect = context -> {};
+        TaskScenario scenario = new TaskScenario(new LambdaFunction<>(List.of(), (event, reader) -> noEffect));
+        for (int number = 1; number <= 12_000; number++) {
+            scenario.sendEvent(number % 20 == 0 ? "hot" : "key-" + number, 0, "");
+            scenario.cluster.simulation.runFor(Duration.ofNanos(500_000));
+            if (number > 2000 && number % 2000 == 0) {
+                assertThat(scenario.cluster.getHosts().get(0).getKeyReports())
+                        .singleElement()
+                        .satisfies(
+                                report -> assertThat(report.recordsPerSecond()).isBetween(65L, 135L));
+            }
+        }
+    }
+
+    @Test
     void measuresWatermarkUntilItsTimerHasRun() {
         var function = new LambdaFunction<String>(
                 List.of(ENTRIES), (event, reader) -> context -> context.setTimer(10, ""), (timer, reader) -> {

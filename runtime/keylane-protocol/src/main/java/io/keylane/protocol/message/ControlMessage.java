@@ -245,9 +245,15 @@ public sealed interface ControlMessage extends Message {
      * @param highestAttempt the highest attempt that the node has seen
      * @param highestApplied the highest checkpoint that it has applied to any shard
      * @param laggingShards shards of its placement, as replica or learner, that cannot acknowledge new segments
+     * @param missingShards those of them whose state at the last completed checkpoint the node does not have
      */
     record StorageJobReport(
-            int jobId, int placementVersion, int highestAttempt, CheckpointId highestApplied, int[] laggingShards) {}
+            int jobId,
+            int placementVersion,
+            int highestAttempt,
+            CheckpointId highestApplied,
+            int[] laggingShards,
+            int[] missingShards) {}
 
     /**
      * The heartbeat of a storage node.

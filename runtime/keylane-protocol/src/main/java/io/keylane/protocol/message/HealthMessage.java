@@ -43,6 +43,6 @@ public sealed interface HealthMessage extends Message {
     /** Asks a worker without tasks to measure how many cores {@code threadCount} busy threads get. */
     record SpeedTest(int threadCount) implements HealthMessage {}
 
-    /** Tells the leader how many workers and storage nodes a follower can exchange messages with. */
-    record FollowerReport(int reachableNodeCount) implements HealthMessage {}
+    /** Tells the leader which workers and storage nodes a follower can exchange messages with. */
+    record FollowerReport(int reachableNodeCount, List<String> reachableNodes) implements HealthMessage {}
 }

@@ -171,12 +171,19 @@ public final class JobControl {
                 .map(ShardReplica::getApplied)
                 .max(Comparator.naturalOrder())
                 .orElse(CheckpointId.INITIAL);
+        BitSet laggingShards = findLaggingShards();
         return new StorageJobReport(
                 job.getJobId(),
                 hasPlacement ? job.getPlacementVersion() : 0,
                 job.getProgress().getHighestAttempt(),
                 highestApplied,
-                findLaggingShards().stream().toArray());
+                laggingShards.stream().toArray(),
+                job.getShards().stream()
+                        .filter(shard -> laggingShards.get(shard.getIndex())
+                                && (shard.getState() != ShardReplica.State.LIVE
+                                        || job.getProgress().getHighestCommit().isAfter(shard.getCommitted())))
+                        .mapToInt(ShardReplica::getIndex)
+                        .toArray());
     }
 
     private void setCatchUpTargets() {

@@ -29,7 +29,7 @@ public final class CoordinatorHost extends Host {
         return isRunning() && coordinator.isLeader();
     }
 
-    StatusResponse getStatus() {
+    public StatusResponse getStatus() {
         return coordinator.getLeader().getStatus(ProgramJob.NAME);
     }
 

@@ -44,6 +44,7 @@ public final class SimulatedDestination implements Destination {
     private Consumer<List<Observation>> reader = records -> {};
     private Outcome nextOutcome = Outcome.COMMITTED;
     private boolean isAvailable = true;
+    private String outage = "";
 
     public SimulatedDestination(SimulatedCluster simulation) {
         this.simulation = simulation;
@@ -57,6 +58,15 @@ public final class SimulatedDestination implements Destination {
 
     public void setAvailable(boolean isAvailable) {
         this.isAvailable = isAvailable;
+    }
+
+    public void setOutage(String outage) {
+        this.outage = outage;
+    }
+
+    @Override
+    public String describeOutage() {
+        return outage;
     }
 
     /** Sets the outcome of the next transaction of any stream. */

@@ -43,7 +43,9 @@ public final class DashboardCommand implements Callable<Integer> {
         String token = ClusterAuthority.generateSecret().strip();
         CompletableFuture<Throwable> failure = new CompletableFuture<>();
         try (var server = new AdminServer(port, token, failure::complete)) {
-            DashboardAssets.addRoutes((path, handler) -> server.addRoute("GET", path, handler));
+            DashboardAssets.addRoutes(
+                    "The whole link that keylane dashboard printed",
+                    (path, handler) -> server.addRoute("GET", path, handler));
             server.addRoute("GET", DashboardAssets.DATA_PATH, query -> fetchData(client, query));
             server.markStarted();
             String query = target.jobName == null ? "" : "?job=" + URLEncoder.encode(target.jobName, UTF_8);

@@ -2,6 +2,7 @@ package io.keylane.cli.command;
 
 import io.keylane.admin.ClusterClient;
 import io.keylane.coordinator.admin.CheckpointSummary;
+import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.KeyStatus;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StatusResponse.StorageNodeStatus;
@@ -17,6 +18,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Shows the condition of the job and its nodes.")
 public final class StatusCommand implements Callable<Integer> {
+    private static final int MAX_INCIDENT_COUNT = 5;
+
     @Mixin
     ClusterTarget target;
 
@@ -36,6 +39,12 @@ public final class StatusCommand implements Callable<Integer> {
     private static void printStatus(StatusResponse status) {
         printField("Job", "%s, %s, attempt %d".formatted(status.job(), status.jobState(), status.attempt()));
         printField("Diagnosis", status.diagnosis());
+        status.findings().stream()
+                .filter(finding -> !status.diagnosis().contains(finding.description()))
+                .forEach(finding -> printField("", finding.formatLine()));
+        if (status.outputAgeMillis() != null) {
+            printField("Output age", formatDuration(status.outputAgeMillis()));
+        }
         printField("Leader", status.leader());
         CheckpointSummary checkpoint = status.lastCheckpoint();
         if (checkpoint != null) {
@@ -68,13 +77,35 @@ public final class StatusCommand implements Callable<Integer> {
         for (KeyStatus key : status.keys()) {
             printField(
                     key.isSlow() ? "Slow key" : "Hot key",
-                    "%s in %s, key group %d, %d records/s, %d queued"
+                    "%s in %s, key group %d, %d records/s, %d queued, task %d on %s"
                             .formatted(
                                     key.key(),
                                     key.operator(),
                                     key.keyGroup(),
                                     key.recordsPerSecond(),
-                                    key.queueLength()));
+                                    key.queueLength(),
+                                    key.task(),
+                                    key.worker()));
+        }
+        for (var task : status.busiestTasks()) {
+            printField(
+                    "Busy task",
+                    "%d on %s, %d records/s, thread %d%% busy"
+                            .formatted(
+                                    task.task(),
+                                    task.worker(),
+                                    task.recordsPerSecond(),
+                                    Math.round(100 * task.busyFraction())));
+        }
+        status.incidents().stream()
+                .skip(Math.max(0, status.incidents().size() - MAX_INCIDENT_COUNT))
+                .forEach(incident -> printField("Incident", formatIncident(incident)));
+        printNodes(status);
+    }
+
+    private static void printNodes(StatusResponse status) {
+        for (var coordinator : status.coordinators()) {
+            printField(coordinator.name(), formatLiveness(coordinator.isAlive()));
         }
         for (var worker : status.workers()) {
             printField(
@@ -116,13 +147,27 @@ public final class StatusCommand implements Callable<Integer> {
                                 : "; NO TWO REPLICAS AGREE on " + String.join(", ", divergentShards));
     }
 
+    private static String formatIncident(Incident incident) {
+        return "%s %s; %s"
+                .formatted(
+                        Instant.ofEpochSecond(incident.epochMillis() / 1000),
+                        incident.description(),
+                        incident.outputGapMillis() == Incident.UNFINISHED_GAP
+                                ? "no output since"
+                                : "output gap " + formatDuration(incident.outputGapMillis()));
+    }
+
+    private static String formatDuration(long millis) {
+        return millis < 10_000 ? millis + " ms" : millis / 1000 + " s";
+    }
+
     private static String formatLiveness(boolean isAlive) {
         return isAlive ? "alive" : "unreachable";
     }
 
     private static void printField(String label, String value) {
         if (!value.isEmpty()) {
-            System.out.printf("%-12s %s%n", label, value.strip());
+            System.out.printf("%-14s %s%n", label, value.strip());
         }
     }
 }

@@ -1,0 +1,72 @@
+package io.keylane.coordinator.leader;
+
+import io.keylane.coordinator.admin.Incident;
+import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.coordinator.state.Change.RecordIncident;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the incidents of one job that need no new attempt, until they are committed. */
+final class IncidentRecorder {
+    private final LeaderContext context;
+    private final Queue<Incident> pendingIncidents = new ArrayDeque<>();
+    private final Set<String> availableNodes = new HashSet<>();
+
+    IncidentRecorder(LeaderContext context) {
+        this.context = context;
+    }
+
+    void recordLeaderChange() {
+        String name = context.environment.getEndpoint().name();
+        addIncident(
+                name,
+                Incident.Cause.LEADER_CHANGED,
+                "coordinator '%s' became the leader in term %d".formatted(name, context.term));
+    }
+
+    /** Records the storage nodes and coordinators that have become unavailable since the previous call. */
+    void recordNodeLosses(StatusResponse status) {
+        // A new leader presumes that all nodes are alive, including those whose loss its predecessor has recorded.
+        if (!context.clock.hasElapsed(0, context.timeouts.silence().multipliedBy(2))) {
+            return;
+        }
+        for (var node : status.storageNodes()) {
+            if (updateAvailability(node.name(), node.describeFailure().isEmpty()) && node.shardCount() > 0) {
+                addIncident(node.name(), Incident.Cause.STORAGE_LOST, node.describeFailure());
+            }
+        }
+        for (var node : status.coordinators()) {
+            if (updateAvailability(node.name(), node.isAlive())) {
+                addIncident(
+                        node.name(),
+                        Incident.Cause.COORDINATOR_LOST,
+                        "coordinator '%s' is unreachable".formatted(node.name()));
+            }
+        }
+    }
+
+    @Nullable
+    RecordIncident planChange() {
+        return pendingIncidents.isEmpty() ? null : new RecordIncident(pendingIncidents.element());
+    }
+
+    void handleCommit(RecordIncident change) {
+        pendingIncidents.remove(change.incident());
+    }
+
+    /** Returns whether the node was available and is not any more. */
+    private boolean updateAvailability(String nodeName, boolean isAvailable) {
+        if (isAvailable) {
+            availableNodes.add(nodeName);
+        }
+        return !isAvailable && availableNodes.remove(nodeName);
+    }
+
+    private void addIncident(String nodeName, Incident.Cause cause, String description) {
+        pendingIncidents.add(new Incident(
+                nodeName, cause, description, context.environment.getEpochMillis(), 0, Incident.UNFINISHED_GAP));
+    }
+}

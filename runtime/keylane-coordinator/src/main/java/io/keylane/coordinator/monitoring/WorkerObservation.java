@@ -1,0 +1,18 @@
+package io.keylane.coordinator.monitoring;
+
+import io.keylane.protocol.message.HealthMessage.ProcessorSample;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one live worker has last reported about itself.
+ *
+ * @param processor null unless the worker has tasks
+ * @param exclusion why it gets no tasks, as the continuation of a sentence that starts with its name; otherwise empty
+ */
+public record WorkerObservation(
+        String name,
+        String connectorOutage,
+        List<String> unreachableNodes,
+        @Nullable ProcessorSample processor,
+        String exclusion) {}
