@@ -91,6 +91,7 @@ public final class StorageRole implements NodeRole {
     public List<Setting<?>> getSettings() {
         return List.of(
                 CACHE,
+                OFF_HEAP_CACHE,
                 LATENCY,
                 LATENCY_TICK,
                 READER_THREADS,
