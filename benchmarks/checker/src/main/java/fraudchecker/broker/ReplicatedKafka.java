@@ -45,6 +45,7 @@ public final class ReplicatedKafka implements AutoCloseable {
     private final Uuid clusterId = Uuid.randomUuid();
     private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
     private final List<TcpRelay> controllerRelays = new ArrayList<>();
+    private final List<RelayedListener> relayedListeners = new ArrayList<>();
 
     /**
      * Starts nothing.
@@ -58,6 +59,13 @@ public final class ReplicatedKafka implements AutoCloseable {
         this.classPath = classPath;
         this.ports = List.copyOf(ports);
         this.overrides = Map.copyOf(overrides);
+    }
+
+    /** Gives the brokers a further listener on {@code listenerPorts}. Call it before {@link #startNodes}. */
+    public RelayedListener addListener(String name, List<Integer> listenerPorts) throws IOException {
+        RelayedListener listener = new RelayedListener(name, listenerPorts);
+        relayedListeners.add(listener);
+        return listener;
     }
 
     /** Returns once all brokers are active. */
@@ -157,6 +165,9 @@ public final class ReplicatedKafka implements AutoCloseable {
         for (TcpRelay relay : controllerRelays) {
             relay.close();
         }
+        for (RelayedListener listener : relayedListeners) {
+            listener.closeRelays();
+        }
     }
 
     /** Returns no broker if {@code brokerId} does not answer. An admin client could select the faulty broker instead. */
@@ -199,6 +210,9 @@ public final class ReplicatedKafka implements AutoCloseable {
         properties.put(
                 "advertised.listeners",
                 isController ? "CONTROLLER://" + controllerAddress : "PLAINTEXT://" + getAddress(nodeId));
+        if (!isController) {
+            relayedListeners.forEach(listener -> listener.configureBroker(nodeId, properties));
+        }
         properties.put("log.cleaner.dedupe.buffer.size", "16777216");
         properties.putAll(overrides);
         return properties;

@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Forwards the connections of one address to another, on daemon threads. */
@@ -13,9 +14,12 @@ final class TcpRelay implements AutoCloseable {
         void run() throws IOException;
     }
 
+    private static final int BUFFER_BYTES = 64 << 10;
+
     private final ServerSocket listener = new ServerSocket();
     private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
     private volatile boolean isConnected = true;
+    private volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
 
     TcpRelay(InetSocketAddress address, InetSocketAddress target) throws IOException {
         listener.bind(address);
@@ -37,8 +41,18 @@ final class TcpRelay implements AutoCloseable {
         }
     }
 
+    /** While suspended, the relay keeps its connections open and forwards nothing, as in a network partition. */
+    synchronized void setSuspended(boolean isSuspended) {
+        if (!isSuspended) {
+            resumption.complete(null);
+        } else if (resumption.isDone()) {
+            resumption = new CompletableFuture<>();
+        }
+    }
+
     @Override
     public void close() throws IOException {
+        setSuspended(false);
         listener.close();
         setConnected(false);
     }
@@ -56,10 +70,14 @@ final class TcpRelay implements AutoCloseable {
         }
     }
 
-    private static void copyBytes(Socket source, Socket destination) throws IOException {
+    private void copyBytes(Socket source, Socket destination) throws IOException {
         try (destination) {
             destination.setTcpNoDelay(true);
-            source.getInputStream().transferTo(destination.getOutputStream());
+            byte[] buffer = new byte[BUFFER_BYTES];
+            for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
+                resumption.join();
+                destination.getOutputStream().write(buffer, 0, length);
+            }
         }
     }
 

@@ -53,6 +53,8 @@ public final class Clients {
         Map<String, Object> config = new HashMap<>();
         config.put("bootstrap.servers", topics.bootstrapServers());
         config.put("enable.metrics.push", false);
+        // The default of 1 s would add to the measured duration of a failover.
+        config.put("retry.backoff.max.ms", 100);
         config.put("send.buffer.bytes", -1);
         config.put("receive.buffer.bytes", -1);
         return config;

@@ -64,11 +64,22 @@ public final class Checker implements AutoCloseable {
     private final Installation installation;
     private final Path directory;
     private final int brokerPort;
+    private final String bootstrapServers;
     private final List<Run> runs = new ArrayList<>();
     private boolean isClosed;
 
     /** Logs and the broker's data go to the existing {@code directory}. The broker also uses the next port. */
     public Checker(Installation installation, Path directory, int brokerPort) {
+        this(installation, directory, brokerPort, "127.0.0.1:" + brokerPort);
+    }
+
+    /** Uses a Kafka that already runs. */
+    public Checker(Installation installation, Path directory, String bootstrapServers) {
+        this(installation, directory, 0, bootstrapServers);
+    }
+
+    private Checker(Installation installation, Path directory, int brokerPort, String bootstrapServers) {
+        this.bootstrapServers = bootstrapServers;
         this.installation = installation;
         this.directory = directory;
         this.brokerPort = brokerPort;
@@ -123,7 +134,7 @@ public final class Checker implements AutoCloseable {
     }
 
     private List<String> getTopicArguments(Workload workload) {
-        return List.of("--bootstrap-servers", "127.0.0.1:" + brokerPort, "--topic-prefix", workload.topicPrefix());
+        return List.of("--bootstrap-servers", bootstrapServers, "--topic-prefix", workload.topicPrefix());
     }
 
     private synchronized Run startRun(List<String> arguments) {

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -93,9 +94,22 @@ public final class LocalCluster {
 
     /** Creates or resumes the cluster and returns when its job runs. A failure or SIGINT leaves no process. */
     public void startCluster(ClusterSpec spec) {
+        startCluster(spec, node -> Map.of());
+    }
+
+    /** {@code nodeSettings} returns the settings in which a node differs from {@code spec}. */
+    public void startCluster(ClusterSpec spec, Function<LocalNode, Map<String, String>> nodeSettings) {
         Jobs.buildGraph(spec.jobName(), spec.jobArguments(), spec.jobClassPath());
         launcher.launchNodes(
-                () -> prepareCluster(spec).nodes(),
+                () -> {
+                    List<LocalNode> nodes = prepareCluster(spec).nodes();
+                    for (LocalNode node : nodes) {
+                        for (var setting : nodeSettings.apply(node).entrySet()) {
+                            directory.updateSetting(node.name(), setting.getKey(), setting.getValue());
+                        }
+                    }
+                    return nodes;
+                },
                 nodes -> new StartupMonitor(createClient(getJobName(findWorker(null))), nodes).waitForNewJob());
     }
 

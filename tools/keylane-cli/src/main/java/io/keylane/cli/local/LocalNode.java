@@ -48,7 +48,7 @@ public record LocalNode(
         return new LocalNode(name, role, process.pid(), process.startTime(), ports, dataDirectory, logFile, jvmOptions);
     }
 
-    int getIndex() {
+    public int getIndex() {
         return Integer.parseInt(name.substring(name.lastIndexOf('-') + 1));
     }
 
