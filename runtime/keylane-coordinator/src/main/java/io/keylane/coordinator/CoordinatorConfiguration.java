@@ -12,11 +12,12 @@ import java.util.Optional;
 
 /** The settings of the coordinator role. Give all coordinators the same values; the leader's apply. */
 public final class CoordinatorConfiguration {
-    public static final Setting<Duration> CHECKPOINT_INTERVAL = new Setting<>(
+    public static final Setting<Optional<Duration>> CHECKPOINT_INTERVAL = new Setting<>(
             "checkpoint.interval",
-            "50ms",
-            "The time between two checkpoints. Output becomes visible once per checkpoint.",
-            SettingParsers.createDurationParser("5ms", "10m"));
+            "auto",
+            "The time between two checkpoints. Output becomes visible once per checkpoint. With auto, 30 to"
+ + " 100 ms: shorter while checkpoints take longer, for a p99 latency of 250 ms.",
+            SettingParsers.createOptionalParser("auto", SettingParsers.createDurationParser("5ms", "10m")));
     public static final Setting<Duration> CHECKPOINT_TIMEOUT = new Setting<>(
             "checkpoint.timeout",
             "5s",
@@ -90,9 +91,9 @@ public final class CoordinatorConfiguration {
                 configuration.get(EXPECTED_WORKERS),
                 configuration.get(EXPECTED_STORAGE_NODES),
                 new CoordinatorSettings.Checkpoints(
-                        configuration.get(CHECKPOINT_INTERVAL),
+                        configuration.get(CHECKPOINT_INTERVAL).orElse(CoordinatorSettings.Checkpoints.DEFAULTS.interval()),
                         configuration.get(CHECKPOINT_TIMEOUT),
-                        configuration.get(MAX_CHECKPOINTS_IN_PROGRESS)),
+                        configuration.get(MAX_CHECKPOINTS_IN_PROGRESS), configuration.get(CHECKPOINT_INTERVAL).isEmpty()),
                 CoordinatorSettings.Timeouts.DEFAULTS.withFailureDetection(
                         configuration.get(FAILURE_TIMEOUT), configuration.get(SHARD_MOVE_DELAY)),
                 CoordinatorSettings.Balancing.DEFAULTS.withLimits(

@@ -64,9 +64,14 @@ public record CoordinatorSettings(
      * @param timeout the time after which a checkpoint is declined, if a later one has been triggered
      * @param maxInProgressCount the limit of triggered checkpoints without an outcome; with declined ones, at most
      *     twice as many epochs are open
+     * @param isIntervalAdaptive whether {@code interval} is only the initial value
      */
-    public record Checkpoints(Duration interval, Duration timeout, int maxInProgressCount) {
+    public record Checkpoints(Duration interval, Duration timeout, int maxInProgressCount, boolean isIntervalAdaptive) {
         public static final Checkpoints DEFAULTS = new Checkpoints(Duration.ofMillis(50), Duration.ofSeconds(5), 8);
+
+ public Checkpoints(Duration fixedInterval, Duration timeout, int maxInProgressCount) {
+ this(fixedInterval, timeout, maxInProgressCount, false);
+}
     }
 
     /**

@@ -114,7 +114,7 @@ final class CheckpointTracker {
     }
 
     /** Triggers the next epoch if it is due, and returns whether it did. A stop triggers exactly one more. */
-    boolean triggerIfDue(JobRecord job, boolean isStopping, boolean isUrgent) {
+    boolean triggerIfDue(JobRecord job, long regularIntervalNanos, boolean isStopping, boolean isUrgent) {
         if (!isStopping) {
             stopEpoch = -1;
         }
@@ -125,7 +125,7 @@ final class CheckpointTracker {
         if (isAtLimit || stopEpoch >= 0 || !haveAllReported()) {
             return false;
         }
-        long intervalNanos = settings.interval().toNanos();
+        long intervalNanos = regularIntervalNanos;
         if (isUrgent || workers.stream().anyMatch(worker -> worker.checkpointRequestEpoch == triggeredEpoch)) {
             intervalNanos = inProgressCount == 0 ? 0 : intervalNanos / EARLY_TRIGGER_DIVISOR;
         }

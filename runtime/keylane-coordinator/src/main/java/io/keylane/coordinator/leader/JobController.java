@@ -36,6 +36,7 @@ final class JobController {
     final WorkerRegistry workers;
     final AttemptScheduler scheduler;
     final PinLeases pins;
+    final CheckpointInterval interval;
     final EditScheduler edits;
     final SkipRequests skips = new SkipRequests();
     final JobBackups backups;
@@ -57,6 +58,8 @@ final class JobController {
 
     private long proposedRevision = -1;
     private long proposalNanos;
+    /** Changes only at a trigger, so that the next one is due when {@code intervalAction} runs. */
+    private long scheduledIntervalNanos;
 
     JobController(LeaderContext context, StorageRegistry storage, String jobName) {
         this.context = context;
@@ -65,6 +68,8 @@ final class JobController {
         this.workers = new WorkerRegistry(context);
         this.scheduler = new AttemptScheduler(context, workers, storage);
         this.pins = new PinLeases(context);
+        this.interval = new CheckpointInterval(context.settings.checkpoints());
+        this.scheduledIntervalNanos = interval.getNanos();
         this.backups = new JobBackups(context);
         this.shards = new ShardMonitor(context, storage);
         this.incidents = new IncidentRecorder(context);
@@ -280,14 +285,15 @@ final class JobController {
     }
 
     private void triggerCheckpoint(JobRecord job) {
-        if (getTracker(job).triggerIfDue(job, isEnding(job), pins.hasRequest())) {
+        if (getTracker(job).triggerIfDue(job, scheduledIntervalNanos, isEnding(job), pins.hasRequest())) {
             broadcastDirectives(job);
             if (intervalAction != null) {
                 intervalAction.cancel();
             }
+            scheduledIntervalNanos = interval.getNanos();
             intervalAction = context.environment
                     .getMainLoop()
-                    .schedule(context.settings.checkpoints().interval().toNanos(), this::update);
+                    .schedule(scheduledIntervalNanos, this::update);
         }
     }
 

@@ -75,7 +75,8 @@ public final class PhaseMonitor {
         }
     }
 
-    public void handleReport(String workerName, PhaseReport report) {
+    /** {@code onFinished} receives the phases of each checkpoint for which {@code report} was the last one missing. */
+    public void handleReport(String workerName, PhaseReport report, Consumer<List<PhaseDuration>> onFinished) {
         for (EpochTimes times : report.epochs()) {
             var checkpoint = new CheckpointId(report.attempt(), times.epoch());
             CheckpointTimeline timeline = pendingTimelines.get(checkpoint);
@@ -85,6 +86,7 @@ public final class PhaseMonitor {
                 finishedPhases.put(timeline.getCheckpoint(), phases);
                 removeOldest(finishedPhases, MAX_FINISHED_COUNT);
                 phases.forEach(this::updateMeters);
+                onFinished.accept(phases);
                 listeners.forEach(listener -> listener.accept(timeline));
             }
         }

@@ -1,0 +1,51 @@
+package io.keylane.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.coordinator.CoordinatorSettings.Checkpoints;
+import io.keylane.coordinator.admin.CheckpointPhase;
+import io.keylane.coordinator.admin.PhaseDuration;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class CheckpointIntervalTest {
+    private CheckpointInterval interval =
+            new CheckpointInterval(new Checkpoints(Duration.ofMillis(50), Duration.ofSeconds(5), 8, true));
+
+    @ParameterizedTest
+    @CsvSource({"10, 100", "100, 55", "200, 30", "400, 100"})
+    void followsRecentPhases(long phaseMillis, long expectedIntervalMillis) {
+        recordCheckpoints(100, 140);
+        recordCheckpoints(100, phaseMillis);
+
+        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(expectedIntervalMillis);
+    }
+
+    @Test
+    void ignoresFewSlowCheckpoints() {
+        recordCheckpoints(95, 100);
+        recordCheckpoints(5, 2000);
+
+        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(55);
+    }
+
+    @Test
+    void keepsConfiguredInterval() {
+        interval = new CheckpointInterval(new Checkpoints(Duration.ofSeconds(1), Duration.ofSeconds(5), 8));
+
+        recordCheckpoints(100, 100);
+
+        assertThat(Duration.ofNanos(interval.getNanos())).hasSeconds(1);
+    }
+
+    private void recordCheckpoints(int count, long phaseMillis) {
+        for (int index = 0; index < count; index++) {
+            interval.recordCheckpoint(List.of(
+                    new PhaseDuration(CheckpointPhase.DRAIN, phaseMillis * 400, "worker"),
+                    new PhaseDuration(CheckpointPhase.PUBLICATION, phaseMillis * 600, "worker")));
+        }
+    }
+}
