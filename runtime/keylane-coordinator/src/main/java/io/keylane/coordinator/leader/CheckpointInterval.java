@@ -47,7 +47,7 @@ final class CheckpointInterval {
         long[] sorted = recentNanos.stream().mapToLong(Long::longValue).sorted().toArray();
         long p90Nanos = sorted[sorted.length * 9 / 10];
         intervalNanos = sorted[sorted.length / 2] > OVERLOAD_NANOS
-                ? MAX_NANOS
+                ? settings.interval().toNanos()
                 : Math.max(MIN_NANOS, Math.min(MAX_NANOS, BUDGET_NANOS - p90Nanos));
     }
 }

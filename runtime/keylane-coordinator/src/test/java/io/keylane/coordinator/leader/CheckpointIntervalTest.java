@@ -16,7 +16,7 @@ final class CheckpointIntervalTest {
             new CheckpointInterval(new Checkpoints(Duration.ofMillis(50), Duration.ofSeconds(5), 8, true));
 
     @ParameterizedTest
-    @CsvSource({"10, 100", "100, 55", "200, 30", "400, 100"})
+    @CsvSource({"10, 100", "100, 55", "200, 30", "400, 50"})
     void followsRecentPhases(long phaseMillis, long expectedIntervalMillis) {
         recordCheckpoints(100, 140);
         recordCheckpoints(100, phaseMillis);
