@@ -219,6 +219,12 @@ public final class DistributedCommand {
                             paramLabel = "SECONDS",
                             description = "The length of the default intervals.")
                     int intervalSeconds,
+            @Option(
+                            names = "--warm-up",
+                            defaultValue = "0",
+                            paramLabel = "SECONDS",
+                            description = "The start of each stage, which is reported separately.")
+                    int warmUpSeconds,
             @Option(names = "--table", description = "Prints the figures as a table instead of JSON.")
                     boolean printsTable,
             @Option(names = "--relay", description = "Skips the verification, because the output is the relay's.")
@@ -230,7 +236,8 @@ public final class DistributedCommand {
             throws IOException {
         RunLogs logs = new RunLogs(directories);
         Map<String, IntervalSummary> summaries = new LinkedHashMap<>();
-        for (String interval : intervals != null ? intervals : logs.listStageIntervals(intervalSeconds)) {
+        for (String interval :
+                intervals != null ? intervals : logs.listStageIntervals(warmUpSeconds, intervalSeconds)) {
             summaries.put(interval, logs.summarizeInterval(interval));
         }
         if (timelineFile != null) {

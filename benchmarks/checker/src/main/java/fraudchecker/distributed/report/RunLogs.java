@@ -53,8 +53,8 @@ public final class RunLogs {
         return new DigestComparison(workload, endIndex).compareLogs(modelEntries, flattenEntries(watchEntries));
     }
 
-    /** Returns the scheduled duration of each stage, in intervals of at most {@code maxSeconds}. */
-    public List<String> listStageIntervals(int maxSeconds) {
+    /** Returns the scheduled duration of each stage, as one interval of {@code warmUpSeconds} unless that is 0, and then intervals of at most {@code maxSeconds}. */
+    public List<String> listStageIntervals(int warmUpSeconds, int maxSeconds) {
         if (maxSeconds < 1) {
             throw new IllegalArgumentException("--every " + maxSeconds + " is not positive");
         }
@@ -62,8 +62,10 @@ public final class RunLogs {
         for (Stage stage : stages.values()) {
             long seconds =
                     (stage.getScheduledEpochMicros(stage.endIndex()) + 999_999) / 1_000_000 - getStartSecond(stage);
-            for (long start = 0; start < seconds; start += maxSeconds) {
-                intervals.add(stage.name() + ":" + start + "-" + Math.min(seconds, start + maxSeconds));
+            for (long start = 0; start < seconds; ) {
+                long end = Math.min(seconds, start < warmUpSeconds ? warmUpSeconds : start + maxSeconds);
+                intervals.add(stage.name() + ":" + start + "-" + end);
+                start = end;
             }
         }
         return intervals;

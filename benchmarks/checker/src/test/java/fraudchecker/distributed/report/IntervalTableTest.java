@@ -39,7 +39,7 @@ class IntervalTableTest {
                 Workload.parseProperties(
                         Map.of("event_time_rate", "100", "window-ms", "10000", "max-out-of-orderness-ms", "2000")));
 
-        logs.listStageIntervals(10).forEach(table::addColumn);
+        logs.listStageIntervals(10, 180).forEach(table::addColumn);
 
         assertThat(table.formatText().lines().map(line -> line.strip().replaceAll(" +", " ")))
                 .contains(

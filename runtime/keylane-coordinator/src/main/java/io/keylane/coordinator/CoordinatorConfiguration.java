@@ -16,7 +16,7 @@ public final class CoordinatorConfiguration {
             "checkpoint.interval",
             "auto",
             "The time between two checkpoints. Output becomes visible once per checkpoint. With auto, 30 to"
- + " 100 ms: shorter while checkpoints take longer, for a p99 latency of 250 ms.",
+                    + " 100 ms: shorter while checkpoints take longer, for a p99 latency of 250 ms.",
             SettingParsers.createOptionalParser("auto", SettingParsers.createDurationParser("5ms", "10m")));
     public static final Setting<Duration> CHECKPOINT_TIMEOUT = new Setting<>(
             "checkpoint.timeout",
@@ -91,9 +91,12 @@ public final class CoordinatorConfiguration {
                 configuration.get(EXPECTED_WORKERS),
                 configuration.get(EXPECTED_STORAGE_NODES),
                 new CoordinatorSettings.Checkpoints(
-                        configuration.get(CHECKPOINT_INTERVAL).orElse(CoordinatorSettings.Checkpoints.DEFAULTS.interval()),
+                        configuration
+                                .get(CHECKPOINT_INTERVAL)
+                                .orElse(CoordinatorSettings.Checkpoints.DEFAULTS.interval()),
                         configuration.get(CHECKPOINT_TIMEOUT),
-                        configuration.get(MAX_CHECKPOINTS_IN_PROGRESS), configuration.get(CHECKPOINT_INTERVAL).isEmpty()),
+                        configuration.get(MAX_CHECKPOINTS_IN_PROGRESS),
+                        configuration.get(CHECKPOINT_INTERVAL).isEmpty()),
                 CoordinatorSettings.Timeouts.DEFAULTS.withFailureDetection(
                         configuration.get(FAILURE_TIMEOUT), configuration.get(SHARD_MOVE_DELAY)),
                 CoordinatorSettings.Balancing.DEFAULTS.withLimits(

@@ -69,9 +69,9 @@ public record CoordinatorSettings(
     public record Checkpoints(Duration interval, Duration timeout, int maxInProgressCount, boolean isIntervalAdaptive) {
         public static final Checkpoints DEFAULTS = new Checkpoints(Duration.ofMillis(50), Duration.ofSeconds(5), 8);
 
- public Checkpoints(Duration fixedInterval, Duration timeout, int maxInProgressCount) {
- this(fixedInterval, timeout, maxInProgressCount, false);
-}
+        public Checkpoints(Duration fixedInterval, Duration timeout, int maxInProgressCount) {
+            this(fixedInterval, timeout, maxInProgressCount, false);
+        }
     }
 
     /**

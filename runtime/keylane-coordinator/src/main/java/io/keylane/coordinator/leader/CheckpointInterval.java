@@ -40,7 +40,8 @@ final class CheckpointInterval {
         if (!settings.isIntervalAdaptive()) {
             return;
         }
-        recentNanos.addLast(1000 * phases.stream().mapToLong(PhaseDuration::durationMicros).sum());
+        recentNanos.addLast(
+                1000 * phases.stream().mapToLong(PhaseDuration::durationMicros).sum());
         if (recentNanos.size() > SAMPLE_COUNT) {
             recentNanos.removeFirst();
         }

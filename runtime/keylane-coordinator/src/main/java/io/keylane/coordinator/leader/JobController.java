@@ -291,9 +291,7 @@ final class JobController {
                 intervalAction.cancel();
             }
             scheduledIntervalNanos = interval.getNanos();
-            intervalAction = context.environment
-                    .getMainLoop()
-                    .schedule(scheduledIntervalNanos, this::update);
+            intervalAction = context.environment.getMainLoop().schedule(scheduledIntervalNanos, this::update);
         }
     }
 
