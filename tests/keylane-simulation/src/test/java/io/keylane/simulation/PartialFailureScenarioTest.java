@@ -1,5 +1,6 @@
 package io.keylane.simulation;
 
+import io.keylane.simulation.cluster.WorkerHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.admin.Incident;
@@ -50,6 +51,22 @@ class PartialFailureScenarioTest extends Scenario {
     void excludesOneEndOfBrokenLink(Direction direction) {
         cutLinks("worker-0", List.of("worker-1"), direction);
         assertExcludedUntilHealed("worker-1", Cause.PEER_UNREACHABLE, cluster.getNetwork()::healPartitions);
+    }
+
+    @Test
+    void excludesWorkerThatReachesNoDestination() {
+        WorkerHost worker = cluster.getWorkers().get(1);
+        worker.setDestinationReachable(false);
+        assertExcludedUntilHealed("worker-1", Cause.CONNECTOR_UNREACHABLE, () -> worker.setDestinationReachable(true));
+    }
+
+    @Test
+    void excludesNobodyIfOneWorkerNoticesOutageOfDestinationLate() {
+        cluster.getWorkers().subList(0, 2).forEach(worker -> worker.setDestinationReachable(false));
+        runWithInput(Duration.ofSeconds(4));
+        cluster.getWorkers().get(2).setDestinationReachable(false);
+        runWithInput(Duration.ofSeconds(8));
+        assertThat(listIncidents()).isEmpty();
     }
 
     @Test

@@ -139,11 +139,12 @@ final class AttemptScheduler {
         if (replacedInput != null) {
             return createHalt(job, tracker, Lifecycle.Phase.FAILED, replacedInput);
         }
+        List<Incident> incidents = exclusions.listIncidents(job);
         return new StartAttempt(
-                AttemptPlanner.planAttempt(job, registrations, rescaling.load.getHistory()),
+                AttemptPlanner.planAttempt(job, registrations, rescaling.load.getHistory(), !incidents.isEmpty()),
                 job.storedCatalog().withSchemas(registrations.get(0).schemas()),
                 tracker.declineAll(job, "The attempt ended: " + cause),
-                exclusions.listIncidents(job));
+                incidents);
     }
 
     /** Returns why the sources are paused for a handover, or null if they are not. */

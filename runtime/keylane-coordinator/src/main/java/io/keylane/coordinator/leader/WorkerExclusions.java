@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 final class WorkerExclusions {
     private static final Symptom LOST = new Symptom(Incident.Cause.WORKER_LOST, "was lost");
     private static final Duration CONNECTIVITY_CONFIRMATION = Duration.ofSeconds(1);
+    
+    /** If most workers have a symptom, the others may only be late to notice the same outage. */
+    private static final Duration MAJORITY_CONFIRMATION = Duration.ofSeconds(6);
+
     private static final Duration SPEED_CONFIRMATION = Duration.ofSeconds(3);
     private static final Duration SPEED_TEST_INTERVAL = Duration.ofSeconds(5);
 
@@ -67,6 +71,7 @@ final class WorkerExclusions {
         outputDelay.recordProgress(job, tracker);
         sendProbeTargets(job, sessions);
         Map<String, Symptom> connectivity = findConnectivitySymptoms(job, sessions);
+        Duration confirmation = 2 * connectivity.size() > sessions.size() ? MAJORITY_CONFIRMATION : CONNECTIVITY_CONFIRMATION;
         WorkerSpeeds speeds = collectSpeeds(job, sessions);
         List<WorkerSession> waiting = new ArrayList<>();
         for (WorkerSession session : sessions) {
@@ -78,7 +83,7 @@ final class WorkerExclusions {
                 session.exclusion = null;
             } else if (session.isMemberOf(job)) {
                 session.exclusion =
-                        confirmSymptom(session.health, symptom, speeds.findSymptom(session.getName()), elapsedNanos);
+                        confirmSymptom(session.health, symptom, confirmation, speeds.findSymptom(session.getName()), elapsedNanos);
             } else {
                 session.exclusion = symptom == null ? findReadmissionWait(job, session, speeds) : symptom;
                 if (symptom == null && session.exclusion != null) {
@@ -113,13 +118,13 @@ final class WorkerExclusions {
     }
 
     private @Nullable Symptom confirmSymptom(
-            WorkerHealth health, @Nullable Symptom connectivity, @Nullable Symptom speed, long elapsedNanos) {
+            WorkerHealth health, @Nullable Symptom connectivity, Duration confirmation, @Nullable Symptom speed, long elapsedNanos) {
         health.disconnectedNanos = connectivity == null ? 0 : health.disconnectedNanos + elapsedNanos;
         // One fast sample only postpones the exclusion of a slow worker.
         boolean isSlow = speed != null && outputDelay.isDelayed();
         health.slowNanos = Math.max(0, health.slowNanos + (isSlow ? elapsedNanos : -elapsedNanos));
         if (connectivity != null
-                && health.disconnectedNanos >= CONNECTIVITY_CONFIRMATION.toNanos()
+                && health.disconnectedNanos >= confirmation.toNanos()
                 // Checkpoints and output continue without the input of a worker that cannot read it.
                 && (outputDelay.isDelayed() || connectivity.cause() == Incident.Cause.CONNECTOR_UNREACHABLE)) {
             return connectivity;

@@ -66,8 +66,12 @@ public final class AttemptPlanner {
         return null;
     }
 
-    /** Requires at least one worker, and at most as many tasks as key groups. */
-    public static Attempt planAttempt(JobRecord job, List<WorkerRegistration> workers, LoadHistory load) {
+    /**
+     * Requires at least one worker, and at most as many tasks as key groups.
+     *
+     * @param followsFailure whether surviving tasks should keep their key groups
+     */
+    public static Attempt planAttempt(JobRecord job, List<WorkerRegistration> workers, LoadHistory load, boolean followsFailure) {
         List<AssignedWorker> assignedWorkers = new ArrayList<>();
         int taskCount = 0;
         for (WorkerRegistration worker : workers) {
@@ -77,7 +81,14 @@ public final class AttemptPlanner {
             taskCount += tasks.length;
         }
         List<SourcePosition> positions = resolvePositions(job.recoveryPoint().positions(), workers);
-        TaskLayout layout = load.planLayout(job.placement().getShardCount(), positions, taskCount);
+        int keyGroupCount = job.placement().getShardCount();
+        TaskLayout layout = followsFailure && positions.size() == job.attempt().partitions().size()
+                        && job.attempt().graphFingerprint().equals(workers.get(0).graphFingerprint())
+                ? SurvivorLayout.planLayout(job.attempt(), assignedWorkers, positions, load.estimateKeyGroupLoads(keyGroupCount))
+                : null;
+        if (layout == null) {
+            layout = load.planLayout(keyGroupCount, positions, taskCount);
+        }
         return new Attempt(
                 job.attempt().number() + 1,
                 workers.get(0).graphFingerprint(),
@@ -91,7 +102,7 @@ public final class AttemptPlanner {
 
     /** Returns a private copy of the running attempt in which {@code worker} has all key groups and its share of the input. */
     public static Attempt planWarmUp(JobRecord job, WorkerRegistration worker) {
-        Attempt alone = planAttempt(job, List.of(worker), LoadHistory.EMPTY);
+        Attempt alone = planAttempt(job, List.of(worker), LoadHistory.EMPTY, false);
         int stride = 1 + job.attempt().getTaskCount() / worker.taskCount();
         List<AssignedPartition> share = IntStream.iterate(
                         0, index -> index < alone.partitions().size(), index -> index + stride)

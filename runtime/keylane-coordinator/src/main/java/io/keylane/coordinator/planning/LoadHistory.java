@@ -1,5 +1,6 @@
 package io.keylane.coordinator.planning;
 
+import java.util.Arrays;
 import io.keylane.protocol.SourcePosition;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,6 +22,12 @@ public record LoadHistory(List<SourcePosition> positions, List<LoadProfile> prof
         }
         TaskLayout balanced = LoadBalancer.balanceLayout(even, positions, LoadProfile.computeMedian(profiles));
         return isBetter(balanced, even) ? balanced : even;
+    }
+
+    /** Each load is positive, so that key groups without records are spread evenly too. */
+    double[] estimateKeyGroupLoads(int keyGroupCount) {
+        double[] rates = profiles.isEmpty() ? new double[keyGroupCount] : LoadProfile.computeMedian(profiles).keyGroupLoads();
+        return Arrays.stream(rates).map(rate -> rate + 1).toArray();
     }
 
     public boolean isBetter(TaskLayout candidate, TaskLayout current) {

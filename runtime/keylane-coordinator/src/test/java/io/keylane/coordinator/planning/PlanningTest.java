@@ -1,5 +1,8 @@
 package io.keylane.coordinator.planning;
 
+import io.keylane.protocol.message.ControlMessage.AssignedWorker;
+import io.keylane.coordinator.state.Attempt;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.DiskUsage;
@@ -70,6 +73,35 @@ final class PlanningTest {
             assertThat(Arrays.stream(shardNodes).map(node -> node % zoneCount).distinct())
                     .hasSize(Math.min(zoneCount, Placement.REPLICA_COUNT));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1032,12,6", "1080,60,6", "1500,500,50", "1024,4,2"})
+    void keepsWorkOfSurvivorsAndSpreadsThatOfLostWorker(int keyGroupCount, int partitionCount, int workerCount) {
+        List<SourcePosition> positions = createPositions(partitionCount);
+        TaskLayout even = TaskLayout.createEven(keyGroupCount, positions, 10 * workerCount);
+        Attempt previous = new Attempt(
+                1, "", true, createWorkers(0, workerCount), even.keyGroupOwners(), even.assignPartitions(positions), workerCount, Map.of());
+
+        TaskLayout layout = SurvivorLayout.planLayout(
+                previous, createWorkers(1, workerCount), positions, LoadHistory.EMPTY.estimateKeyGroupLoads(keyGroupCount));
+
+        assertSurvivorsKeep(even.keyGroupOwners(), layout.keyGroupOwners());
+        assertSurvivorsKeep(even.partitionReaders(), layout.partitionReaders());
+        assertBalanced(Arrays.stream(layout.keyGroupOwners()), layout.taskCount(), 1);
+    }
+
+    /** The tasks 0 to 9 are lost, so the others' indexes fall by 10. */
+    private static void assertSurvivorsKeep(int[] oldTasks, int[] newTasks) {
+        assertThat(IntStream.range(0, oldTasks.length))
+                .allMatch(index -> oldTasks[index] < 10 ? newTasks[index] >= 0 : newTasks[index] == oldTasks[index] - 10);
+    }
+
+    private static List<AssignedWorker> createWorkers(int firstIndex, int endIndex) {
+        return IntStream.range(0, endIndex - firstIndex)
+                .mapToObj(index -> new AssignedWorker(
+                        new NodeEndpoint("worker-" + (firstIndex + index), "", 0), 1, IntStream.range(10 * index, 10 * index + 10).toArray()))
+                .toList();
     }
 
     private static void assertBalanced(IntStream values, int valueCount, int maxDifference) {

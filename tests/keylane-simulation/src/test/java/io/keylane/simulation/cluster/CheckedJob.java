@@ -57,11 +57,10 @@ public final class CheckedJob {
     }
 
     /** Returns the job for one worker process. */
-    ProgramJob createProgram(BooleanSupplier isWarmingUp) {
+    ProgramJob createProgram(BooleanSupplier isWarmingUp, BooleanSupplier isDestinationReachable) {
         return new ProgramJob(
                 cluster.getConfiguration().program(),
-                input.createView(isWarmingUp),
-                destination,
+                input.createView(isWarmingUp), destination.createView(isDestinationReachable),
                 cluster::failIfRequested,
                 new SimulatedService(cluster.getSimulation()));
     }

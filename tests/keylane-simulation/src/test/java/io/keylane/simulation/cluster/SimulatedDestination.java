@@ -1,5 +1,6 @@
 package io.keylane.simulation.cluster;
 
+import java.util.function.BooleanSupplier;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamWriter;
@@ -81,35 +82,56 @@ public final class SimulatedDestination implements Destination {
 
     @Override
     public StreamWriter openStream(String jobInstanceId, int streamIndex) {
-        requireAvailable();
+        return openWriter(jobInstanceId, streamIndex, () -> true);
+    }
+
+    /** Returns this destination as one worker sees it. */
+    Destination createView(BooleanSupplier isReachable) {
+        return new Destination() {
+            @Override
+            public StreamWriter openStream(String jobInstanceId, int streamIndex) {
+                return openWriter(jobInstanceId, streamIndex, isReachable);
+            }
+
+            @Override
+            public String describeOutage() {
+                return isReachable.getAsBoolean() ? "" : "The destination is unreachable";
+            }
+        };
+    }
+
+    private StreamWriter openWriter(String jobInstanceId, int streamIndex, BooleanSupplier isReachable) {
+        requireAvailable(isReachable);
         Stream stream = streams.computeIfAbsent(new StreamId(jobInstanceId, streamIndex), unused -> new Stream());
-        stream.writer = new Writer(stream);
+        stream.writer = new Writer(stream, isReachable);
         stream.hasOpenTransaction = false;
         return stream.writer;
     }
 
-    private void requireAvailable() {
-        if (!isAvailable) {
+    private void requireAvailable(BooleanSupplier isReachable) {
+ if (!isAvailable || !isReachable.getAsBoolean()) {
             throw new InjectedFault("The destination is unavailable");
         }
     }
 
     private final class Writer implements StreamWriter {
         private final Stream stream;
+        private final BooleanSupplier isReachable;
 
-        Writer(Stream stream) {
+        Writer(Stream stream, BooleanSupplier isReachable) {
+ this.isReachable = isReachable;
             this.stream = stream;
         }
 
         @Override
         public byte @Nullable [] readProgress() {
-            requireAvailable();
+            requireAvailable(isReachable);
             return stream.progress;
         }
 
         @Override
         public void publishRecords(EncodedRecords records, byte[] progress) {
-            requireAvailable();
+            requireAvailable(isReachable);
             if (isFenced()) {
                 throw new InjectedFault("The writer is fenced");
             }

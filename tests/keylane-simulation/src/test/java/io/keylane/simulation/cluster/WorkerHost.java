@@ -18,6 +18,7 @@ public final class WorkerHost extends Host {
     private final TestCluster cluster;
     private final CheckedJob job;
     private @Nullable Worker worker;
+    private boolean isDestinationReachable = true;
 
     WorkerHost(TestCluster cluster, CheckedJob job, String name) {
         super(cluster.getSimulation(), name);
@@ -33,7 +34,7 @@ public final class WorkerHost extends Host {
                 node,
                 TestCluster.COORDINATOR_ENDPOINTS,
                 PreparedJob.prepareJob(
-                                job.createProgram(() -> worker.getPhase() == WorkerPhase.COLD),
+                                job.createProgram(() -> worker.getPhase() == WorkerPhase.COLD, () -> isDestinationReachable),
                                 List.of("version-" + job.version),
                                 configuration.tasksPerWorker())
                         .withName(job.name),
@@ -46,6 +47,10 @@ public final class WorkerHost extends Host {
     @Override
     boolean canStart() {
         return !job.isSuspended;
+    }
+
+    public void setDestinationReachable(boolean isReachable) {
+        isDestinationReachable = isReachable;
     }
 
     /** Ends the process as SIGTERM does, and then runs {@code onExit}. That never happens if it crashes before. */
