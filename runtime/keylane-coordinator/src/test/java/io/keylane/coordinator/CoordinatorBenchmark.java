@@ -16,13 +16,18 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Measures three coordinator processes with two scripted workers and 32 partitions: CPU when idle and per checkpoint,
+ * Measures three coordinator processes with scripted workers and storage nodes: CPU when idle and per checkpoint,
  * and the time from SIGKILL of the leader to the next completed checkpoint.
  *
  * <p>Arguments: a new directory, the checkpoint interval, the seconds per measurement, then JVM options for the nodes.
+ * The system properties {@code workers}, {@code tasksPerWorker}, {@code partitions} and {@code storageNodes} set the size.
  */
 public final class CoordinatorBenchmark {
     private static final int RUN_COUNT = 5;
+    private static final int WORKER_COUNT = Integer.getInteger("workers", 2);
+    private static final int TASKS_PER_WORKER = Integer.getInteger("tasksPerWorker", 2);
+    private static final int PARTITION_COUNT = Integer.getInteger("partitions", 32);
+    private static final int STORAGE_NODE_COUNT = Integer.getInteger("storageNodes", 3);
 
     private final LoopbackCluster cluster;
     private final List<String> arguments;
@@ -58,9 +63,10 @@ public final class CoordinatorBenchmark {
         for (String name : ScriptedCluster.COORDINATOR_NAMES) {
             startProcess(name);
         }
-        cluster.startStorageNodes();
-        cluster.startWorker("worker-0", 32);
-        cluster.startWorker("worker-1", 32);
+        cluster.startStorageNodes(STORAGE_NODE_COUNT);
+        for (int index = 0; index < WORKER_COUNT; index++) {
+            cluster.startWorker("worker-" + index, PARTITION_COUNT, TASKS_PER_WORKER);
+        }
         for (int run = 0; run < RUN_COUNT; run++) {
             measureCpu(JobState.RUNNING);
         }
@@ -68,7 +74,7 @@ public final class CoordinatorBenchmark {
         measureCpu(JobState.STOPPED);
 
         cluster.stopNode("worker-1");
-        cluster.startWorker("worker-1", 32);
+        cluster.startWorker("worker-1", PARTITION_COUNT, TASKS_PER_WORKER);
         for (int run = 0; run < RUN_COUNT; run++) {
             do {
                 Thread.sleep(2000);
@@ -94,7 +100,15 @@ public final class CoordinatorBenchmark {
         }
     }
 
-    private void measureCpu(JobState state) throws InterruptedException {
+    private String describeDurations(String leader, CheckpointSummary after) throws IOException {
+        long[] millis = cluster.getJson(leader, "/checkpoints", Map.of("after", after.identifier(), "limit", "4096"), CheckpointsResponse.class)
+                .checkpoints().stream().mapToLong(CheckpointSummary::durationMillis).sorted().toArray();
+        return millis.length == 0
+                ? "no commits"
+                : "%d commits, trigger to proposal p50 %d ms, max %d ms".formatted(millis.length, millis[millis.length / 2], millis[millis.length - 1]);
+    }
+
+    private void measureCpu(JobState state) throws InterruptedException, IOException {
         StatusResponse before = waitForState(state);
         long startCpuMillis = getCpuMillis();
         long seconds = Long.parseLong(arguments.get(2));
@@ -104,8 +118,8 @@ public final class CoordinatorBenchmark {
         long epochCount =
                 after.lastCheckpoint().epoch() - before.lastCheckpoint().epoch();
         System.out.printf(
-                "%s: %.1f ms CPU/s, %d epochs, %.2f ms CPU/epoch, term %d, attempt %d%n",
-                state, cpuMillis / seconds, epochCount, cpuMillis / epochCount, after.term(), after.attempt());
+                "%s: %.1f ms CPU/s, %d epochs, %.2f ms CPU/epoch, %s, term %d, attempt %d%n",
+                state, cpuMillis / seconds, epochCount, cpuMillis / epochCount, describeDurations(after.leader(), before.lastCheckpoint()), after.term(), after.attempt());
     }
 
     private StatusResponse waitForState(JobState state) throws InterruptedException {
@@ -125,7 +139,7 @@ public final class CoordinatorBenchmark {
         command.addAll(arguments.subList(3, arguments.size()));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Node.class.getName()));
         command.addAll(cluster.getSettings(name));
-        command.addAll(List.of("checkpoint.interval=" + arguments.get(1), "cluster.expected-workers=2"));
+        command.addAll(List.of("checkpoint.interval=" + arguments.get(1), "cluster.expected-workers=" + WORKER_COUNT));
         processes.put(
                 name,
                 new ProcessBuilder(command)

@@ -20,8 +20,8 @@ final class CoordinatorRoleTest {
         try (LoopbackCluster cluster = new LoopbackCluster(directory, true)) {
             ScriptedCluster.COORDINATOR_NAMES.forEach(name -> cluster.startNode(name, new CoordinatorRole()));
             assertThat(cluster.waitForStatus(status -> true).reason()).isEqualTo("Waiting for a worker");
-            cluster.startStorageNodes();
-            cluster.startWorker("worker-0", 12);
+            cluster.startStorageNodes(3);
+            cluster.startWorker("worker-0", 12, 2);
             StatusResponse first = cluster.waitForStatus(status -> status.jobState() == JobState.RUNNING
                     && status.lastCheckpoint().epoch() > 10);
             assertThat(first.keyGroupCount()).isEqualTo(1032);

@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 
 /** The configuration of three coordinators on loopback ports, and scripted nodes on the real transport. */
 final class LoopbackCluster implements AutoCloseable {
-    private static final TestPorts PORTS = new TestPorts(12_000);
+    private static final TestPorts PORTS = new TestPorts(Integer.getInteger("firstPort", 12_000));
 
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
@@ -74,19 +74,20 @@ final class LoopbackCluster implements AutoCloseable {
         nodes.remove(name).close();
     }
 
-    void startStorageNodes() {
-        for (int index = 0; index < Placement.REPLICA_COUNT; index++) {
+    void startStorageNodes(int nodeCount) {
+        for (int index = 0; index < nodeCount; index++) {
             startNode(
                     "storage-" + index,
                     new ScriptedRole(
                             "storage",
-                            environment -> new ScriptedStorageNode(environment, ScriptedCluster.COORDINATOR_NAMES)));
+                            environment -> new ScriptedStorageNode(environment, ScriptedCluster.COORDINATOR_NAMES).reportsBackups = true));
         }
     }
 
-    void startWorker(String name, int partitionCount) {
+    void startWorker(String name, int partitionCount, int taskCount) {
         startNode(name, new ScriptedRole("worker", environment -> {
             ScriptedWorker worker = new ScriptedWorker(environment, ScriptedCluster.COORDINATOR_NAMES);
+            worker.taskCount = taskCount;
             worker.startPositions = ScriptedWorker.createPositions(partitionCount, "0123456789abcdefghijkl", 0);
         }));
     }

@@ -1,5 +1,8 @@
 package io.keylane.coordinator;
 
+import io.keylane.protocol.message.BackupMessage;
+import io.keylane.protocol.runtime.ReportSender;
+import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
@@ -25,14 +28,16 @@ final class ScriptedStorageNode implements MessageHandler {
     int[] laggingShards = {};
     String diskFailure = "";
     String zone = "";
+    boolean reportsBackups;
+    private List<BackupMessage.BackupPosition> backups = List.of();
 
     private final Environment environment;
-    private final List<String> coordinatorNames;
+    private final ReportSender reports;
     private final Map<Integer, Integer> placementVersions = new TreeMap<>();
 
     ScriptedStorageNode(Environment environment, List<String> coordinatorNames) {
         this.environment = environment;
-        this.coordinatorNames = coordinatorNames;
+        this.reports = new ReportSender(environment, coordinatorNames.stream().map(SimulatedNode::createEndpoint).toList());
         environment.getTransport().setHandler(this);
         environment.getMainLoop().execute(this::sendReports);
     }
@@ -41,7 +46,12 @@ final class ScriptedStorageNode implements MessageHandler {
     public void handleMessage(String senderName, Message message) {
         if (message instanceof PlacementUpdate update) {
             placementVersions.merge(update.jobId(), update.placement().version(), Math::max);
+        } else if (reportsBackups && message instanceof BackupMessage.Backup backup) {
+            backups = List.of(backup.position());
+        } else if (reportsBackups && message instanceof BackupMessage.BackupEntry entry) {
+            backups = List.of(entry.position());
         } else if (message instanceof StorageDirective directive) {
+ reports.recordDirective(senderName);
             directive
                     .jobs()
                     .forEach(job -> directives.merge(
@@ -79,9 +89,8 @@ final class ScriptedStorageNode implements MessageHandler {
                 0,
                 diskFailure,
                 ScrubReport.EMPTY,
-                List.of(),
-                DiskUsage.UNKNOWN);
-        coordinatorNames.forEach(name -> environment.getTransport().sendMessage(name, report));
+                backups, DiskUsage.UNKNOWN);
+        reports.sendReport(report);
         environment.getMainLoop().schedule(REPORT_INTERVAL_NANOS, this::sendReports);
     }
 }

@@ -1,5 +1,7 @@
 package io.keylane.coordinator;
 
+import io.keylane.protocol.runtime.ReportSender;
+import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
@@ -61,6 +63,7 @@ final class ScriptedWorker implements MessageHandler {
     long completedEpoch;
 
     private final List<String> coordinatorNames;
+private final ReportSender reports;
     private final List<EpochAcknowledgment> acknowledgments = new ArrayList<>();
     private long acknowledgedEpoch;
     private long publishedEpoch;
@@ -69,6 +72,7 @@ final class ScriptedWorker implements MessageHandler {
     ScriptedWorker(Environment environment, List<String> coordinatorNames) {
         this.environment = environment;
         this.coordinatorNames = coordinatorNames;
+this.reports = new ReportSender(environment, coordinatorNames.stream().map(SimulatedNode::createEndpoint).toList());
         this.incarnation = environment.createRandom().nextLong();
         environment.getTransport().setHandler(this);
         environment.getMainLoop().execute(this::handleTick);
@@ -125,6 +129,7 @@ final class ScriptedWorker implements MessageHandler {
             broadcastMessage(createReport());
         } else if (message instanceof WorkerDirective received) {
             directive = received;
+ reports.recordDirective(senderName);
             if (assignment != null && received.attempt() == getAttempt()) {
                 boolean isNew = received.triggeredEpoch() > triggeredEpoch
                         || received.completed().epoch() > completedEpoch;
@@ -151,7 +156,7 @@ final class ScriptedWorker implements MessageHandler {
 
     private void handleTick() {
         if (refusal == null) {
-            broadcastMessage(directive == null ? createRegistration() : createReport());
+            if (directive == null) { broadcastMessage(createRegistration()); } else { reports.sendReport(createReport()); }
             environment.getMainLoop().schedule(REPORT_INTERVAL_NANOS, this::handleTick);
         }
     }

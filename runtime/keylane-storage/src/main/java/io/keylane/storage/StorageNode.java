@@ -1,5 +1,6 @@
 package io.keylane.storage;
 
+import io.keylane.protocol.runtime.ReportSender;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.BackupMessage;
@@ -58,6 +59,7 @@ public final class StorageNode implements MessageHandler {
 
     private final Environment environment;
     private final List<NodeEndpoint> coordinators;
+    private final ReportSender reports;
     private final String zone;
     private final StorageSettings settings;
     private final Disk disk;
@@ -84,6 +86,7 @@ public final class StorageNode implements MessageHandler {
             MeterRegistry meters) {
         this.environment = environment;
         this.coordinators = coordinators;
+        this.reports = new ReportSender(environment, coordinators);
         this.zone = zone;
         this.settings = settings;
         this.disk = disk;
@@ -128,6 +131,9 @@ public final class StorageNode implements MessageHandler {
 
     @Override
     public void handleMessage(String senderName, Message message) {
+ if (message instanceof StorageDirective) {
+ reports.recordDirective(senderName);
+ }
         if (message instanceof StorageMessage request) {
             if (Refusals.isRequest(request) && (service == null || !service.tryHandleRequest(senderName, request))) {
                 environment.getTransport().sendMessage(senderName, Refusals.createRefusal(request, Status.UNAVAILABLE));
@@ -265,6 +271,6 @@ public final class StorageNode implements MessageHandler {
                 service == null ? ScrubReport.EMPTY : service.getScrubber().createReport(),
                 backups == null ? List.of() : backups.listPositions(),
                 diskUsage);
-        coordinators.forEach(coordinator -> environment.getTransport().sendMessage(coordinator.name(), report));
+        reports.sendReport(report);
     }
 }

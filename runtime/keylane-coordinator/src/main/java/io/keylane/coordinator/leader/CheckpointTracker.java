@@ -190,7 +190,7 @@ final class CheckpointTracker {
                 context.environment.getEpochMillis(),
                 getAgeMillis(trigger),
                 EpochSummary.combineSummaries(summaries),
-                getStreamPositions());
+                getStreamPositions(), getVisibleEpoch(job));
     }
 
     /** Returns the outcomes of the checkpoints that have timed out. */

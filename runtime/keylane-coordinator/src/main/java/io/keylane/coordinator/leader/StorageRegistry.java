@@ -43,7 +43,8 @@ final class StorageRegistry {
         @Nullable
         StorageReport report;
 
-        long lastAvailableNanos = context.clock.getNanos();
+        long lastBroadcastNanos;
+ long lastAvailableNanos = context.clock.getNanos();
 
         /** When the node's whole zone was last down. Its nodes return one by one. */
         long lastZoneOutageNanos;
@@ -97,6 +98,7 @@ final class StorageRegistry {
         if (node.report == null || !node.endpoint.equals(report.endpoint())) {
             context.environment.getTransport().registerEndpoint(report.endpoint());
         }
+        boolean isNewProcess = node.report == null || node.report.incarnation() != report.incarnation();
         node.endpoint = report.endpoint();
         node.report = report;
         node.detector.recordMessage();
@@ -104,7 +106,9 @@ final class StorageRegistry {
             node.lastAvailableNanos = context.clock.getNanos();
         }
         sendPlacements(report);
-        sendDirective(report);
+        if (isNewProcess || context.clock.hasElapsed(node.lastBroadcastNanos, context.timeouts.tick())) {
+            sendDirective(report);
+        }
         IntStream.concat(
                         report.jobs().stream().mapToInt(StorageJobReport::jobId),
                         report.backups().stream().mapToInt(BackupMessage.BackupPosition::jobId))
@@ -129,6 +133,7 @@ final class StorageRegistry {
                     sendPlacements(report);
                 }
                 sendDirective(report);
+ node.lastBroadcastNanos = context.clock.getNanos();
             }
         }
     }

@@ -43,9 +43,28 @@ public sealed interface Change {
             long triggerEpochMillis,
             long completionEpochMillis,
             long durationMillis,
-            @Nullable EpochSummary summary,
-            List<StreamPosition> streams)
-            implements Change {}
+            @Nullable EpochSummary summary, List<StreamPosition> streams, long visibleEpoch) implements Change {
+
+        CompleteCheckpoint withInput(List<SourcePosition> newPositions, long[] newTaskWatermarks) {
+            return new CompleteCheckpoint(checkpoint, newPositions, newTaskWatermarks, placementVersion, publishedEpoch, isPinned,
+                    triggerEpochMillis, completionEpochMillis, durationMillis, summary, streams, visibleEpoch);
+        }
+    }
+
+    /** The stored form of a {@link CompleteCheckpoint}, with a few bytes per partition and task. It is never applied. */
+    record PackedCheckpoint(CompleteCheckpoint withoutInput, List<PositionRun> positions, long[] taskWatermarkDeltas) implements Change {
+
+        static PackedCheckpoint packCheckpoint(CompleteCheckpoint completion) {
+            return new PackedCheckpoint(
+                    completion.withInput(List.of(), new long[0]),
+                    PositionRun.packPositions(completion.positions()),
+                    Runs.computeDeltas(completion.taskWatermarks()));
+        }
+
+        CompleteCheckpoint unpackCheckpoint() {
+            return withoutInput.withInput(PositionRun.unpackPositions(positions), Runs.sumDeltas(taskWatermarkDeltas));
+        }
+    }
 
     /** Records checkpoints that have timed out. None of them completes afterwards, except as an ancestor. */
     record DeclineCheckpoints(List<CheckpointSummary> declined) implements Change {}

@@ -65,7 +65,7 @@ public final class CheckpointHistory {
     }
 
     void addSummary(CheckpointSummary summary) {
-        summaries.add(summary);
+        summaries.add(summary.withSourceOffsets(new PackedOffsets(PackedOffsets.packOffsets(summary.sourceOffsets()))));
         offsetCount += summary.sourceOffsets().size();
         while (summaries.size() > MAX_CHECKPOINT_COUNT || offsetCount > MAX_OFFSET_COUNT) {
             offsetCount -= summaries.remove().sourceOffsets().size();
@@ -84,7 +84,7 @@ public final class CheckpointHistory {
                 completion.completionEpochMillis(),
                 completion.positions().stream()
                         .map(position ->
-                                new SourceOffset(position.source().intern(), position.partition(), position.offset()))
+                                new SourceOffset(position.source(), position.partition(), position.offset()))
                         .toList(),
                 "");
     }

@@ -1,5 +1,6 @@
 package io.keylane.coordinator.state;
 
+import java.util.stream.IntStream;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.state.Change.CreateJob;
 import java.util.Collection;
@@ -13,11 +14,30 @@ import org.jspecify.annotations.Nullable;
 
 /** All jobs of the cluster. Equal on each coordinator that has applied the same commands. Not thread-safe. */
 public final class ClusterState {
-    /** The stored form of one job. */
-    public record JobSnapshot(
-            JobRecord job,
-            List<CheckpointSummary> history,
-            @Nullable IncidentHistory incidents) {}
+    /**
+     * The stored form of one job.
+     *
+     * @param historyOffsets the offsets of each element of {@code history}, which has its own only in format version 1
+     */
+    public record JobSnapshot(JobRecord job, List<CheckpointSummary> history, @Nullable IncidentHistory incidents, List<List<PackedOffsets.OffsetRun>> historyOffsets) {
+
+        static JobSnapshot packJob(JobRecord job, CheckpointHistory history) {
+            List<CheckpointSummary> summaries = history.listCheckpoints(null, Integer.MAX_VALUE);
+            return new JobSnapshot(
+                    job,
+                    summaries.stream().map(summary -> summary.withSourceOffsets(List.of())).toList(),
+                    history.incidents,
+                    summaries.stream().map(summary -> PackedOffsets.packOffsets(summary.sourceOffsets())).toList());
+        }
+
+        List<CheckpointSummary> unpackHistory() {
+            return historyOffsets.isEmpty()
+                    ? history
+                    : IntStream.range(0, history.size())
+                            .mapToObj(index -> history.get(index).withSourceOffsets(new PackedOffsets(historyOffsets.get(index))))
+                            .toList();
+        }
+    }
 
     /** The stored form of the state, after the format version. */
     public record Snapshot(
@@ -95,9 +115,7 @@ public final class ClusterState {
 
     public byte[] toBytes() {
         List<JobSnapshot> snapshots = jobs.values().stream()
-                .map(job -> new JobSnapshot(
-                        job, getHistory(job.name()).listCheckpoints(null, Integer.MAX_VALUE), getIncidents(job.name())))
-                .toList();
+                .map(job -> JobSnapshot.packJob(job, getHistory(job.name()))).toList();
         return StoredFormat.SNAPSHOT.encodeValue(
                 new Snapshot(storageMembership, highestJobId, retiredAttempts, snapshots));
     }
@@ -109,7 +127,7 @@ public final class ClusterState {
         state.highestJobId = stored.highestJobId();
         state.retiredAttempts.putAll(stored.retiredAttempts());
         for (JobSnapshot snapshot : stored.jobs()) {
-            state.addJob(snapshot.job(), snapshot.history());
+            state.addJob(snapshot.job(), snapshot.unpackHistory());
             state.getHistory(snapshot.job().name()).incidents =
                     Objects.requireNonNullElse(snapshot.incidents(), IncidentHistory.EMPTY);
         }

@@ -8,10 +8,11 @@ package io.keylane.coordinator.state;
  */
 public record Command(String jobName, long expectedRevision, Change change) {
     public byte[] toBytes() {
-        return StoredFormat.COMMAND.encodeValue(this);
+        return StoredFormat.COMMAND.encodeValue(change instanceof Change.CompleteCheckpoint completion ? new Command(jobName, expectedRevision, Change.PackedCheckpoint.packCheckpoint(completion)) : this);
     }
 
     public static Command fromBytes(byte[] bytes) {
-        return StoredFormat.COMMAND.decodeValue(bytes);
+        Command stored = StoredFormat.COMMAND.decodeValue(bytes);
+ return stored.change instanceof Change.PackedCheckpoint packed ? new Command(stored.jobName, stored.expectedRevision, packed.unpackCheckpoint()) : stored;
     }
 }

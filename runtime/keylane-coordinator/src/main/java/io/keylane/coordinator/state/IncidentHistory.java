@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The most recent incidents of a job, oldest first. Immutable.
  *
- * @param outputEpochMillis the completion time of the last checkpoint that raised {@code publishedEpoch}, or 0
+ * @param outputEpochMillis the completion time of the last checkpoint that raised {@code visibleEpoch}, or 0
  */
-public record IncidentHistory(List<Incident> incidents, long publishedEpoch, long outputEpochMillis) {
+public record IncidentHistory(List<Incident> incidents, long visibleEpoch, long outputEpochMillis) {
     static final IncidentHistory EMPTY = new IncidentHistory(List.of(), 0, 0);
     static final int MAX_INCIDENT_COUNT = 128;
 
@@ -32,8 +32,8 @@ public record IncidentHistory(List<Incident> incidents, long publishedEpoch, lon
             long nowMillis = completion.completionEpochMillis();
             return new IncidentHistory(
                     finishGaps(nowMillis),
-                    Math.max(publishedEpoch, completion.publishedEpoch()),
-                    completion.publishedEpoch() > publishedEpoch ? nowMillis : outputEpochMillis);
+                    Math.max(visibleEpoch, completion.visibleEpoch()),
+                    completion.visibleEpoch() > visibleEpoch ? nowMillis : outputEpochMillis);
         }
         return this;
     }
@@ -42,7 +42,7 @@ public record IncidentHistory(List<Incident> incidents, long publishedEpoch, lon
         List<Incident> newest = Stream.concat(incidents.stream(), added.stream())
                 .skip(Math.max(0, incidents.size() + added.size() - MAX_INCIDENT_COUNT))
                 .toList();
-        return new IncidentHistory(newest, publishedEpoch, outputEpochMillis);
+        return new IncidentHistory(newest, visibleEpoch, outputEpochMillis);
     }
 
     private List<Incident> finishGaps(long nowMillis) {

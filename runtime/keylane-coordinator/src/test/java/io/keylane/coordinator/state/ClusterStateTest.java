@@ -1,5 +1,7 @@
 package io.keylane.coordinator.state;
 
+import java.util.ArrayList;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,6 +87,24 @@ final class ClusterStateTest {
     }
 
     @Test
+    void packsCheckpointIntoFewBytesPerPartition() {
+        Random random = new Random(1);
+        List<SourcePosition> positions = new ArrayList<>();
+        for (int partition = 0; partition < 500; partition++) {
+            positions.add(new SourcePosition("payments", partition, "topic-id", (1L << 33) + random.nextInt(1 << 20), (1L << 41) + random.nextInt(1000), 3));
+        }
+        positions.add(new SourcePosition("files", 0, "a", 0, Long.MIN_VALUE));
+        positions.add(new SourcePosition("files", 1, "b", 7, Long.MIN_VALUE));
+        positions.add(new SourcePosition("files", 2, "b", 0, Long.MAX_VALUE));
+        positions.add(new SourcePosition("files", 4, "b", 9, 0));
+        var command = new Command("job", 1, createCompletion(1, 1, 1, 0).withInput(positions, random.longs(500, 1L << 41, (1L << 41) + 50).toArray()));
+
+        assertThat(command.toBytes()).hasSizeLessThan(4000);
+        assertThat(Command.fromBytes(command.toBytes())).usingRecursiveComparison().isEqualTo(command);
+        assertThat(PositionRun.class.getRecordComponents()).hasSameSizeAs(SourcePosition.class.getRecordComponents());
+    }
+
+    @Test
     void refusesUnknownFormatVersion() {
         byte[] snapshot = state.toBytes();
         snapshot[0] = 9;
@@ -124,6 +144,6 @@ final class ClusterStateTest {
                 0,
                 0,
                 EpochSummary.EMPTY,
-                List.of());
+                List.of(), 0);
     }
 }

@@ -1,5 +1,6 @@
 package io.keylane.engine.cache;
 
+import java.util.function.IntPredicate;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
@@ -81,6 +82,26 @@ public final class StateCache {
 
     public void completeCheckpoint(long epoch) {
         completedEpoch = epoch;
+    }
+
+    /**
+     * Prepares the cache for an attempt that continues from {@code parentEpoch}. It drops the entries that later epochs have
+     * written, and those of other shards.
+     */
+    void rollBack(long parentEpoch, IntPredicate isOwnedShard) {
+        for (CachePage page : pages.getPages()) {
+            for (int offset = 0; offset < page.size; offset = page.getNextOffset(offset)) {
+                if (!page.hasFlag(offset, CachePage.UNINDEXED)
+                        && (page.getEpoch(offset) > parentEpoch || !isOwnedShard.test(page.getShard(offset)))) {
+                    page.addFlags(offset, CachePage.UNINDEXED);
+                    index.removeEntry(page.getHash(offset), PageLog.getAddress(page, offset));
+                }
+            }
+            page.pinEpoch = parentEpoch;
+        }
+        newestEpoch = parentEpoch + 1;
+        completedEpoch = parentEpoch;
+        evictedEpoch = parentEpoch;
     }
 
     /**

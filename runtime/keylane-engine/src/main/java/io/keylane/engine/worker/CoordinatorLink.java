@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.protocol.runtime.ReportSender;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
@@ -16,6 +17,7 @@ final class CoordinatorLink {
     private final EventLoop loop;
     private final Transport transport;
     private final List<NodeEndpoint> coordinators;
+    private final ReportSender heartbeats;
     private final Supplier<WorkerReport> reportSupplier;
     private @Nullable WorkerDirective newestDirective;
     private @Nullable String leaderName;
@@ -27,6 +29,7 @@ final class CoordinatorLink {
         this.transport = environment.getTransport();
         this.coordinators = List.copyOf(coordinators);
         this.reportSupplier = reportSupplier;
+ this.heartbeats = new ReportSender(environment, this.coordinators);
     }
 
     void start() {
@@ -49,6 +52,7 @@ final class CoordinatorLink {
 
     /** Returns the directive with the highest term and sequence number so far. Its sender is the leader. */
     WorkerDirective recordDirective(String senderName, WorkerDirective directive) {
+ heartbeats.recordDirective(senderName);
         WorkerDirective newest = newestDirective;
         if (newest != null
                 && (directive.term() < newest.term()
@@ -96,7 +100,11 @@ final class CoordinatorLink {
         }
     }
 
-    void sendToAll(Message message) {
+    void sendHeartbeat() {
+ heartbeats.sendReport(reportSupplier.get());
+ }
+
+ void sendToAll(Message message) {
         coordinators.forEach(coordinator -> transport.sendMessage(coordinator.name(), message));
     }
 

@@ -313,7 +313,7 @@ public final class Worker implements MessageHandler {
         if (link.findNewestDirective() == null || extended != null) {
             link.sendToAll(registration);
         }
-        link.sendToAll(createReport());
+        link.sendHeartbeat();
         telemetry.updateGauges();
         logOutage(context.job().describeOutage());
     }

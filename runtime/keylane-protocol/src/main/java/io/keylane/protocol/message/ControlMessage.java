@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Messages between the coordinators and the other nodes. Each carries cumulative state, so a later one replaces a lost
- * one. Nodes send their report to all coordinators every 100 ms, and to the leader when it changes. Only the leader
+ * one. Nodes report to the leader every 100 ms and at each change, and less often to followers. Only the leader
  * answers. Attempts, checkpoints and placements in its messages are committed in Raft, and a receiver only ever moves
  * them forward.
  */

@@ -1,0 +1,43 @@
+package io.keylane.protocol.runtime;
+
+import java.util.List;
+import java.util.Map;
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.NodeEndpoint;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+
+/**
+ * Sends a node's reports to the coordinators. Followers use them only to count the nodes that they reach, so a
+ * coordinator that sends no directives gets fewer, unless none sends any. Thread ownership: the main loop.
+ */
+public final class ReportSender {
+    private static final long FOLLOWER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final Environment environment;
+    private final List<NodeEndpoint> coordinators;
+    private final Map<String, Long> directiveNanosByLeader = new TreeMap<>();
+    private long broadcastNanos;
+
+    public ReportSender(Environment environment, List<NodeEndpoint> coordinators) {
+        this.environment = environment;
+        this.coordinators = coordinators;
+        this.broadcastNanos = environment.getMainLoop().getNanos();
+    }
+
+    public void recordDirective(String senderName) {
+        directiveNanosByLeader.put(senderName, environment.getMainLoop().getNanos());
+    }
+
+    public void sendReport(Message report) {
+        long nowNanos = environment.getMainLoop().getNanos();
+        directiveNanosByLeader.values().removeIf(nanos -> nowNanos - nanos >= FOLLOWER_INTERVAL_NANOS);
+        boolean isBroadcast = directiveNanosByLeader.isEmpty() || nowNanos - broadcastNanos >= FOLLOWER_INTERVAL_NANOS;
+        broadcastNanos = isBroadcast ? nowNanos : broadcastNanos;
+        for (NodeEndpoint coordinator : coordinators) {
+            if (isBroadcast || directiveNanosByLeader.containsKey(coordinator.name())) {
+                environment.getTransport().sendMessage(coordinator.name(), report);
+            }
+        }
+    }
+}
