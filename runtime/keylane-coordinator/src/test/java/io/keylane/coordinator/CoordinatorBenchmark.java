@@ -101,11 +101,21 @@ public final class CoordinatorBenchmark {
     }
 
     private String describeDurations(String leader, CheckpointSummary after) throws IOException {
-        long[] millis = cluster.getJson(leader, "/checkpoints", Map.of("after", after.identifier(), "limit", "4096"), CheckpointsResponse.class)
-                .checkpoints().stream().mapToLong(CheckpointSummary::durationMillis).sorted().toArray();
+        long[] millis = cluster
+                .getJson(
+                        leader,
+                        "/checkpoints",
+                        Map.of("after", after.identifier(), "limit", "4096"),
+                        CheckpointsResponse.class)
+                .checkpoints()
+                .stream()
+                .mapToLong(CheckpointSummary::durationMillis)
+                .sorted()
+                .toArray();
         return millis.length == 0
                 ? "no commits"
-                : "%d commits, trigger to proposal p50 %d ms, max %d ms".formatted(millis.length, millis[millis.length / 2], millis[millis.length - 1]);
+                : "%d commits, trigger to proposal p50 %d ms, max %d ms"
+                        .formatted(millis.length, millis[millis.length / 2], millis[millis.length - 1]);
     }
 
     private void measureCpu(JobState state) throws InterruptedException, IOException {
@@ -119,7 +129,13 @@ public final class CoordinatorBenchmark {
                 after.lastCheckpoint().epoch() - before.lastCheckpoint().epoch();
         System.out.printf(
                 "%s: %.1f ms CPU/s, %d epochs, %.2f ms CPU/epoch, %s, term %d, attempt %d%n",
-                state, cpuMillis / seconds, epochCount, cpuMillis / epochCount, describeDurations(after.leader(), before.lastCheckpoint()), after.term(), after.attempt());
+                state,
+                cpuMillis / seconds,
+                epochCount,
+                cpuMillis / epochCount,
+                describeDurations(after.leader(), before.lastCheckpoint()),
+                after.term(),
+                after.attempt());
     }
 
     private StatusResponse waitForState(JobState state) throws InterruptedException {

@@ -8,7 +8,6 @@ import io.keylane.node.admin.AdminClient;
 import io.keylane.node.config.ConfigurationFile;
 import io.keylane.node.config.Setting;
 import io.keylane.node.security.ClusterAuthority;
-import io.keylane.protocol.Placement;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.testing.TestPorts;
 import java.io.IOException;
@@ -80,7 +79,8 @@ final class LoopbackCluster implements AutoCloseable {
                     "storage-" + index,
                     new ScriptedRole(
                             "storage",
-                            environment -> new ScriptedStorageNode(environment, ScriptedCluster.COORDINATOR_NAMES).reportsBackups = true));
+                            environment -> new ScriptedStorageNode(environment, ScriptedCluster.COORDINATOR_NAMES)
+                                    .reportsBackups = true));
         }
     }
 

@@ -1,10 +1,8 @@
 package io.keylane.coordinator;
 
-import io.keylane.protocol.message.BackupMessage;
-import io.keylane.protocol.runtime.ReportSender;
-import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.DiskUsage;
+import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import io.keylane.protocol.message.ControlMessage.StorageDirective;
@@ -14,6 +12,8 @@ import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
+import io.keylane.protocol.runtime.ReportSender;
+import io.keylane.protocol.testing.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +37,9 @@ final class ScriptedStorageNode implements MessageHandler {
 
     ScriptedStorageNode(Environment environment, List<String> coordinatorNames) {
         this.environment = environment;
-        this.reports = new ReportSender(environment, coordinatorNames.stream().map(SimulatedNode::createEndpoint).toList());
+        this.reports = new ReportSender(
+                environment,
+                coordinatorNames.stream().map(SimulatedNode::createEndpoint).toList());
         environment.getTransport().setHandler(this);
         environment.getMainLoop().execute(this::sendReports);
     }
@@ -51,7 +53,7 @@ final class ScriptedStorageNode implements MessageHandler {
         } else if (reportsBackups && message instanceof BackupMessage.BackupEntry entry) {
             backups = List.of(entry.position());
         } else if (message instanceof StorageDirective directive) {
- reports.recordDirective(senderName);
+            reports.recordDirective(senderName);
             directive
                     .jobs()
                     .forEach(job -> directives.merge(
@@ -89,7 +91,8 @@ final class ScriptedStorageNode implements MessageHandler {
                 0,
                 diskFailure,
                 ScrubReport.EMPTY,
-                backups, DiskUsage.UNKNOWN);
+                backups,
+                DiskUsage.UNKNOWN);
         reports.sendReport(report);
         environment.getMainLoop().schedule(REPORT_INTERVAL_NANOS, this::sendReports);
     }

@@ -1,7 +1,5 @@
 package io.keylane.coordinator;
 
-import io.keylane.protocol.runtime.ReportSender;
-import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
@@ -23,6 +21,8 @@ import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
+import io.keylane.protocol.runtime.ReportSender;
+import io.keylane.protocol.testing.SimulatedNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -63,7 +63,7 @@ final class ScriptedWorker implements MessageHandler {
     long completedEpoch;
 
     private final List<String> coordinatorNames;
-private final ReportSender reports;
+    private final ReportSender reports;
     private final List<EpochAcknowledgment> acknowledgments = new ArrayList<>();
     private long acknowledgedEpoch;
     private long publishedEpoch;
@@ -72,7 +72,9 @@ private final ReportSender reports;
     ScriptedWorker(Environment environment, List<String> coordinatorNames) {
         this.environment = environment;
         this.coordinatorNames = coordinatorNames;
-this.reports = new ReportSender(environment, coordinatorNames.stream().map(SimulatedNode::createEndpoint).toList());
+        this.reports = new ReportSender(
+                environment,
+                coordinatorNames.stream().map(SimulatedNode::createEndpoint).toList());
         this.incarnation = environment.createRandom().nextLong();
         environment.getTransport().setHandler(this);
         environment.getMainLoop().execute(this::handleTick);
@@ -129,7 +131,7 @@ this.reports = new ReportSender(environment, coordinatorNames.stream().map(Simul
             broadcastMessage(createReport());
         } else if (message instanceof WorkerDirective received) {
             directive = received;
- reports.recordDirective(senderName);
+            reports.recordDirective(senderName);
             if (assignment != null && received.attempt() == getAttempt()) {
                 boolean isNew = received.triggeredEpoch() > triggeredEpoch
                         || received.completed().epoch() > completedEpoch;
@@ -156,7 +158,11 @@ this.reports = new ReportSender(environment, coordinatorNames.stream().map(Simul
 
     private void handleTick() {
         if (refusal == null) {
-            if (directive == null) { broadcastMessage(createRegistration()); } else { reports.sendReport(createReport()); }
+            if (directive == null) {
+                broadcastMessage(createRegistration());
+            } else {
+                reports.sendReport(createReport());
+            }
             environment.getMainLoop().schedule(REPORT_INTERVAL_NANOS, this::handleTick);
         }
     }

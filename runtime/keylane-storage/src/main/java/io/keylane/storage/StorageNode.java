@@ -1,6 +1,5 @@
 package io.keylane.storage;
 
-import io.keylane.protocol.runtime.ReportSender;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.BackupMessage;
@@ -20,6 +19,7 @@ import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
+import io.keylane.protocol.runtime.ReportSender;
 import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.latency.ResponseScheduler;
 import io.keylane.storage.read.Refusals;
@@ -131,9 +131,9 @@ public final class StorageNode implements MessageHandler {
 
     @Override
     public void handleMessage(String senderName, Message message) {
- if (message instanceof StorageDirective) {
- reports.recordDirective(senderName);
- }
+        if (message instanceof StorageDirective) {
+            reports.recordDirective(senderName);
+        }
         if (message instanceof StorageMessage request) {
             if (Refusals.isRequest(request) && (service == null || !service.tryHandleRequest(senderName, request))) {
                 environment.getTransport().sendMessage(senderName, Refusals.createRefusal(request, Status.UNAVAILABLE));

@@ -2,19 +2,11 @@ package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keylane.api.function.Callback;
-import io.keylane.api.function.KeyedFunction;
-import io.keylane.api.function.StateReader;
-import io.keylane.api.serialization.Serializers;
-import io.keylane.api.state.State;
-import io.keylane.api.state.StateFuture;
-import io.keylane.api.state.ValueState;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.runtime.StorageSettings;
 import java.time.Duration;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,25 +44,6 @@ final class CoordinatorLossScenarioTest {
         for (int index = 0; index < 20; index++) {
             cluster.input.appendRecord(0, new Event("key", 0, ""));
             cluster.simulation.runFor(Duration.ofMillis(100));
-        }
-    }
-
-    private static final class RunningCount implements KeyedFunction<String, Event, String> {
-        private static final ValueState<Long> TOTAL = ValueState.declare("total", Serializers.LONG);
-
-        @Override
-        public List<State<?>> getStates() {
-            return List.of(TOTAL);
-        }
-
-        @Override
-        public Callback<String> processRecord(String key, Event event, StateReader reader) {
-            StateFuture<Long> total = reader.read(TOTAL);
-            return context -> {
-                long newTotal = total.getOrDefault(0L) + 1;
-                context.put(TOTAL, newTotal);
-                context.emit(Long.toString(newTotal));
-            };
         }
     }
 }

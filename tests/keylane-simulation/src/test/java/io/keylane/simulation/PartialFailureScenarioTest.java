@@ -1,11 +1,11 @@
 package io.keylane.simulation;
 
-import io.keylane.simulation.cluster.WorkerHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.admin.Incident;
 import io.keylane.coordinator.admin.Incident.Cause;
 import io.keylane.simulation.cluster.Host;
+import io.keylane.simulation.cluster.WorkerHost;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

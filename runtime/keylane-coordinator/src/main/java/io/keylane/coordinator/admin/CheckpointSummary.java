@@ -24,7 +24,16 @@ public record CheckpointSummary(
         String declineReason) {
 
     public CheckpointSummary withSourceOffsets(List<SourceOffset> offsets) {
-        return new CheckpointSummary(identifier, attempt, epoch, outcome, durationMillis, triggerEpochMillis, completionEpochMillis, offsets, declineReason);
+        return new CheckpointSummary(
+                identifier,
+                attempt,
+                epoch,
+                outcome,
+                durationMillis,
+                triggerEpochMillis,
+                completionEpochMillis,
+                offsets,
+                declineReason);
     }
 
     /** An epoch that was committed only as the ancestor of a later checkpoint, within its timeout, is not listed. */

@@ -21,8 +21,8 @@ public final class WorkerSpeeds {
     /** The margin over the members' CPU usage that a speed test must show. */
     private static final double READMISSION_MARGIN = 1.25;
 
-    /** Keeps the few waits of an idle process from lowering its speed. */
-    private static final double IDLE_CORES = 0.05;
+    /** Added to the used cores, so that a slow process must have more than one waiting thread on average. */
+    private static final double IDLE_CORES = 0.5;
 
     private final Map<String, ProcessorSample> samples;
 

@@ -190,7 +190,8 @@ final class CheckpointTracker {
                 context.environment.getEpochMillis(),
                 getAgeMillis(trigger),
                 EpochSummary.combineSummaries(summaries),
-                getStreamPositions(), getVisibleEpoch(job));
+                getStreamPositions(),
+                getVisibleEpoch(job));
     }
 
     /** Returns the outcomes of the checkpoints that have timed out. */

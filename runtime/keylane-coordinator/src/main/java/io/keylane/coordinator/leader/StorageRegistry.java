@@ -44,7 +44,7 @@ final class StorageRegistry {
         StorageReport report;
 
         long lastBroadcastNanos;
- long lastAvailableNanos = context.clock.getNanos();
+        long lastAvailableNanos = context.clock.getNanos();
 
         /** When the node's whole zone was last down. Its nodes return one by one. */
         long lastZoneOutageNanos;
@@ -133,7 +133,7 @@ final class StorageRegistry {
                     sendPlacements(report);
                 }
                 sendDirective(report);
- node.lastBroadcastNanos = context.clock.getNanos();
+                node.lastBroadcastNanos = context.clock.getNanos();
             }
         }
     }

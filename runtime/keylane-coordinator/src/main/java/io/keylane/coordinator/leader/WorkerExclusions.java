@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerExclusions {
     private static final Symptom LOST = new Symptom(Incident.Cause.WORKER_LOST, "was lost");
     private static final Duration CONNECTIVITY_CONFIRMATION = Duration.ofSeconds(1);
-    
+
     /** If most workers have a symptom, the others may only be late to notice the same outage. */
     private static final Duration MAJORITY_CONFIRMATION = Duration.ofSeconds(6);
 
@@ -71,7 +71,9 @@ final class WorkerExclusions {
         outputDelay.recordProgress(job, tracker);
         sendProbeTargets(job, sessions);
         Map<String, Symptom> connectivity = findConnectivitySymptoms(job, sessions);
-        Duration confirmation = 2 * connectivity.size() > sessions.size() ? MAJORITY_CONFIRMATION : CONNECTIVITY_CONFIRMATION;
+        Duration confirmation =
+                2 * connectivity.size() > sessions.size() ? MAJORITY_CONFIRMATION : CONNECTIVITY_CONFIRMATION;
+        boolean isDelayExplained = connectivity.keySet().stream().anyMatch(name -> isMemberName(job, name));
         WorkerSpeeds speeds = collectSpeeds(job, sessions);
         List<WorkerSession> waiting = new ArrayList<>();
         for (WorkerSession session : sessions) {
@@ -82,8 +84,12 @@ final class WorkerExclusions {
             if (job.lifecycle().needsNewWorker()) {
                 session.exclusion = null;
             } else if (session.isMemberOf(job)) {
-                session.exclusion =
-                        confirmSymptom(session.health, symptom, confirmation, speeds.findSymptom(session.getName()), elapsedNanos);
+                session.exclusion = confirmSymptom(
+                        session.health,
+                        symptom,
+                        confirmation,
+                        isDelayExplained ? null : speeds.findSymptom(session.getName()),
+                        elapsedNanos);
             } else {
                 session.exclusion = symptom == null ? findReadmissionWait(job, session, speeds) : symptom;
                 if (symptom == null && session.exclusion != null) {
@@ -118,7 +124,11 @@ final class WorkerExclusions {
     }
 
     private @Nullable Symptom confirmSymptom(
-            WorkerHealth health, @Nullable Symptom connectivity, Duration confirmation, @Nullable Symptom speed, long elapsedNanos) {
+            WorkerHealth health,
+            @Nullable Symptom connectivity,
+            Duration confirmation,
+            @Nullable Symptom speed,
+            long elapsedNanos) {
         health.disconnectedNanos = connectivity == null ? 0 : health.disconnectedNanos + elapsedNanos;
         // One fast sample only postpones the exclusion of a slow worker.
         boolean isSlow = speed != null && outputDelay.isDelayed();
@@ -134,9 +144,7 @@ final class WorkerExclusions {
 
     private @Nullable Symptom findReadmissionWait(JobRecord job, WorkerSession session, WorkerSpeeds speeds) {
         String name = session.getName();
-        boolean replacesMember = job.attempt().workers().stream()
-                .anyMatch(worker -> worker.endpoint().name().equals(name));
-        Incident incident = replacesMember
+        Incident incident = isMemberName(job, name)
                 ? createIncident(job, name, LOST)
                 : context.state.getIncidents(job.name()).findLastIncident(name);
         if (incident == null) {
@@ -209,6 +217,11 @@ final class WorkerExclusions {
                 context.sendMessage(session.getName(), new ProbeTargets(targetsId, peers, storageNodes));
             }
         }
+    }
+
+    private static boolean isMemberName(JobRecord job, String workerName) {
+        return job.attempt().workers().stream()
+                .anyMatch(worker -> worker.endpoint().name().equals(workerName));
     }
 
     private Incident createIncident(JobRecord job, String workerName, Symptom symptom) {

@@ -71,7 +71,8 @@ public final class AttemptPlanner {
      *
      * @param followsFailure whether surviving tasks should keep their key groups
      */
-    public static Attempt planAttempt(JobRecord job, List<WorkerRegistration> workers, LoadHistory load, boolean followsFailure) {
+    public static Attempt planAttempt(
+            JobRecord job, List<WorkerRegistration> workers, LoadHistory load, boolean followsFailure) {
         List<AssignedWorker> assignedWorkers = new ArrayList<>();
         int taskCount = 0;
         for (WorkerRegistration worker : workers) {
@@ -82,9 +83,13 @@ public final class AttemptPlanner {
         }
         List<SourcePosition> positions = resolvePositions(job.recoveryPoint().positions(), workers);
         int keyGroupCount = job.placement().getShardCount();
-        TaskLayout layout = followsFailure && positions.size() == job.attempt().partitions().size()
-                        && job.attempt().graphFingerprint().equals(workers.get(0).graphFingerprint())
-                ? SurvivorLayout.planLayout(job.attempt(), assignedWorkers, positions, load.estimateKeyGroupLoads(keyGroupCount))
+        TaskLayout layout = followsFailure
+                        && positions.size() == job.attempt().partitions().size()
+                        && job.attempt()
+                                .graphFingerprint()
+                                .equals(workers.get(0).graphFingerprint())
+                ? SurvivorLayout.planLayout(
+                        job.attempt(), assignedWorkers, positions, load.estimateKeyGroupLoads(keyGroupCount))
                 : null;
         if (layout == null) {
             layout = load.planLayout(keyGroupCount, positions, taskCount);

@@ -1,7 +1,7 @@
 package io.keylane.coordinator.planning;
 
-import java.util.Arrays;
 import io.keylane.protocol.SourcePosition;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -26,7 +26,9 @@ public record LoadHistory(List<SourcePosition> positions, List<LoadProfile> prof
 
     /** Each load is positive, so that key groups without records are spread evenly too. */
     double[] estimateKeyGroupLoads(int keyGroupCount) {
-        double[] rates = profiles.isEmpty() ? new double[keyGroupCount] : LoadProfile.computeMedian(profiles).keyGroupLoads();
+        double[] rates = profiles.isEmpty()
+                ? new double[keyGroupCount]
+                : LoadProfile.computeMedian(profiles).keyGroupLoads();
         return Arrays.stream(rates).map(rate -> rate + 1).toArray();
     }
 

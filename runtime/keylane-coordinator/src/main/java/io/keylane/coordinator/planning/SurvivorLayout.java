@@ -1,16 +1,16 @@
 package io.keylane.coordinator.planning;
 
-import java.util.Arrays;
-import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.coordinator.state.Attempt;
-import java.util.stream.Collectors;
+import io.keylane.protocol.SourcePosition;
+import io.keylane.protocol.message.ControlMessage.AssignedWorker;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.PriorityQueue;
-import io.keylane.protocol.SourcePosition;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layout after a failure. Each surviving task keeps its key groups and partitions, and with them its cache. The work
@@ -31,7 +31,8 @@ final class SurvivorLayout {
             return null;
         }
         TaskLayout old = TaskLayout.fromAttempt(previous);
-        int[] owners = Arrays.stream(old.keyGroupOwners()).map(task -> newTasks[task]).toArray();
+        int[] owners =
+                Arrays.stream(old.keyGroupOwners()).map(task -> newTasks[task]).toArray();
         int[] orphans = Arrays.stream(TaskAssigner.sortKeyGroups(owners.length, positions))
                 .filter(keyGroup -> owners[keyGroup] < 0)
                 .toArray();
@@ -44,7 +45,8 @@ final class SurvivorLayout {
         int[] readers = Arrays.stream(old.partitionReaders())
                 .map(task -> newTasks[task] >= 0 ? newTasks[task] : owners[findMiddleKeyGroup(old, orphans, task)])
                 .toArray();
-        return new TaskLayout(workers.stream().mapToInt(worker -> worker.tasks().length).sum(), owners, readers);
+        return new TaskLayout(
+                workers.stream().mapToInt(worker -> worker.tasks().length).sum(), owners, readers);
     }
 
     /** Returns the new index of each previous task, or -1. A restarted worker counts as its predecessor. */
@@ -66,13 +68,19 @@ final class SurvivorLayout {
     }
 
     /** Returns one task per orphan. Among equally loaded tasks, the workers take turns. */
-    private static int[] selectAdopters(List<AssignedWorker> workers, int[] owners, int[] orphans, double[] keyGroupLoads) {
-        int[] slots = workers.stream().flatMapToInt(worker -> IntStream.range(0, worker.tasks().length)).toArray();
+    private static int[] selectAdopters(
+            List<AssignedWorker> workers, int[] owners, int[] orphans, double[] keyGroupLoads) {
+        int[] slots = workers.stream()
+                .flatMapToInt(worker -> IntStream.range(0, worker.tasks().length))
+                .toArray();
         double[] taskLoads = new double[slots.length];
         IntStream.range(0, owners.length)
                 .filter(keyGroup -> owners[keyGroup] >= 0)
                 .forEach(keyGroup -> taskLoads[owners[keyGroup]] += keyGroupLoads[keyGroup]);
-        double orphanLoad = Arrays.stream(orphans).mapToDouble(keyGroup -> keyGroupLoads[keyGroup]).average().orElse(0);
+        double orphanLoad = Arrays.stream(orphans)
+                .mapToDouble(keyGroup -> keyGroupLoads[keyGroup])
+                .average()
+                .orElse(0);
         PriorityQueue<Integer> tasks = new PriorityQueue<>(Comparator.<Integer>comparingDouble(task -> taskLoads[task])
                 .thenComparingInt(task -> slots[task])
                 .thenComparingInt(task -> task));
@@ -87,7 +95,9 @@ final class SurvivorLayout {
     }
 
     private static int findMiddleKeyGroup(TaskLayout old, int[] orphans, int task) {
-        int[] keyGroups = Arrays.stream(orphans).filter(keyGroup -> old.keyGroupOwners()[keyGroup] == task).toArray();
+        int[] keyGroups = Arrays.stream(orphans)
+                .filter(keyGroup -> old.keyGroupOwners()[keyGroup] == task)
+                .toArray();
         return keyGroups[keyGroups.length / 2];
     }
 }

@@ -43,16 +43,31 @@ public sealed interface Change {
             long triggerEpochMillis,
             long completionEpochMillis,
             long durationMillis,
-            @Nullable EpochSummary summary, List<StreamPosition> streams, long visibleEpoch) implements Change {
+            @Nullable EpochSummary summary,
+            List<StreamPosition> streams,
+            long visibleEpoch)
+            implements Change {
 
         CompleteCheckpoint withInput(List<SourcePosition> newPositions, long[] newTaskWatermarks) {
-            return new CompleteCheckpoint(checkpoint, newPositions, newTaskWatermarks, placementVersion, publishedEpoch, isPinned,
-                    triggerEpochMillis, completionEpochMillis, durationMillis, summary, streams, visibleEpoch);
+            return new CompleteCheckpoint(
+                    checkpoint,
+                    newPositions,
+                    newTaskWatermarks,
+                    placementVersion,
+                    publishedEpoch,
+                    isPinned,
+                    triggerEpochMillis,
+                    completionEpochMillis,
+                    durationMillis,
+                    summary,
+                    streams,
+                    visibleEpoch);
         }
     }
 
     /** The stored form of a {@link CompleteCheckpoint}, with a few bytes per partition and task. It is never applied. */
-    record PackedCheckpoint(CompleteCheckpoint withoutInput, List<PositionRun> positions, long[] taskWatermarkDeltas) implements Change {
+    record PackedCheckpoint(CompleteCheckpoint withoutInput, List<PositionRun> positions, long[] taskWatermarkDeltas)
+            implements Change {
 
         static PackedCheckpoint packCheckpoint(CompleteCheckpoint completion) {
             return new PackedCheckpoint(

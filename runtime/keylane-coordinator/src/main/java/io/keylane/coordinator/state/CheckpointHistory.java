@@ -83,8 +83,7 @@ public final class CheckpointHistory {
                 completion.triggerEpochMillis(),
                 completion.completionEpochMillis(),
                 completion.positions().stream()
-                        .map(position ->
-                                new SourceOffset(position.source(), position.partition(), position.offset()))
+                        .map(position -> new SourceOffset(position.source(), position.partition(), position.offset()))
                         .toList(),
                 "");
     }

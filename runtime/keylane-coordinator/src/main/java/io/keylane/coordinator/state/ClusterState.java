@@ -1,6 +1,5 @@
 package io.keylane.coordinator.state;
 
-import java.util.stream.IntStream;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.state.Change.CreateJob;
 import java.util.Collection;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All jobs of the cluster. Equal on each coordinator that has applied the same commands. Not thread-safe. */
@@ -19,22 +19,31 @@ public final class ClusterState {
      *
      * @param historyOffsets the offsets of each element of {@code history}, which has its own only in format version 1
      */
-    public record JobSnapshot(JobRecord job, List<CheckpointSummary> history, @Nullable IncidentHistory incidents, List<List<PackedOffsets.OffsetRun>> historyOffsets) {
+    public record JobSnapshot(
+            JobRecord job,
+            List<CheckpointSummary> history,
+            @Nullable IncidentHistory incidents,
+            List<List<PackedOffsets.OffsetRun>> historyOffsets) {
 
         static JobSnapshot packJob(JobRecord job, CheckpointHistory history) {
             List<CheckpointSummary> summaries = history.listCheckpoints(null, Integer.MAX_VALUE);
             return new JobSnapshot(
                     job,
-                    summaries.stream().map(summary -> summary.withSourceOffsets(List.of())).toList(),
+                    summaries.stream()
+                            .map(summary -> summary.withSourceOffsets(List.of()))
+                            .toList(),
                     history.incidents,
-                    summaries.stream().map(summary -> PackedOffsets.packOffsets(summary.sourceOffsets())).toList());
+                    summaries.stream()
+                            .map(summary -> PackedOffsets.packOffsets(summary.sourceOffsets()))
+                            .toList());
         }
 
         List<CheckpointSummary> unpackHistory() {
             return historyOffsets.isEmpty()
                     ? history
                     : IntStream.range(0, history.size())
-                            .mapToObj(index -> history.get(index).withSourceOffsets(new PackedOffsets(historyOffsets.get(index))))
+                            .mapToObj(index ->
+                                    history.get(index).withSourceOffsets(new PackedOffsets(historyOffsets.get(index))))
                             .toList();
         }
     }
@@ -115,7 +124,8 @@ public final class ClusterState {
 
     public byte[] toBytes() {
         List<JobSnapshot> snapshots = jobs.values().stream()
-                .map(job -> JobSnapshot.packJob(job, getHistory(job.name()))).toList();
+                .map(job -> JobSnapshot.packJob(job, getHistory(job.name())))
+                .toList();
         return StoredFormat.SNAPSHOT.encodeValue(
                 new Snapshot(storageMembership, highestJobId, retiredAttempts, snapshots));
     }

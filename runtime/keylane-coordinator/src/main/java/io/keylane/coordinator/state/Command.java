@@ -8,11 +8,16 @@ package io.keylane.coordinator.state;
  */
 public record Command(String jobName, long expectedRevision, Change change) {
     public byte[] toBytes() {
-        return StoredFormat.COMMAND.encodeValue(change instanceof Change.CompleteCheckpoint completion ? new Command(jobName, expectedRevision, Change.PackedCheckpoint.packCheckpoint(completion)) : this);
+        return StoredFormat.COMMAND.encodeValue(
+                change instanceof Change.CompleteCheckpoint completion
+                        ? new Command(jobName, expectedRevision, Change.PackedCheckpoint.packCheckpoint(completion))
+                        : this);
     }
 
     public static Command fromBytes(byte[] bytes) {
         Command stored = StoredFormat.COMMAND.decodeValue(bytes);
- return stored.change instanceof Change.PackedCheckpoint packed ? new Command(stored.jobName, stored.expectedRevision, packed.unpackCheckpoint()) : stored;
+        return stored.change instanceof Change.PackedCheckpoint packed
+                ? new Command(stored.jobName, stored.expectedRevision, packed.unpackCheckpoint())
+                : stored;
     }
 }

@@ -1,8 +1,8 @@
 package io.keylane.coordinator.state;
 
-import java.util.List;
 import io.keylane.coordinator.admin.CheckpointSummary.SourceOffset;
 import java.util.AbstractList;
+import java.util.List;
 
 /**
  * The offsets of one checkpoint in the history, without an object per partition. Such objects would outlive each young
@@ -24,9 +24,15 @@ final class PackedOffsets extends AbstractList<SourceOffset> {
         if (offsets instanceof PackedOffsets packed) {
             return packed.runs;
         }
-        return Runs.splitRuns(offsets, (previous, next) -> next.partition() == previous.partition() + 1 && next.source().equals(previous.source()))
+        return Runs.splitRuns(
+                        offsets,
+                        (previous, next) -> next.partition() == previous.partition() + 1
+                                && next.source().equals(previous.source()))
                 .stream()
-                .map(run -> new OffsetRun(run.get(0).source(), run.get(0).partition(), run.stream().mapToLong(SourceOffset::offset).toArray()))
+                .map(run -> new OffsetRun(
+                        run.get(0).source(),
+                        run.get(0).partition(),
+                        run.stream().mapToLong(SourceOffset::offset).toArray()))
                 .toList();
     }
 

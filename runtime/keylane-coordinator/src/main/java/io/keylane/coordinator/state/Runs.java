@@ -1,8 +1,8 @@
 package io.keylane.coordinator.state;
 
 import java.util.ArrayList;
-import java.util.function.BiPredicate;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /** Primitives of the columnar encodings. */
 final class Runs {

@@ -1,17 +1,17 @@
 package io.keylane.coordinator.planning;
 
-import io.keylane.protocol.message.ControlMessage.AssignedWorker;
-import io.keylane.coordinator.state.Attempt;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.coordinator.state.Attempt;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,10 +81,20 @@ final class PlanningTest {
         List<SourcePosition> positions = createPositions(partitionCount);
         TaskLayout even = TaskLayout.createEven(keyGroupCount, positions, 10 * workerCount);
         Attempt previous = new Attempt(
-                1, "", true, createWorkers(0, workerCount), even.keyGroupOwners(), even.assignPartitions(positions), workerCount, Map.of());
+                1,
+                "",
+                true,
+                createWorkers(0, workerCount),
+                even.keyGroupOwners(),
+                even.assignPartitions(positions),
+                workerCount,
+                Map.of());
 
         TaskLayout layout = SurvivorLayout.planLayout(
-                previous, createWorkers(1, workerCount), positions, LoadHistory.EMPTY.estimateKeyGroupLoads(keyGroupCount));
+                previous,
+                createWorkers(1, workerCount),
+                positions,
+                LoadHistory.EMPTY.estimateKeyGroupLoads(keyGroupCount));
 
         assertSurvivorsKeep(even.keyGroupOwners(), layout.keyGroupOwners());
         assertSurvivorsKeep(even.partitionReaders(), layout.partitionReaders());
@@ -94,13 +104,16 @@ final class PlanningTest {
     /** The tasks 0 to 9 are lost, so the others' indexes fall by 10. */
     private static void assertSurvivorsKeep(int[] oldTasks, int[] newTasks) {
         assertThat(IntStream.range(0, oldTasks.length))
-                .allMatch(index -> oldTasks[index] < 10 ? newTasks[index] >= 0 : newTasks[index] == oldTasks[index] - 10);
+                .allMatch(
+                        index -> oldTasks[index] < 10 ? newTasks[index] >= 0 : newTasks[index] == oldTasks[index] - 10);
     }
 
     private static List<AssignedWorker> createWorkers(int firstIndex, int endIndex) {
         return IntStream.range(0, endIndex - firstIndex)
                 .mapToObj(index -> new AssignedWorker(
-                        new NodeEndpoint("worker-" + (firstIndex + index), "", 0), 1, IntStream.range(10 * index, 10 * index + 10).toArray()))
+                        new NodeEndpoint("worker-" + (firstIndex + index), "", 0),
+                        1,
+                        IntStream.range(10 * index, 10 * index + 10).toArray()))
                 .toList();
     }
 

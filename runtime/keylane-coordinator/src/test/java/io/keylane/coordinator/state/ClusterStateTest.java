@@ -1,7 +1,5 @@
 package io.keylane.coordinator.state;
 
-import java.util.ArrayList;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,8 +14,10 @@ import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -91,16 +91,30 @@ final class ClusterStateTest {
         Random random = new Random(1);
         List<SourcePosition> positions = new ArrayList<>();
         for (int partition = 0; partition < 500; partition++) {
-            positions.add(new SourcePosition("payments", partition, "topic-id", (1L << 33) + random.nextInt(1 << 20), (1L << 41) + random.nextInt(1000), 3));
+            positions.add(new SourcePosition(
+                    "payments",
+                    partition,
+                    "topic-id",
+                    (1L << 33) + random.nextInt(1 << 20),
+                    (1L << 41) + random.nextInt(1000),
+                    3));
         }
         positions.add(new SourcePosition("files", 0, "a", 0, Long.MIN_VALUE));
         positions.add(new SourcePosition("files", 1, "b", 7, Long.MIN_VALUE));
         positions.add(new SourcePosition("files", 2, "b", 0, Long.MAX_VALUE));
         positions.add(new SourcePosition("files", 4, "b", 9, 0));
-        var command = new Command("job", 1, createCompletion(1, 1, 1, 0).withInput(positions, random.longs(500, 1L << 41, (1L << 41) + 50).toArray()));
+        var command = new Command(
+                "job",
+                1,
+                createCompletion(1, 1, 1, 0)
+                        .withInput(
+                                positions,
+                                random.longs(500, 1L << 41, (1L << 41) + 50).toArray()));
 
         assertThat(command.toBytes()).hasSizeLessThan(4000);
-        assertThat(Command.fromBytes(command.toBytes())).usingRecursiveComparison().isEqualTo(command);
+        assertThat(Command.fromBytes(command.toBytes()))
+                .usingRecursiveComparison()
+                .isEqualTo(command);
         assertThat(PositionRun.class.getRecordComponents()).hasSameSizeAs(SourcePosition.class.getRecordComponents());
     }
 
@@ -144,6 +158,7 @@ final class ClusterStateTest {
                 0,
                 0,
                 EpochSummary.EMPTY,
-                List.of(), 0);
+                List.of(),
+                0);
     }
 }

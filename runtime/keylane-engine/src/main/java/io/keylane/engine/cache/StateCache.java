@@ -1,12 +1,12 @@
 package io.keylane.engine.cache;
 
-import java.util.function.IntPredicate;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.EntryCursor;
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /**
  * A write-back cache that appends serialized entries to pages and evicts the oldest page. A hit on an old page copies

@@ -187,6 +187,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
         } catch (Throwable exception) {
             LOG.warn("Task failed in attempt={}", parts.attempt, RedactedException.redactException(exception));
             close();
+            parts.retainedCaches.discardCaches();
             parts.listener.reportFailure(OperatorException.describeFailure(exception));
         }
     }

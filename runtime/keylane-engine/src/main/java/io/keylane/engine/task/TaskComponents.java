@@ -2,6 +2,7 @@ package io.keylane.engine.task;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.graph.Operation;
+import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.client.StateClient;
@@ -52,6 +53,7 @@ final class TaskComponents {
     final TaskListener listener;
     final TaskMeters meters;
     final StateCache cache;
+    final RetainedCaches retainedCaches;
     final TimerService timers;
     final OperatorWatermarks watermarks;
     final RecordCounter counter;
@@ -111,7 +113,9 @@ final class TaskComponents {
         counter = new RecordCounter(environment.wallClockMillis());
         meters = new TaskMeters(registry, taskIndex, stage);
         inputCredits = new InputCredits(assignment.workers().size(), listener);
-        cache = new StateCache(limits.stateCacheBytes(), completedEpoch);
+        retainedCaches = environment.caches();
+        cache = retainedCaches.takeCache(
+                assignment, taskIndex, stage == null ? 0 : stage.getIndex(), limits.stateCacheBytes());
         timers = new TimerService(
                 client,
                 shards,

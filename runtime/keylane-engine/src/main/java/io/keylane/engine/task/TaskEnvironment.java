@@ -1,5 +1,6 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.flow.EffectBudget;
 import java.util.function.LongSupplier;
 
@@ -9,4 +10,5 @@ import java.util.function.LongSupplier;
  * @param wallClockMillis the source of processing time
  * @param isWarmUp whether the task's effects are discarded, so that it must not call external services
  */
-public record TaskEnvironment(LongSupplier wallClockMillis, boolean isWarmUp, EffectBudget effectBudget) {}
+public record TaskEnvironment(
+        LongSupplier wallClockMillis, boolean isWarmUp, EffectBudget effectBudget, RetainedCaches caches) {}

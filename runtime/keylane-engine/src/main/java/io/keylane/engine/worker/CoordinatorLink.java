@@ -1,12 +1,12 @@
 package io.keylane.engine.worker;
 
-import io.keylane.protocol.runtime.ReportSender;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
+import io.keylane.protocol.runtime.ReportSender;
 import io.keylane.protocol.runtime.Transport;
 import java.util.List;
 import java.util.function.Supplier;
@@ -29,7 +29,7 @@ final class CoordinatorLink {
         this.transport = environment.getTransport();
         this.coordinators = List.copyOf(coordinators);
         this.reportSupplier = reportSupplier;
- this.heartbeats = new ReportSender(environment, this.coordinators);
+        this.heartbeats = new ReportSender(environment, this.coordinators);
     }
 
     void start() {
@@ -52,7 +52,7 @@ final class CoordinatorLink {
 
     /** Returns the directive with the highest term and sequence number so far. Its sender is the leader. */
     WorkerDirective recordDirective(String senderName, WorkerDirective directive) {
- heartbeats.recordDirective(senderName);
+        heartbeats.recordDirective(senderName);
         WorkerDirective newest = newestDirective;
         if (newest != null
                 && (directive.term() < newest.term()
@@ -101,10 +101,10 @@ final class CoordinatorLink {
     }
 
     void sendHeartbeat() {
- heartbeats.sendReport(reportSupplier.get());
- }
+        heartbeats.sendReport(reportSupplier.get());
+    }
 
- void sendToAll(Message message) {
+    void sendToAll(Message message) {
         coordinators.forEach(coordinator -> transport.sendMessage(coordinator.name(), message));
     }
 

@@ -136,8 +136,11 @@ final class TaskHandle {
 
     private void createTask(List<? extends TaskListener> listeners) {
         var client = group.getReader().createClient(taskIndex, context.registry());
-        var environment =
-                new TaskEnvironment(context.environment()::getEpochMillis, context.isWarmUp(), context.effectBudget());
+        var environment = new TaskEnvironment(
+                context.environment()::getEpochMillis,
+                context.isWarmUp(),
+                context.effectBudget(),
+                context.caches().get(slotIndex));
         var factory = new TaskFactory(
                 taskIndex,
                 assignment,

@@ -1,11 +1,13 @@
 package io.keylane.engine.worker;
 
 import io.keylane.api.connector.Destination;
+import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.runtime.Environment;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param destination null for a job without sinks
  * @param taskLoops one per task thread
+ * @param caches one per task slot
  */
 record WorkerContext(
         Environment environment,
@@ -21,7 +24,28 @@ record WorkerContext(
         List<TimedLoop> taskLoops,
         EffectBudget effectBudget,
         WorkerSettings settings,
-        MeterRegistry registry) {
+        MeterRegistry registry,
+        List<RetainedCaches> caches) {
+
+    WorkerContext(
+            Environment environment,
+            PreparedJob job,
+            @Nullable Destination destination,
+            List<TimedLoop> taskLoops,
+            EffectBudget effectBudget,
+            WorkerSettings settings,
+            MeterRegistry registry) {
+        this(
+                environment,
+                job,
+                destination,
+                taskLoops,
+                effectBudget,
+                settings,
+                registry,
+                Stream.generate(RetainedCaches::new).limit(job.graphs().size()).toList());
+    }
+
     /** Slot i runs the worker's task i with graph i of {@code job}. */
     int getThreadIndex(int slotIndex) {
         return slotIndex % taskLoops.size();

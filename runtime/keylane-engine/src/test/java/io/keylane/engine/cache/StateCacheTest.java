@@ -35,6 +35,22 @@ class StateCacheTest {
     }
 
     @Test
+    void keepsOnlyCommittedEntriesOfOwnedShardsForNextAttempt() {
+        var cache = new StateCache(1 << 20, 0);
+        cache.openEpoch(2);
+        writeValue(cache, new DirtyEntries(1), "committed", "1");
+        writeValue(cache, new DirtyEntries(1), "overwritten", "1");
+        writeValue(cache, new DirtyEntries(2), "overwritten", "2");
+
+        cache.rollBack(1, shard -> true);
+        assertThat(findValue(cache, "committed")).isEqualTo("1");
+        assertThat(findValue(cache, "overwritten")).isNull();
+
+        cache.rollBack(1, shard -> false);
+        assertThat(findValue(cache, "committed")).isNull();
+    }
+
+    @Test
     void keepsWriteUntilTheNewestEpochHasCompleted() {
         var cache = new StateCache(1, 0);
         cache.openEpoch(2);

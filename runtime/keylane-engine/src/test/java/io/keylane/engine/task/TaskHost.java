@@ -3,6 +3,7 @@ package io.keylane.engine.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.JobGraph;
+import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.Failure;
@@ -47,7 +48,8 @@ final class TaskHost {
         var environment = new TaskEnvironment(
                 () -> SimulatedNode.START_EPOCH_MILLIS + cluster.simulation.getNanos() / 1_000_000,
                 false,
-                new EffectBudget(Long.MAX_VALUE, 1));
+                new EffectBudget(Long.MAX_VALUE, 1),
+                new RetainedCaches());
         this.task = new TaskFactory(taskIndex, assignment, graph, cluster.limits, loop, environment, registry)
                 .createTask(client, exchangeEnds);
         for (ExchangeEnd end : exchangeEnds) {

@@ -47,6 +47,10 @@ final class Channel {
 
     private volatile boolean isConnected;
     private volatile boolean isConnectionRequested;
+
+    /** Whether the active link has had a second packet. A peer that hears nothing sends only the first. */
+    private volatile boolean isConfirmedByPeer;
+
     private @Nullable Link activeLink;
     private long receivedNumber;
     private long unacknowledgedBytes;
@@ -81,7 +85,7 @@ final class Channel {
         if (!isConnected) {
             isConnectionRequested = true;
         }
-        return isConnected;
+        return isConnected && isConfirmedByPeer;
     }
 
     /** Any thread may call it. */
@@ -305,6 +309,9 @@ final class Channel {
                 if (activeLink == null || (hasAcknowledgment && peer.selectsConnection())) {
                     activate();
                 }
+            }
+            if (isActive() && isConfirmedByPeer != hasAcknowledgment) {
+                isConfirmedByPeer = hasAcknowledgment;
             }
             hasAcknowledgment = true;
             handlePartialPacket();

@@ -1,11 +1,11 @@
 package io.keylane.protocol.runtime;
 
+import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.message.Message;
 import java.util.List;
 import java.util.Map;
-import io.keylane.protocol.message.Message;
-import io.keylane.protocol.NodeEndpoint;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Sends a node's reports to the coordinators. Followers use them only to count the nodes that they reach, so a

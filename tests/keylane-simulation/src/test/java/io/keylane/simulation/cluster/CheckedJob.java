@@ -60,7 +60,8 @@ public final class CheckedJob {
     ProgramJob createProgram(BooleanSupplier isWarmingUp, BooleanSupplier isDestinationReachable) {
         return new ProgramJob(
                 cluster.getConfiguration().program(),
-                input.createView(isWarmingUp), destination.createView(isDestinationReachable),
+                input.createView(isWarmingUp),
+                destination.createView(isDestinationReachable),
                 cluster::failIfRequested,
                 new SimulatedService(cluster.getSimulation()));
     }

@@ -1,6 +1,5 @@
 package io.keylane.simulation.cluster;
 
-import java.util.function.BooleanSupplier;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamWriter;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -109,7 +109,7 @@ public final class SimulatedDestination implements Destination {
     }
 
     private void requireAvailable(BooleanSupplier isReachable) {
- if (!isAvailable || !isReachable.getAsBoolean()) {
+        if (!isAvailable || !isReachable.getAsBoolean()) {
             throw new InjectedFault("The destination is unavailable");
         }
     }
@@ -119,7 +119,7 @@ public final class SimulatedDestination implements Destination {
         private final BooleanSupplier isReachable;
 
         Writer(Stream stream, BooleanSupplier isReachable) {
- this.isReachable = isReachable;
+            this.isReachable = isReachable;
             this.stream = stream;
         }
 

@@ -34,7 +34,8 @@ public final class WorkerHost extends Host {
                 node,
                 TestCluster.COORDINATOR_ENDPOINTS,
                 PreparedJob.prepareJob(
-                                job.createProgram(() -> worker.getPhase() == WorkerPhase.COLD, () -> isDestinationReachable),
+                                job.createProgram(
+                                        () -> worker.getPhase() == WorkerPhase.COLD, () -> isDestinationReachable),
                                 List.of("version-" + job.version),
                                 configuration.tasksPerWorker())
                         .withName(job.name),
