@@ -38,4 +38,4 @@ Watermarks per operator introduced a bug, which simulation seed 810 found within
 operator's watermark can be above the start of its shard's timer scan. A record then set a late timer, which waits in its
 key's queue; a scan page loaded it from the uncommitted changes meanwhile, and the cursor fired it again. The dispatcher now
 ignores loaded timers at or below the operator's restored watermark. The seed passes with only this change; the case has no
-test of its own.
+test of its own. The first version of the change also ignored processing-time timers, and failed 3% of the seeds.

@@ -46,7 +46,7 @@ public final class TimerDispatcher {
             epochs.getOpenEpoch().getTimerChanges().recordChange(shard, timerKey, false);
             return true;
         }
-        if (decoded.timeMillis() <= operator.restoredWatermarks[shard]) {
+        if (!decoded.isProcessingTimer() && decoded.timeMillis() <= operator.restoredWatermarks[shard]) {
             // The timer was late when it was set, so its key's queue fires it. A scan has loaded it while it waited
             // there.
             return false;
