@@ -31,6 +31,7 @@ final class ModelJob {
     final int shardCount;
     boolean isPublishing = true;
     int maxWriteCount = 4;
+int keyCount = KEY_COUNT;
     List<String> receivers = StorageCluster.REPLICAS;
 
     private final StorageCluster cluster;
@@ -67,7 +68,7 @@ final class ModelJob {
         for (int shard = 0; shard < shardCount; shard++) {
             Map<String, String> writes = new TreeMap<>();
             for (int count = random.nextInt(maxWriteCount + 1); count > 0; count--) {
-                writes.put("key-" + random.nextInt(KEY_COUNT), random.nextInt(5) == 0 ? "" : "value-" + checkpoint);
+                writes.put("key-" + random.nextInt(keyCount), random.nextInt(5) == 0 ? "" : "value-" + checkpoint);
             }
             epoch.writes.add(writes);
             epoch.segments.add(StorageProbe.createSegment(shard, writes, createOutbox(shard, checkpoint)));
@@ -109,7 +110,7 @@ final class ModelJob {
     /** Checks whatever the node chooses to answer. */
     void verifyAnswers(String nodeName) {
         int shard = random.nextInt(shardCount);
-        String key = "key-" + random.nextInt(KEY_COUNT);
+        String key = "key-" + random.nextInt(keyCount);
         StorageProbe.ReadResult result = probe.readKey(nodeName, state.completed, shard, key);
         assertThat(result.status()).isNotEqualTo(Status.FENCED);
         if (result.status() == Status.OK) {

@@ -1,5 +1,7 @@
 package io.keylane.storage;
 
+import java.util.function.BiFunction;
+import io.keylane.storage.runtime.StoreProvider;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keylane.protocol.CheckpointId;
@@ -58,12 +60,18 @@ final class StorageCluster {
     final Set<String> uninformedNodes = new TreeSet<>();
 
     private final StorageSettings settings;
+private final BiFunction<SimulatedNode, SimulatedDisk, StoreProvider> storeFactory;
     private final SimulatedNode coordinator;
     private final Map<Integer, JobState> jobs = new TreeMap<>();
     private final Map<String, MeterRegistry> meters = new TreeMap<>();
     private long sequenceNumber;
 
     StorageCluster(long seed, StorageSettings settings) {
+        this(seed, settings, (process, disk) -> disk);
+    }
+
+    StorageCluster(long seed, StorageSettings settings, BiFunction<SimulatedNode, SimulatedDisk, StoreProvider> storeFactory) {
+        this.storeFactory = storeFactory;
         this.simulation = new SimulatedCluster(seed);
         this.settings = settings;
         coordinator = simulation.startNode("coordinator");
@@ -92,7 +100,7 @@ final class StorageCluster {
         disks.put(name, disk);
         meters.put(name, new SimpleMeterRegistry());
         StorageNode node = new StorageNode(
-                process, List.of(coordinator.getEndpoint()), "zone", settings, disk, disk, meters.get(name));
+                process, List.of(coordinator.getEndpoint()), "zone", settings, disk, storeFactory.apply(process, disk), meters.get(name));
         nodes.put(name, node);
         process.getMainLoop().execute(node::start);
     }

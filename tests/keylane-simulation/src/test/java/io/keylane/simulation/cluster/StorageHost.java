@@ -1,5 +1,6 @@
 package io.keylane.simulation.cluster;
 
+import io.keylane.storage.testing.SimulatedStoreRuntime;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.testing.SimulatedNode;
@@ -207,3 +208,4 @@ public final class StorageHost extends Host {
         }
     }
 }
+

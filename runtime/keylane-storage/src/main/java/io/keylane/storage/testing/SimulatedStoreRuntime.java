@@ -1,4 +1,4 @@
-package io.keylane.simulation.cluster;
+package io.keylane.storage.testing;
 
 import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.protocol.testing.SimulatedNode;
@@ -14,8 +14,8 @@ import java.util.random.RandomGenerator;
  * Runs each background task of a store on a simulated loop of its own. A caller cannot block in the simulation, so a
  * wait runs steps of random tasks at once, and moves the store's clock forward if none is due.
  */
-final class SimulatedStoreRuntime implements StoreRuntime, StoreRuntime.Scheduler {
-    static final String LOOP_NAME = "storage-background";
+public final class SimulatedStoreRuntime implements StoreRuntime, StoreRuntime.Scheduler {
+    public static final String LOOP_NAME = "storage-background";
 
     private static final int MAX_WAIT_STEP_COUNT = 100_000;
 
@@ -52,7 +52,7 @@ final class SimulatedStoreRuntime implements StoreRuntime, StoreRuntime.Schedule
     private final List<ScheduledTask> tasks = new ArrayList<>();
     private long originNanos;
 
-    SimulatedStoreRuntime(SimulatedNode node) {
+    public SimulatedStoreRuntime(SimulatedNode node) {
         this.node = node;
         random = node.createRandom();
         originNanos = node.getMainLoop().getNanos();

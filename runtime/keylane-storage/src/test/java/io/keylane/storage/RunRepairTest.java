@@ -1,0 +1,104 @@
+package io.keylane.storage;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
+import io.keylane.store.lsm.LsmStateStore;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.keylane.storage.testing.SimulatedDisk;
+import io.keylane.protocol.testing.SimulatedNode;
+import io.keylane.storage.testing.SimulatedStoreRuntime;
+import io.keylane.store.StateStore;
+import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.store.StoreMemory;
+import io.keylane.storage.runtime.StoreProvider;
+import io.keylane.store.StoreSizes;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Repairs under load between nodes that have the production store. */
+final class RunRepairTest {
+    private static final int SHARD_COUNT = 2;
+    private static final long REPAIR_BYTES_PER_SECOND = 256 << 10;
+    private static final StorageSettings SETTINGS = StorageSettings.DEFAULT
+            .withLog(new StorageSettings.Log(32 << 10, 128 << 10, 0))
+            .withRepair(new StorageSettings.Repair(
+                    StorageSettings.DEFAULT.repair().delayNanos(),
+                    StorageSettings.DEFAULT.repair().lagNanos(),
+                    StorageSettings.DEFAULT.repair().timeoutNanos(),
+                    1,
+                    REPAIR_BYTES_PER_SECOND));
+
+    private record ProductionStores(SimulatedNode process, SimulatedDisk disk) implements StoreProvider {
+        @Override
+        public StateStore openStore() {
+            return LsmStateStore.open(disk.getStoreDisk(), new StoreMemory(512 << 20, 1 << 20), 1, StoreSizes.DEFAULT, new SimulatedStoreRuntime(process), new SimpleMeterRegistry());
+        }
+
+        @Override
+        public void quarantineStore() {
+            throw new AssertionError("No store is damaged");
+        }
+    }
+
+    private final StorageCluster cluster = new StorageCluster(5, SETTINGS, ProductionStores::new);
+    private final ModelJob job = new ModelJob(cluster, 1, SHARD_COUNT);
+
+    private void loadState(int epochCount) {
+        job.keyCount = Integer.MAX_VALUE;
+        job.maxWriteCount = 4000;
+        job.runEpochs(epochCount);
+        job.maxWriteCount = 20;
+        job.runEpochs(200);
+    }
+
+    /** Returns the bytes that the current process of c has copied. */
+    private double finishRepair() {
+        job.runEpochs(50);
+        for (int epochCount = 0; epochCount < 3000 && !cluster.isHealthy("c"); epochCount++) {
+            job.runEpochs(1);
+        }
+        assertThat(cluster.isHealthy("c")).isTrue();
+        assertThat(cluster.getCount("c", "imported.shards")).isPositive();
+        job.verifyNode("c");
+        return cluster.getCount("c", "repaired.bytes");
+    }
+
+    @ParameterizedTest(name = "loadedEpochCount={0}, missedEpochCount={1}, isCrash={2}")
+    @CsvSource({"6, 300, true", "60, 300, false", "60, 1500, true"})
+    void copiesAboutWhatWasMissed(int loadedEpochCount, int missedEpochCount, boolean isCrash) {
+        loadState(loadedEpochCount);
+        if (isCrash) {
+            cluster.cutPower("c");
+        } else {
+            cluster.simulation.getNetwork().isolateNode("c");
+        }
+        double startBytes = cluster.getCount("a", "staged.bytes");
+        job.runEpochs(missedEpochCount);
+        double missedBytes = cluster.getCount("a", "staged.bytes") - startBytes;
+        cluster.simulation.getNetwork().healPartitions();
+        cluster.restartNode("c");
+
+        assertThat(finishRepair()).isLessThan(3 * missedBytes);
+    }
+
+    @Test
+    void resumesCopyAfterEitherSideRestarts() {
+        loadState(60);
+        cluster.replaceDisk("c", new SimulatedDisk());
+        double wholeBytes = finishRepair();
+
+        cluster.replaceDisk("c", new SimulatedDisk());
+        double copiedBytes = 0;
+        for (List<String> restartedNodes : List.of(List.of("c"), List.of("a", "b", "c"))) {
+            while (cluster.getCount("c", "repaired.bytes") < wholeBytes / 3) {
+                job.runEpochs(1);
+            }
+            copiedBytes += cluster.getCount("c", "repaired.bytes");
+            restartedNodes.forEach(cluster::restartNode);
+        }
+
+        // Starting again each time would take 1.67 times the bytes.
+        assertThat(copiedBytes + finishRepair()).isLessThan(1.35 * wholeBytes);
+    }
+}
