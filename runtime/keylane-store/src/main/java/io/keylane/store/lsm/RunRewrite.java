@@ -32,7 +32,8 @@ final class RunRewrite {
         } else {
             isStarted = true;
             Arrays.stream(runs).forEach(Run::addReference);
-            shard.setRuns(runs, position);
+            shard.isRestore = true;
+shard.setRuns(runs, position);
             compactor.requestFullMerge(shard);
         }
     }

@@ -43,7 +43,10 @@ final class Shard {
 
     long purgeCount;
 
-    /** See {@link MergeBarrier}. */
+    /** Whether this is the shard of a {@link RunRewrite}. */
+boolean isRestore;
+
+/** See {@link MergeBarrier}. */
     long mergeBarrierEpoch = NO_EPOCH;
 
     /** The entry count of the last sealed memtable, as a forecast for the next. */
