@@ -194,8 +194,7 @@ int keyCount = KEY_COUNT;
     private void applyToModel(Epoch epoch) {
         for (Segment segment : epoch.segments) {
             SortedMap<String, String> shardEntries = entries.get(segment.shard());
-            shardEntries.putAll(epoch.writes.get(segment.shard()));
-            shardEntries.values().removeIf(String::isEmpty);
+            epoch.writes.get(segment.shard()).forEach((key, value) -> shardEntries.compute(key, (sameKey, oldValue) -> value.isEmpty() ? null : value));
             if (segment.outbox().length > 0) {
                 outboxes.get(segment.shard()).put(epoch.checkpoint.epoch(), "output-" + epoch.checkpoint);
             }
