@@ -47,9 +47,11 @@ final class RunRepairTest {
     private void loadState(int epochCount) {
         job.keyCount = Integer.MAX_VALUE;
         job.maxWriteCount = 4000;
-        job.runEpochs(epochCount);
+for (int epoch = 0; epoch < epochCount; epoch++) {
+job.stageEpoch();
+}
         job.maxWriteCount = 20;
-        job.runEpochs(200);
+        job.runEpochs(70);
     }
 
     /** Returns the bytes that the current process of c has copied. */
@@ -64,17 +66,27 @@ final class RunRepairTest {
         return cluster.getCount("c", "repaired.bytes");
     }
 
-    @ParameterizedTest(name = "loadedEpochCount={0}, missedEpochCount={1}, isCrash={2}")
-    @CsvSource({"6, 300, true", "60, 300, false", "60, 1500, true"})
-    void copiesAboutWhatWasMissed(int loadedEpochCount, int missedEpochCount, boolean isCrash) {
-        loadState(loadedEpochCount);
+    @ParameterizedTest(name = "epochsPerRun={0}, isCrash={1}")
+@CsvSource({"1, true", "10, false"})
+void copiesAboutWhatWasMissed(int epochsPerRun, boolean isCrash) {
+for (int runCount = 0; runCount < 9; runCount++) {
+loadState(epochsPerRun);
+}
         if (isCrash) {
             cluster.cutPower("c");
         } else {
             cluster.simulation.getNetwork().isolateNode("c");
         }
         double startBytes = cluster.getCount("a", "staged.bytes");
-        job.runEpochs(missedEpochCount);
+        for (int epoch = 0; epoch < 600; epoch++) {
+            job.runEpochs(1);
+            // Reads make the merges due that an unread shard has deferred, which include its oldest runs.
+            for (int readCount = 0; readCount < 3 * SHARD_COUNT; readCount++) {
+                for (String nodeName : List.of("a", "b")) {
+                    job.probe.readKey(nodeName, job.state.completed, readCount % SHARD_COUNT, "absent");
+                }
+            }
+        }
         double missedBytes = cluster.getCount("a", "staged.bytes") - startBytes;
         cluster.simulation.getNetwork().healPartitions();
         cluster.restartNode("c");

@@ -45,7 +45,8 @@ final class ImportedRuns {
 
                 result.runsById.put(RunParts.getRunId(run), run);
             } catch (StoreException exception) {
-                result.logDamage(exception);
+                rethrowUnlessCorruption(exception);
+LOG.warn("A run of the unfinished import of shard={} is copied again: {}", entry.shardId(), exception.getMessage());
             }
         }
         result.partialRun = entry.partialRun()
@@ -82,17 +83,18 @@ final class ImportedRuns {
             copy.verifyStoredParts(VERIFICATION_STEP_BYTES);
             finishRunIfComplete(copy);
         } catch (StoreException exception) {
-            logDamage(exception);
-            abortPartialRun();
+            rethrowUnlessCorruption(exception);
+// This is normal if the earlier process had freed the parts after its last commit.
+LOG.info("The partly copied run of shard={} has changed on the disk, and is copied again", shardId);
+abortPartialRun();
         }
         return true;
     }
 
-    private void logDamage(StoreException exception) {
-        if (!exception.isCorruption()) {
-            throw exception;
-        }
-        LOG.warn("A run of the unfinished import of shard={} is copied again: {}", shardId, exception.getMessage());
+    private static void rethrowUnlessCorruption(StoreException exception) {
+if (!exception.isCorruption()) {
+throw exception;
+}
     }
 
     /** {@code query} starts a run, or names the next part of the verified partial run. */
