@@ -1,5 +1,7 @@
 # Replica repair
 
+[run-repair.md](run-repair.md) replaces the entry snapshots, the lease and the quorum rule below.
+
 ## Problem
 
 A replica with a gap must catch up under load, for 1,024 shards at once, from peers that may hold a committed segment only

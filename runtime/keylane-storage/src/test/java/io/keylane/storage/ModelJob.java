@@ -31,7 +31,7 @@ final class ModelJob {
     final int shardCount;
     boolean isPublishing = true;
     int maxWriteCount = 4;
-int keyCount = KEY_COUNT;
+    int keyCount = KEY_COUNT;
     List<String> receivers = StorageCluster.REPLICAS;
 
     private final StorageCluster cluster;
@@ -194,7 +194,10 @@ int keyCount = KEY_COUNT;
     private void applyToModel(Epoch epoch) {
         for (Segment segment : epoch.segments) {
             SortedMap<String, String> shardEntries = entries.get(segment.shard());
-            epoch.writes.get(segment.shard()).forEach((key, value) -> shardEntries.compute(key, (sameKey, oldValue) -> value.isEmpty() ? null : value));
+            epoch.writes
+                    .get(segment.shard())
+                    .forEach((key, value) ->
+                            shardEntries.compute(key, (sameKey, oldValue) -> value.isEmpty() ? null : value));
             if (segment.outbox().length > 0) {
                 outboxes.get(segment.shard()).put(epoch.checkpoint.epoch(), "output-" + epoch.checkpoint);
             }

@@ -1,20 +1,21 @@
 package io.keylane.storage;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import io.keylane.store.lsm.LsmStateStore;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.keylane.storage.testing.SimulatedDisk;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.keylane.protocol.testing.SimulatedNode;
+import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.storage.runtime.StoreProvider;
+import io.keylane.storage.testing.SimulatedDisk;
 import io.keylane.storage.testing.SimulatedStoreRuntime;
 import io.keylane.store.StateStore;
-import io.keylane.storage.runtime.StorageSettings;
 import io.keylane.store.StoreMemory;
-import io.keylane.storage.runtime.StoreProvider;
 import io.keylane.store.StoreSizes;
+import io.keylane.store.lsm.LsmStateStore;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Repairs under load between nodes that have the production store. */
 final class RunRepairTest {
@@ -32,7 +33,13 @@ final class RunRepairTest {
     private record ProductionStores(SimulatedNode process, SimulatedDisk disk) implements StoreProvider {
         @Override
         public StateStore openStore() {
-            return LsmStateStore.open(disk.getStoreDisk(), new StoreMemory(512 << 20, 1 << 20), 1, StoreSizes.DEFAULT, new SimulatedStoreRuntime(process), new SimpleMeterRegistry());
+            return LsmStateStore.open(
+                    disk.getStoreDisk(),
+                    new StoreMemory(512 << 20, 1 << 20),
+                    1,
+                    StoreSizes.DEFAULT,
+                    new SimulatedStoreRuntime(process),
+                    new SimpleMeterRegistry());
         }
 
         @Override
@@ -47,9 +54,9 @@ final class RunRepairTest {
     private void loadState(int epochCount) {
         job.keyCount = Integer.MAX_VALUE;
         job.maxWriteCount = 4000;
-for (int epoch = 0; epoch < epochCount; epoch++) {
-job.stageEpoch();
-}
+        for (int epoch = 0; epoch < epochCount; epoch++) {
+            job.stageEpoch();
+        }
         job.maxWriteCount = 20;
         job.runEpochs(70);
     }
@@ -67,11 +74,11 @@ job.stageEpoch();
     }
 
     @ParameterizedTest(name = "epochsPerRun={0}, isCrash={1}")
-@CsvSource({"1, true", "10, false"})
-void copiesAboutWhatWasMissed(int epochsPerRun, boolean isCrash) {
-for (int runCount = 0; runCount < 9; runCount++) {
-loadState(epochsPerRun);
-}
+    @CsvSource({"1, true", "10, false"})
+    void copiesAboutWhatWasMissed(int epochsPerRun, boolean isCrash) {
+        for (int runCount = 0; runCount < 9; runCount++) {
+            loadState(epochsPerRun);
+        }
         if (isCrash) {
             cluster.cutPower("c");
         } else {
@@ -99,6 +106,9 @@ loadState(epochsPerRun);
         loadState(60);
         cluster.replaceDisk("c", new SimulatedDisk());
         double wholeBytes = finishRepair();
+        assertThat(cluster.getCount("c", "imported.shards"))
+                .as("imports, with a second one where the first outlasts the log limit")
+                .isBetween(SHARD_COUNT + 1.0, 2.0 * SHARD_COUNT);
 
         cluster.replaceDisk("c", new SimulatedDisk());
         double copiedBytes = 0;

@@ -1,7 +1,5 @@
 package io.keylane.storage;
 
-import java.util.function.BiFunction;
-import io.keylane.storage.runtime.StoreProvider;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keylane.protocol.CheckpointId;
@@ -16,6 +14,7 @@ import io.keylane.protocol.message.Message;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.storage.runtime.StoreProvider;
 import io.keylane.storage.testing.SimulatedDisk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -60,7 +60,7 @@ final class StorageCluster {
     final Set<String> uninformedNodes = new TreeSet<>();
 
     private final StorageSettings settings;
-private final BiFunction<SimulatedNode, SimulatedDisk, StoreProvider> storeFactory;
+    private final BiFunction<SimulatedNode, SimulatedDisk, StoreProvider> storeFactory;
     private final SimulatedNode coordinator;
     private final Map<Integer, JobState> jobs = new TreeMap<>();
     private final Map<String, MeterRegistry> meters = new TreeMap<>();
@@ -70,7 +70,8 @@ private final BiFunction<SimulatedNode, SimulatedDisk, StoreProvider> storeFacto
         this(seed, settings, (process, disk) -> disk);
     }
 
-    StorageCluster(long seed, StorageSettings settings, BiFunction<SimulatedNode, SimulatedDisk, StoreProvider> storeFactory) {
+    StorageCluster(
+            long seed, StorageSettings settings, BiFunction<SimulatedNode, SimulatedDisk, StoreProvider> storeFactory) {
         this.storeFactory = storeFactory;
         this.simulation = new SimulatedCluster(seed);
         this.settings = settings;
@@ -100,7 +101,13 @@ private final BiFunction<SimulatedNode, SimulatedDisk, StoreProvider> storeFacto
         disks.put(name, disk);
         meters.put(name, new SimpleMeterRegistry());
         StorageNode node = new StorageNode(
-                process, List.of(coordinator.getEndpoint()), "zone", settings, disk, storeFactory.apply(process, disk), meters.get(name));
+                process,
+                List.of(coordinator.getEndpoint()),
+                "zone",
+                settings,
+                disk,
+                storeFactory.apply(process, disk),
+                meters.get(name));
         nodes.put(name, node);
         process.getMainLoop().execute(node::start);
     }

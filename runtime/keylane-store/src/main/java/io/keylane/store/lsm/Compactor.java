@@ -88,7 +88,9 @@ final class Compactor {
 
     /** Pacing must not lead to a write stall. A restore has no flushes, and its copies are paced instead. */
     private boolean isPaced(Merge merge) {
-        return urgentCandidates.isEmpty() && !merge.shard().isRestore && merge.shard().view.runs().length < URGENT_RUN_COUNT;
+        return urgentCandidates.isEmpty()
+                && !merge.shard().isRestore
+                && merge.shard().view.runs().length < URGENT_RUN_COUNT;
     }
 
     private Pacer getPacer(Merge merge) {

@@ -46,7 +46,10 @@ final class ImportedRuns {
                 result.runsById.put(RunParts.getRunId(run), run);
             } catch (StoreException exception) {
                 rethrowUnlessCorruption(exception);
-LOG.warn("A run of the unfinished import of shard={} is copied again: {}", entry.shardId(), exception.getMessage());
+                LOG.warn(
+                        "A run of the unfinished import of shard={} is copied again: {}",
+                        entry.shardId(),
+                        exception.getMessage());
             }
         }
         result.partialRun = entry.partialRun()
@@ -84,17 +87,17 @@ LOG.warn("A run of the unfinished import of shard={} is copied again: {}", entry
             finishRunIfComplete(copy);
         } catch (StoreException exception) {
             rethrowUnlessCorruption(exception);
-// This is normal if the earlier process had freed the parts after its last commit.
-LOG.info("The partly copied run of shard={} has changed on the disk, and is copied again", shardId);
-abortPartialRun();
+            // This is normal if the earlier process had freed the parts after its last commit.
+            LOG.info("The partly copied run of shard={} has changed on the disk, and is copied again", shardId);
+            abortPartialRun();
         }
         return true;
     }
 
     private static void rethrowUnlessCorruption(StoreException exception) {
-if (!exception.isCorruption()) {
-throw exception;
-}
+        if (!exception.isCorruption()) {
+            throw exception;
+        }
     }
 
     /** {@code query} starts a run, or names the next part of the verified partial run. */

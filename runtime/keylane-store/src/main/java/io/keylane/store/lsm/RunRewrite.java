@@ -33,7 +33,7 @@ final class RunRewrite {
             isStarted = true;
             Arrays.stream(runs).forEach(Run::addReference);
             shard.isRestore = true;
-shard.setRuns(runs, position);
+            shard.setRuns(runs, position);
             compactor.requestFullMerge(shard);
         }
     }

@@ -44,9 +44,9 @@ final class Shard {
     long purgeCount;
 
     /** Whether this is the shard of a {@link RunRewrite}. */
-boolean isRestore;
+    boolean isRestore;
 
-/** See {@link MergeBarrier}. */
+    /** See {@link MergeBarrier}. */
     long mergeBarrierEpoch = NO_EPOCH;
 
     /** The entry count of the last sealed memtable, as a forecast for the next. */

@@ -1,6 +1,5 @@
 package io.keylane.simulation.cluster;
 
-import io.keylane.storage.testing.SimulatedStoreRuntime;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.testing.SimulatedNode;
@@ -10,6 +9,7 @@ import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.Disk;
 import io.keylane.storage.runtime.StoreProvider;
 import io.keylane.storage.testing.SimulatedDisk;
+import io.keylane.storage.testing.SimulatedStoreRuntime;
 import io.keylane.store.ScanRange;
 import io.keylane.store.ShardImport;
 import io.keylane.store.StateStore;
@@ -208,4 +208,3 @@ public final class StorageHost extends Host {
         }
     }
 }
-
