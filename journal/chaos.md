@@ -91,7 +91,7 @@ bound, the trigger time of the last completed checkpoint. The check is unchanged
 
 ## Gaps on dedicated machines
 
-Three runs on 8-core virtual machines of their own met every target in 98 of 99 faults; `docs/reference/guarantees.md` has the table.
+Three runs on 8-core virtual machines of their own met every target in 98 of 99 faults; [the table](#gaps-of-release-010) is below.
 So the misses above came from the saturated cores. The exception was a rewind with 723 ms, of which only 160 ms fell in the
 5 s before the old directory was restored. Contention for the shared disk is the likely cause; it was not confirmed.
 
@@ -127,3 +127,47 @@ Each ran at 5,000 events/s on an 8-core virtual machine of its own, and none had
 | 6e9273a | 100, TLS, the seed that had exposed the wrong trigger time | 30 | 255 | 113 |
 | 871c385 | 301, 20 timers per epoch, to exercise the order rule | 10 | 94 | 44 |
 | 02eecb1 | 302, TLS, four storage nodes | 11 | 89 | 41 |
+
+## Gaps of release 0.1.0
+
+The table has nine repetitions of each fault, from three runs (seeds 102, 103 and 110). In each run, the cluster, Kafka and
+the producer shared one 8-core virtual machine and its disk.
+
+| Fault | Target, ms | Longest gap, ms: median (range) | Rollback |
+|---|---|---|---|
+| Storage node killed | 500 | 174 (160 to 215) | none |
+| Storage node paused | 500 | 195 (167 to 247) | none |
+| Storage node wiped | 500 | 199 (179 to 215) | none |
+| Storage node rewound | 500 | 217 (162 to **723**) | none |
+| Leading coordinator killed | 2,000 | 807 (624 to 941) | none |
+| Leading coordinator paused | 2,000 | 788 (683 to 1,197) | none |
+| Leading coordinator wiped | 2,000 | 745 (616 to 947) | none |
+| Leading coordinator rewound | 2,000 | 915 (643 to 1,160) | none |
+| Worker killed | 2,000 | 1,124 (800 to 1,918) | to the last checkpoint |
+| Worker paused | 4,000 | 3,312 (2,938 to 3,804) | to the last checkpoint |
+| Worker cut off | 4,000 | 3,099 (2,954 to 3,632) | to the last checkpoint |
+
+One rewind missed its target, after the runner had begun to restore the old directory on the disk that all replicas
+share. A worker that returns causes a second rollback, which the gap includes. Recovery needs spare CPU: on five saturated
+cores, worker faults took up to 6.4 s and storage faults up to 636 ms.
+
+## Runs outside CI before release 0.1.0
+
+| Run | Commit | Result |
+|---|---|---|
+| Simulation, seeds 0 to 99,999 | bb7eebe | All pass, in about 9 minutes on 8 cores. |
+| `keylane chaos` for 30 minutes: seed 204; seed 100 with TLS | 6e9273a | No violation in 240 and 255 faults, with 9 million records each. |
+| `keylane chaos` for 11 minutes: seed 302 with TLS and four storage nodes | 02eecb1 | No violation in 89 faults, with 3.3 million records. |
+| `keylane chaos` for 12 minutes: seed 910001 with four storage nodes and `storage.cache=16MiB` | bb5175f | No violation in 73 faults, with 3.6 million records and continuous merges and run copies. |
+| Kills and pauses during resizing, savepoints, upgrades and a restore | 7e27feb to 3abefaa | `checker verify` passes after the fixes in the [journal](promise-check.md). |
+| Power loss on three separate virtual machines | 45599c4 to 17877b4 | `checker verify` passes on 34.8 million records, and none of 16,763 completed checkpoints is lost. |
+| 30 minutes at full CPU load | 45599c4 | No failover: the attempt and the term stay 1. The longest gap in a partition is 839 ms, and `verify --sample 0.05` passes. |
+
+The power loss runs follow [Deployment](../docs/operations/deployment.md), with mutual TLS and one node of each role per 4-core machine, on
+`faults.properties` at 20,000 events/s. Kafka runs on a fourth machine, which keeps its power. They have 5 power losses of one
+machine, 18 of all three and 3 partitions, also during flushes, compactions, log trimming and repair. Checkpoints resume after
+under 2 s if one machine fails and the other replicas are current, and after 8 to 14 s if all fail and restart at once. The
+longest output gap is 29 s, on disks that are limited to 1,500 operations/s. These virtual disks do not reveal a missing
+directory sync; see the [journal](power-loss.md).
+
+The run at full CPU load has a local cluster, Kafka, a load of 30,000 events/s and eight busy loops on 8 cores.

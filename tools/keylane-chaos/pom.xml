@@ -17,6 +17,10 @@
       <groupId>io.keylane</groupId>
       <artifactId>keylane-cli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-example-fraud</artifactId>
+    </dependency>
     <!-- The launcher puts the distribution's checker/lib on the class path of this command only. -->
     <dependency>
       <groupId>io.keylane</groupId>

@@ -28,7 +28,7 @@ public final class TopicAdmin implements AutoCloseable {
             Map.of("retention.ms", "-1", "message.timestamp.after.max.ms", Long.toString(Long.MAX_VALUE));
 
     /** Lets Keylane publish without transactions. */
-    private static final Map<String, String> OUTPUT_CONFIG = Map.of("message.timestamp.before.max.ms", "300000");
+    public static final Map<String, String> OUTPUT_CONFIG = Map.of("message.timestamp.before.max.ms", "300000");
 
     private final Topics topics;
     private final Admin admin;

@@ -31,7 +31,33 @@ class ChaosIT {
         assertThat(report.path("verified_record_count").asLong()).isGreaterThan(60_000);
         assertThat(report.path("timed_score_count").asLong()).isGreaterThan(59_000);
         assertThat(report.path("compared_entry_count").asLong()).isPositive();
+        assertThat(directory.resolve("cluster/logs/worker-0.log")).content().contains("without transactions");
         assertThat(Keylane.findProcesses(directory)).isEmpty();
+    }
+
+    @Test
+    void passesInvalidRecordsInTransactions() {
+        JsonNode report = Keylane.runCommand(
+                        "chaos",
+                        "--cases=invalid_records",
+                        "--transactions",
+                        "--seed=1",
+                        "--rate=200",
+                        "--workers=3",
+                        "--storage-nodes=3",
+                        "--json",
+                        "--dir",
+                        directory,
+                        "--base-port",
+                        Keylane.findFreePorts())
+                .parseJson();
+
+        assertThat(report.path("passed").asBoolean()).isTrue();
+        assertThat(report.at("/cases/0/requirements")).hasSize(2);
+        assertThat(directory.resolve("cluster/logs/worker-0.log"))
+                .content()
+                .contains("published in transactions")
+                .doesNotContain("without transactions");
     }
 
     @Test

@@ -9,25 +9,31 @@ import io.keylane.chaos.check.ProcessMonitor;
 import io.keylane.chaos.check.Promise;
 import io.keylane.chaos.check.StateCheck;
 import io.keylane.chaos.check.Violations;
+import io.keylane.chaos.cluster.CommandRunner;
 import io.keylane.chaos.cluster.EventLog;
+import io.keylane.chaos.cluster.KafkaUnderTest;
 import io.keylane.chaos.cluster.RecoveryMonitor;
 import io.keylane.chaos.cluster.SystemUnderTest;
+import io.keylane.chaos.cluster.Zones;
 import io.keylane.chaos.fault.FaultInjector;
 import io.keylane.chaos.fault.Scenario;
 import io.keylane.cli.demo.Checker;
 import io.keylane.cli.local.LocalCluster;
+import io.keylane.cli.local.LocalNode;
 import io.keylane.cli.process.Installation;
+import io.keylane.cli.process.Jobs;
 import io.keylane.cli.process.LoopbackPorts;
-import io.keylane.cli.process.ProcessIdentity;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 
-/** One run: starts a broker, a cluster and the load, runs a scenario, and checks what it has recorded. */
+/** One run: starts Kafka, a cluster and the load, runs a scenario, and checks what it has recorded. */
 final class ChaosRun {
     private static final int PORT_COUNT = 100;
     private static final String TOPIC_PREFIX = "chaos-";
@@ -36,6 +42,8 @@ final class ChaosRun {
     private final RunPlan plan;
     private final RunDirectory directory;
     private final int basePort;
+    private final KafkaUnderTest kafka;
+    private final CommandRunner commands;
     private final Topics topics;
     private final Checker checker;
     private final LocalCluster cluster;
@@ -44,16 +52,24 @@ final class ChaosRun {
     private final ProcessMonitor processMonitor;
 
     /** Uses the first free block of ports from {@code firstPort}. */
-    ChaosRun(Installation installation, RunPlan plan, RunDirectory directory, int firstPort) {
+    ChaosRun(Installation installation, RunPlan plan, RunDirectory directory, int firstPort) throws IOException {
         this.installation = installation;
         this.plan = plan;
         this.directory = directory;
         basePort = LoopbackPorts.findFreeBlock(firstPort, PORT_COUNT);
-        int brokerPort = basePort + PORT_COUNT - 2;
-        topics = new Topics("127.0.0.1:" + brokerPort, TOPIC_PREFIX);
-        checker = new Checker(installation, directory.root(), brokerPort);
+        kafka = new KafkaUnderTest(
+                installation,
+                directory.root(),
+                basePort + PORT_COUNT - KafkaUnderTest.PORT_COUNT,
+                TOPIC_PREFIX,
+                plan.kafkaProperties(),
+                plan.usesTransactions());
+        topics = kafka.getTopics();
+        checker = new Checker(installation, directory.root(), topics.bootstrapServers());
         cluster = new LocalCluster(installation, directory.getCluster());
         log = new EventLog(directory.getEventLog());
+        commands = new CommandRunner(
+                installation, directory.getCluster(), directory.root().resolve("commands"), log);
         violations = new Violations(log::logEvent);
         processMonitor = new ProcessMonitor(plan.maxResidentMebibytes(), violations);
     }
@@ -74,9 +90,9 @@ final class ChaosRun {
                 plan.getWorkloadOverrides().entrySet().stream()
                         .map(override -> "--set=" + override.getKey() + "=" + override.getValue())
                         .toList());
-        SystemUnderTest system = startSystem(producerWorkload, workload.getPreloadEventCount() > 0);
-        Recorder recorder =
-                new Recorder(installation, directory, topics, workload, system.getClient(), violations, log);
+        SystemUnderTest system =
+                startSystem(producerWorkload, workload.partitionCount(), workload.getPreloadEventCount() > 0);
+        Recorder recorder = new Recorder(commands, directory, topics, workload, system.getClient(), violations, log);
         recorder.startRecording(processMonitor, plan.checksState());
         InputLoad load = InputLoad.startLoad(checker, producerWorkload, topics, plan.eventsPerSecond());
         log.logEvent("Sending %,d payments per second".formatted(plan.eventsPerSecond()));
@@ -86,9 +102,15 @@ final class ChaosRun {
                 system, epochMillis -> recorder.hasReachedEvent(load.getScheduledIndex(epochMillis)), violations, log);
         try {
             scenario.runFaults(new Scenario.Context(
-                    system, injector, recovery, recorder.getObserver().getGaps(), log));
+                    system,
+                    injector,
+                    recovery,
+                    recorder.getObserver().getGaps(),
+                    recorder.createLatencies(load),
+                    violations,
+                    log));
         } catch (StartupException | ClusterUnavailableException exception) {
-            violations.addViolation(Promise.P5, "a node did not start or answer: " + exception.getMessage());
+            violations.addViolation(Promise.P5, "a node or a command failed: " + exception.getMessage());
         }
 
         long sentCount = 0;
@@ -112,13 +134,34 @@ final class ChaosRun {
         return createReport(injector, recorder, verification.inputRecordCount(), timedScoreCount);
     }
 
-    private SystemUnderTest startSystem(Checker.Workload workload, boolean hasPreload) throws IOException {
-        log.logEvent("Starting Kafka and a cluster in %s with seed %d".formatted(directory.root(), plan.seed()));
-        ProcessIdentity broker = checker.startBroker();
-        checker.startCommand("produce", workload, hasPreload ? "--phase=preload" : "--topics-only")
-                .waitForReport();
-        cluster.startCluster(plan.createClusterSpec(checker.getJobArguments(workload), basePort));
-        return new SystemUnderTest(cluster, checker, broker, processMonitor, directory.getDiskImages());
+    private SystemUnderTest startSystem(Checker.Workload workload, int partitionCount, boolean hasPreload)
+            throws Exception {
+        log.logEvent("Starting Kafka and a cluster in %s with seed %d, %s transactions"
+                .formatted(directory.root(), plan.seed(), plan.usesTransactions() ? "with" : "without"));
+        kafka.startKafka(partitionCount);
+        if (hasPreload) {
+            checker.startCommand("produce", workload, "--phase=preload").waitForReport();
+        }
+        List<String> jobArguments = checker.getJobArguments(workload);
+        List<String> classPath = Jobs.resolveClassPath(
+                List.of(installation.homeDirectory().resolve("tools/*").toString()));
+        cluster.startCluster(
+                plan.createClusterSpec(jobArguments, classPath, basePort),
+                node -> createNodeSettings(node, jobArguments));
+        return new SystemUnderTest(cluster, kafka, commands, processMonitor, directory.getDiskImages());
+    }
+
+    private Map<String, String> createNodeSettings(LocalNode node, List<String> jobArguments) {
+        List<String> arguments = new ArrayList<>(jobArguments);
+        Collections.replaceAll(
+                arguments, topics.bootstrapServers(), kafka.getWorkerBootstrapServers(Zones.isIsolable(node)));
+        // A zone with a single storage node could not lose it for good.
+        String zone = plan.storageNodeCount() % Zones.ZONE_COUNT == 0 ? Zones.getZone(node) : node.name();
+        return Map.of(
+                "node.zone",
+                zone,
+                "worker.job-arguments",
+                AdminJson.MAPPER.valueToTree(arguments).toString());
     }
 
     private ChaosReport createReport(
@@ -148,7 +191,9 @@ final class ChaosRun {
     }
 
     private void killProcesses() {
+        commands.close();
         checker.close();
         cluster.killCluster();
+        kafka.close();
     }
 }

@@ -5,11 +5,12 @@ import fraudchecker.kafka.Topics;
 import fraudchecker.produce.Manifest;
 import fraudchecker.produce.Phase;
 import fraudchecker.watch.ManifestReader;
+import io.keylane.chaos.check.ScoreLatencies;
 import io.keylane.cli.demo.Checker;
 import java.time.Duration;
 
 /** Sends the workload's payments from a separate process, and knows their schedule. */
-final class InputLoad {
+final class InputLoad implements ScoreLatencies.Schedule {
     private final Checker.Run producer;
     private final Manifest manifest;
 
@@ -29,8 +30,13 @@ final class InputLoad {
         }
     }
 
-    /** Returns the index of the last event that is scheduled up to {@code epochMillis}; at least the first one. */
-    long getScheduledIndex(long epochMillis) {
+    @Override
+    public long getScheduledEpochMillis(long eventIndex) {
+        return manifest.startEpochMicros() / 1000 + (eventIndex - manifest.startIndex()) * 1000 / manifest.rate();
+    }
+
+    @Override
+    public long getScheduledIndex(long epochMillis) {
         long eventCount = (epochMillis - manifest.startEpochMicros() / 1000) * manifest.rate() / 1000;
         return Math.min(manifest.startIndex() + Math.max(0, eventCount), manifest.endIndex() - 1);
     }

@@ -15,13 +15,15 @@ import io.keylane.chaos.check.CheckpointLedger;
 import io.keylane.chaos.check.OutputCheck;
 import io.keylane.chaos.check.ProcessMonitor;
 import io.keylane.chaos.check.Promise;
+import io.keylane.chaos.check.ScoreLatencies;
 import io.keylane.chaos.check.ScoreObserver;
 import io.keylane.chaos.check.StateCheck;
 import io.keylane.chaos.check.Violations;
 import io.keylane.chaos.check.VisibilityCheck;
+import io.keylane.chaos.cluster.CommandRunner;
 import io.keylane.chaos.cluster.EventLog;
+import io.keylane.chaos.cluster.RepeatingTask;
 import io.keylane.chaos.fault.FaultInjector;
-import io.keylane.cli.process.Installation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +58,7 @@ final class Recorder {
     private @Nullable RepeatingTask exportTask;
 
     Recorder(
-            Installation installation,
+            CommandRunner commands,
             RunDirectory directory,
             Topics topics,
             Workload workload,
@@ -78,7 +80,7 @@ final class Recorder {
                 endOffset,
                 record -> model.applyRecord(record.offset(), record.key(), record.value()));
         sampler = new StateSampler(
-                installation,
+                commands,
                 directory,
                 new StateCheck(workload.job(), workload.partitionCount(), input, violations),
                 violations,
@@ -106,13 +108,22 @@ final class Recorder {
                 .allMatch(index -> generator.isInvalid(index) || observer.wasVisible(index));
     }
 
+    ScoreLatencies createLatencies(ScoreLatencies.Schedule schedule) {
+        return new ScoreLatencies(
+                schedule,
+                index -> !generator.isInvalid(index),
+                index -> observer.wasVisible(index)
+                        ? observer.getVisibleEpochMillis(index)
+                        : System.currentTimeMillis());
+    }
+
     /** Compares a last export and all output with the model. The input must have ended. */
     VerifyReport verifyResults() throws Exception {
         if (exportTask != null) {
             exportTask.stopTask();
-            if (!sampler.sampleState() && violations.isEmpty()) {
-                violations.addViolation(Promise.P2, "the state of the healthy cluster cannot be exported");
-            }
+        }
+        if (!sampler.sampleState() && violations.isEmpty()) {
+            violations.addViolation(Promise.P2, "the state of the healthy cluster cannot be exported");
         }
         log.logEvent("Comparing all output with the model");
         VerifyReport report = new Verifier(

@@ -13,10 +13,13 @@ import java.util.stream.Collectors;
  * The load and the cluster of one run.
  *
  * @param inputDuration the time for which payments are sent, unless the scenario ends earlier and {@code stopsInput}
- * @param checksState whether exports are compared with the model, whose load would distort a measurement
+ * @param checksState whether exports also run during the faults, where their load would distort a measurement
  */
 record RunPlan(
         long seed,
+        String jobName,
+        boolean usesTransactions,
+        Map<String, String> kafkaProperties,
         String workloadName,
         long eventsPerSecond,
         Duration inputDuration,
@@ -39,13 +42,13 @@ record RunPlan(
                 Long.toString(eventsPerSecond));
     }
 
-    ClusterSpec createClusterSpec(List<String> jobArguments, int basePort) {
+    ClusterSpec createClusterSpec(List<String> jobArguments, List<String> jobClassPath, int basePort) {
         Map<Role, List<String>> optionsByRole =
                 Arrays.stream(Role.values()).collect(Collectors.toMap(role -> role, role -> jvmOptions));
         return new ClusterSpec(
-                "fraud",
+                jobName,
                 jobArguments,
-                List.of(),
+                jobClassPath,
                 workerCount,
                 TASKS_PER_WORKER,
                 storageNodeCount,

@@ -1,24 +1,24 @@
 package io.keylane.chaos;
 
-import io.keylane.admin.ExitAction;
 import io.keylane.chaos.check.StateCheck;
 import io.keylane.chaos.check.Violations;
+import io.keylane.chaos.cluster.CommandRunner;
 import io.keylane.chaos.cluster.EventLog;
-import io.keylane.cli.process.DetachedProcess;
-import io.keylane.cli.process.Installation;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Runs {@code keylane state export} as a user does, and checks each complete export. One thread samples. */
 final class StateSampler {
-    private final List<String> command;
+    private final CommandRunner commands;
+    private final Path configurationFile;
     private final Path exportFile;
-    private final Path errorFile;
+
     private final StateCheck check;
     private final Violations violations;
     private final EventLog log;
@@ -26,16 +26,11 @@ final class StateSampler {
     private final AtomicInteger failedExportCount = new AtomicInteger();
 
     StateSampler(
-            Installation installation, RunDirectory directory, StateCheck check, Violations violations, EventLog log) {
-        this.command = List.of(
-                installation.homeDirectory().resolve("bin/keylane").toString(),
-                "state",
-                "export",
-                // With --dir, an export during a crash of all nodes would start them, as for a stopped cluster.
-                "--config",
-                directory.getCluster().resolve("config/worker-0.properties").toString());
+            CommandRunner commands, RunDirectory directory, StateCheck check, Violations violations, EventLog log) {
+        this.commands = commands;
+        this.configurationFile = directory.getCluster().resolve("config/worker-0.properties");
         this.exportFile = directory.root().resolve("export.jsonl");
-        this.errorFile = directory.root().resolve("export.log");
+
         this.check = check;
         this.violations = violations;
         this.log = log;
@@ -46,17 +41,14 @@ final class StateSampler {
         if (!violations.isEmpty()) {
             return false;
         }
-        ProcessBuilder builder =
-                new ProcessBuilder(command).redirectOutput(exportFile.toFile()).redirectError(errorFile.toFile());
-        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        builder.environment().put("KEYLANE_CLI_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
-        Process process = builder.start();
-        try (var cleanup = new ExitAction(process::destroyForcibly)) {
-            if (process.onExit().join().exitValue() != 0) {
-                failedExportCount.incrementAndGet();
-                log.logEvent("No export: " + DetachedProcess.readLastLine(errorFile));
-                return false;
-            }
+        // With --dir, an export would start the nodes that a fault has killed, and so shorten it.
+        CommandRunner.Execution execution = commands.startCommand("state", "export", "--config=" + configurationFile);
+        boolean hasSucceeded = execution.waitForSuccess();
+        Files.move(execution.outputFile(), exportFile, StandardCopyOption.REPLACE_EXISTING);
+        if (!hasSucceeded) {
+            failedExportCount.incrementAndGet();
+            log.logEvent("No export: " + execution.readError());
+            return false;
         }
         try (BufferedReader export = Files.newBufferedReader(exportFile)) {
             StateCheck.Result result = check.compareExport(export);

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 
 /** The arguments of the job. */
 @Command(name = "fraud")
-final class FraudOptions {
+public final class FraudOptions {
     @Option(names = "--bootstrap-servers", required = true, paramLabel = "HOST:PORT")
     String bootstrapServers = "";
 
@@ -47,7 +47,7 @@ final class FraudOptions {
     @Option(names = "--allow-unsafe-topics")
     boolean allowsUnsafeTopics;
 
-    static FraudOptions parseArguments(List<String> arguments) {
+    public static FraudOptions parseArguments(List<String> arguments) {
         FraudOptions options = new FraudOptions();
         CommandLine commandLine = new CommandLine(options).setExpandAtFiles(false);
         try {
@@ -71,7 +71,11 @@ final class FraudOptions {
                 .toList();
     }
 
-    KafkaCluster createKafkaCluster() {
+    public String getTopicPrefix() {
+        return topicPrefix;
+    }
+
+    public KafkaCluster createKafkaCluster() {
         KafkaCluster.Builder builder = KafkaCluster.builder(bootstrapServers)
                 .setProgressTopic(topicPrefix + "fraud-progress")
                 .setAllowsUnsafeTopics(allowsUnsafeTopics);

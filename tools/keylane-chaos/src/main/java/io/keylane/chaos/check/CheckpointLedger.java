@@ -12,6 +12,8 @@ import java.util.List;
  * offsets of completed checkpoints must never decrease. Thread-safe.
  */
 public final class CheckpointLedger {
+    static final String PAYMENTS = "payments";
+
     /** Each poll repeats this many known outcomes, which reveals a coordinator log that has lost its end. */
     private static final int OVERLAP_COUNT = 200;
 
@@ -66,8 +68,8 @@ public final class CheckpointLedger {
         boolean isListed = completed.stream()
                 .anyMatch(checkpoint -> checkpoint.identifier().equals(header.checkpoint())
                         && header.sourceOffsets().stream()
-                                .allMatch(
-                                        position -> position.offset() == getOffset(checkpoint, position.partition())));
+                                .allMatch(position -> position.offset()
+                                        == getOffset(checkpoint, position.source(), position.partition())));
         if (!isListed) {
             violations.addViolation(
                     Promise.P2,
@@ -77,9 +79,9 @@ public final class CheckpointLedger {
     }
 
     /** Returns the first offset of {@code partition} that {@code checkpoint} does not cover. */
-    static long getOffset(CheckpointSummary checkpoint, int partition) {
+    static long getOffset(CheckpointSummary checkpoint, String source, int partition) {
         for (SourceOffset offset : checkpoint.sourceOffsets()) {
-            if (offset.partition() == partition) {
+            if (offset.source().equals(source) && offset.partition() == partition) {
                 return offset.offset();
             }
         }
@@ -110,7 +112,8 @@ public final class CheckpointLedger {
             CheckpointSummary previous = completed.get(completed.size() - 1);
             if (IDENTIFIER_ORDER.compare(outcome, previous) <= 0
                     || previous.sourceOffsets().stream()
-                            .anyMatch(offset -> getOffset(outcome, offset.partition()) < offset.offset())) {
+                            .anyMatch(offset ->
+                                    getOffset(outcome, offset.source(), offset.partition()) < offset.offset())) {
                 violations.addViolation(
                         Promise.P2, "checkpoint %s is behind its predecessor %s".formatted(outcome, previous));
             }

@@ -6,5 +6,11 @@ import java.util.List;
 public record ExportHeader(
         String checkpoint, List<Position> sourceOffsets, int keyGroupCount, long minWatermark, long maxWatermark) {
     /** The next offset of one input partition. */
-    public record Position(int partition, long offset) {}
+    public record Position(String source, int partition, long offset) {}
+
+    List<Position> listPaymentOffsets() {
+        return sourceOffsets.stream()
+                .filter(position -> position.source().equals(CheckpointLedger.PAYMENTS))
+                .toList();
+    }
 }

@@ -77,7 +77,7 @@ public final class StateCheck {
 
     /** Returns the watermark of the input up to the header's offsets. */
     private long advanceModels(ExportHeader header) {
-        for (ExportHeader.Position position : header.sourceOffsets()) {
+        for (ExportHeader.Position position : header.listPaymentOffsets()) {
             int partition = position.partition();
             if (position.offset() < modelOffsets[partition]) {
                 addViolation(

@@ -20,7 +20,8 @@ public final class VisibilityCheck {
     /** Offsets must ascend. Both times come from the clock of one host. */
     public void checkScore(long offset, long visibleEpochMillis) {
         while (checkpointIndex < completed.size()
-                && CheckpointLedger.getOffset(completed.get(checkpointIndex), partition) <= offset) {
+                && CheckpointLedger.getOffset(completed.get(checkpointIndex), CheckpointLedger.PAYMENTS, partition)
+                        <= offset) {
             checkpointIndex++;
         }
         if (checkpointIndex == completed.size()) {

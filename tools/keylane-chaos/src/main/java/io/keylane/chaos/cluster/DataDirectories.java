@@ -12,7 +12,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 
 /** Copies and damages the data directory of a node that is paused or dead. */
-final class DataDirectories {
+public final class DataDirectories {
     private static final int MAX_DAMAGED_BYTES = 64;
     private static final int SCAN_BLOCK_BYTES = 1 << 16;
 
@@ -22,7 +22,7 @@ final class DataDirectories {
     private DataDirectories() {}
 
     /** Replaces {@code target} with a copy of {@code source}. */
-    static void copyDirectory(Path source, Path target) throws IOException {
+    public static void copyDirectory(Path source, Path target) throws IOException {
         ClusterDirectory.deleteRecursively(target);
         Files.createDirectories(target.resolveSibling(""));
         for (Path path : listPaths(source)) {
@@ -60,6 +60,17 @@ final class DataDirectories {
             }
         }
         return ranges;
+    }
+
+    public static void flipBits(Path path, int bitCount, Random random) throws IOException {
+        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+            for (long position : random.longs(bitCount, 0, findUsedBytes(file)).toArray()) {
+                file.seek(position);
+                int flippedByte = file.read() ^ (1 << random.nextInt(Byte.SIZE));
+                file.seek(position);
+                file.write(flippedByte);
+            }
+        }
     }
 
     /** Excludes the zeros at the end of a preallocated file. */

@@ -45,7 +45,17 @@ public final class RecoveryMonitor {
         this.violations = violations;
     }
 
-    /** Returns the status of the healthy cluster, or null after it has reported a violation. */
+    /** Like {@link #waitForRecovery}, but also waits until the readmission delays of all workers have passed. */
+    public @Nullable StatusResponse waitForAllWorkers() {
+        StatusResponse status = waitForRecovery();
+        while (status != null
+                && status.workers().stream().anyMatch(worker -> worker.isAlive() && worker.taskCount() == 0)) {
+            status = waitForRecovery();
+        }
+        return status;
+    }
+
+    /** Returns the status of the healthy cluster, or null after it has reported a violation. A worker may lack tasks only during its readmission delay. */
     public @Nullable StatusResponse waitForRecovery() {
         long startEpochMillis = System.currentTimeMillis();
         long logEpochMillis = startEpochMillis;
@@ -75,10 +85,17 @@ public final class RecoveryMonitor {
         return null;
     }
 
+    private static boolean hasReadmissionDelay(StatusResponse status, String workerName) {
+        return status.incidents().stream()
+                .anyMatch(incident -> incident.node().equals(workerName)
+                        && incident.epochMillis() + incident.readmissionDelayMillis() > System.currentTimeMillis());
+    }
+
     private @Nullable String findDefect(StatusResponse status, long startEpochMillis) {
         CheckpointSummary checkpoint = status.lastCheckpoint();
         long activeWorkerCount = status.workers().stream()
-                .filter(worker -> worker.isAlive() && worker.taskCount() > 0)
+                .filter(worker ->
+                        worker.isAlive() && (worker.taskCount() > 0 || hasReadmissionDelay(status, worker.name())))
                 .count();
         long liveStorageNodeCount = status.storageNodes().stream()
                 .filter(node -> node.isAlive() && node.diskFailure().isEmpty())

@@ -33,7 +33,10 @@ final class Signals {
             return;
         }
         // The shell's builtin needs no package.
-        String command = "kill -%s %d".formatted(name, process.pid());
+        runShellCommand("kill -%s %d".formatted(name, process.pid()));
+    }
+
+    static void runShellCommand(String command) throws IOException {
         int exitCode =
                 new ProcessBuilder("sh", "-c", command).start().onExit().join().exitValue();
         if (exitCode != 0) {

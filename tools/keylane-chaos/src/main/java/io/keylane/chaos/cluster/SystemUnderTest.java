@@ -1,9 +1,7 @@
 package io.keylane.chaos.cluster;
 
 import io.keylane.admin.ClusterClient;
-import io.keylane.admin.Polling;
 import io.keylane.chaos.check.ProcessMonitor;
-import io.keylane.cli.demo.Checker;
 import io.keylane.cli.local.ClusterDirectory;
 import io.keylane.cli.local.LocalCluster;
 import io.keylane.cli.local.LocalNode;
@@ -19,36 +17,30 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 
-/** A local cluster and its Kafka broker, with the primitive faults. Threads may act on different nodes at once. */
+/** A local cluster and its Kafka, with the primitive faults. Threads may act on different nodes at once. */
 public final class SystemUnderTest {
     /** The usual latency of storage nodes. */
     public static final String NORMAL_LATENCY = "remote";
 
     private final LocalCluster cluster;
-    private final Checker checker;
+    private final KafkaUnderTest kafka;
+    private final CommandRunner commands;
     private final ProcessMonitor processMonitor;
     private final Path diskImageDirectory;
     private final ClusterClient client;
     private final Set<String> lostNodeNames = ConcurrentHashMap.newKeySet();
 
-    /** A worker exits if the broker is unreachable at its start, so no worker starts during a broker restart. */
-    private final ReadWriteLock brokerLock = new ReentrantReadWriteLock();
-
-    private volatile ProcessIdentity broker;
-
-    /** The cluster and {@code broker} are running. */
+    /** The cluster and {@code kafka} are running. */
     public SystemUnderTest(
             LocalCluster cluster,
-            Checker checker,
-            ProcessIdentity broker,
+            KafkaUnderTest kafka,
+            CommandRunner commands,
             ProcessMonitor processMonitor,
             Path diskImageDirectory) {
         this.cluster = cluster;
-        this.checker = checker;
-        this.broker = broker;
+        this.kafka = kafka;
+        this.commands = commands;
         this.processMonitor = processMonitor;
         this.diskImageDirectory = diskImageDirectory;
         this.client = cluster.createClient(null);
@@ -57,6 +49,18 @@ public final class SystemUnderTest {
 
     public ClusterClient getClient() {
         return client;
+    }
+
+    public KafkaUnderTest getKafka() {
+        return kafka;
+    }
+
+    public CommandRunner getCommands() {
+        return commands;
+    }
+
+    public ProcessIdentity getProcess(String nodeName) {
+        return findNode(nodeName).toProcess();
     }
 
     /** Returns the nodes that are not lost for good. */
@@ -81,38 +85,36 @@ public final class SystemUnderTest {
     /** Sends SIGKILL to all the nodes before it waits for any. */
     public void killNodes(List<String> nodeNames) {
         nodeNames.forEach(processMonitor::removeNode);
-        nodeNames.stream().map(name -> findNode(name).toProcess()).toList().forEach(ProcessIdentity::killProcess);
+        nodeNames.stream().map(this::getProcess).toList().forEach(ProcessIdentity::killProcess);
         nodeNames.forEach(cluster::killNode);
     }
 
     /** Sends SIGTERM, and SIGKILL if the node outlives its own shutdown timeout. */
     public void terminateNode(String nodeName) {
         processMonitor.removeNode(nodeName);
-        ProcessIdentity process = findNode(nodeName).toProcess();
+        ProcessIdentity process = getProcess(nodeName);
         process.requestExit();
         process.waitForExit(Duration.ofSeconds(30));
         cluster.killNode(nodeName);
     }
 
     public void startNode(String nodeName) {
-        if (findNode(nodeName).role() != Role.WORKER) {
-            processMonitor.addNode(cluster.startNode(nodeName));
-            return;
-        }
-        brokerLock.readLock().lock();
-        try {
-            processMonitor.addNode(cluster.startNode(nodeName));
-        } finally {
-            brokerLock.readLock().unlock();
-        }
+        processMonitor.addNode(cluster.startNode(nodeName));
+    }
+
+    /** Runs {@code action}, which may end the nodes. They must run when it returns. */
+    public void replaceProcesses(List<String> nodeNames, Action action) throws Exception {
+        nodeNames.forEach(processMonitor::removeNode);
+        action.runAction();
+        nodeNames.forEach(name -> processMonitor.addNode(findNode(name)));
     }
 
     public void pauseNode(String nodeName) throws IOException {
-        Signals.pauseProcess(findNode(nodeName).toProcess());
+        Signals.pauseProcess(getProcess(nodeName));
     }
 
     public void resumeNode(String nodeName) throws IOException {
-        Signals.resumeProcess(findNode(nodeName).toProcess());
+        Signals.resumeProcess(getProcess(nodeName));
     }
 
     /** Replaces the sets of peers to which, and from which, the node drops all messages. */
@@ -126,19 +128,6 @@ public final class SystemUnderTest {
 
     public void setLatency(String nodeName, String latency) {
         cluster.setLatency(nodeName, latency);
-    }
-
-    /** Kills the broker, and returns when it serves again after {@code downtime}. */
-    public void restartBroker(Duration downtime) {
-        brokerLock.writeLock().lock();
-        try {
-            broker.killProcess();
-            broker.waitForExit(Duration.ofMinutes(1));
-            Polling.sleepFor(downtime);
-            broker = checker.startBroker();
-        } finally {
-            brokerLock.writeLock().unlock();
-        }
     }
 
     public boolean hasDiskImage(String nodeName) {
@@ -176,7 +165,7 @@ public final class SystemUnderTest {
         return cluster.readManifest().findNode(nodeName);
     }
 
-    private Path getDataDirectory(String nodeName) {
+    public Path getDataDirectory(String nodeName) {
         return Path.of(findNode(nodeName).dataDirectory());
     }
 }

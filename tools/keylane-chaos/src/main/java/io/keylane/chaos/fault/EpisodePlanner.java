@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
 final class EpisodePlanner {
     private static final int MAX_FAULT_COUNT = 3;
     private static final int MAX_DELAY_MILLIS = 3000;
-    private static final Duration MAX_BROKER_DOWNTIME = Duration.ofSeconds(10);
+
     private static final String BROKER = "broker";
 
     private final Random random;
@@ -71,8 +71,12 @@ final class EpisodePlanner {
         for (int index = 0; index < faultCount; index++) {
             FaultType type = index == 0 ? pendingTypes.remove(0) : drawElement(enabledTypes);
             List<String> nodeNames = selectNodes(type, leaderName);
-            if (!nodeNames.isEmpty() && Collections.disjoint(nodeNames, claimedNodes)) {
-                claimedNodes.addAll(nodeNames);
+            Set<String> claims = new HashSet<>(nodeNames);
+            if (type == FaultType.UPGRADE || type == FaultType.CLUSTER_CRASH) {
+                claims.add(Fault.JOB);
+            }
+            if (!nodeNames.isEmpty() && Collections.disjoint(claims, claimedNodes)) {
+                claimedNodes.addAll(claims);
                 needsSpareStorageNode &= type != FaultType.DECOMMISSION;
                 isStorageShrinking |= type == FaultType.DECOMMISSION || type == FaultType.STORAGE_NODE_LOSS;
                 faults.add(createFault(
@@ -86,7 +90,7 @@ final class EpisodePlanner {
         List<String> storageNodes = findFreeNodes(Role.STORAGE);
         Collections.shuffle(storageNodes, random);
         return switch (type) {
-            case KILL, PAUSE, PARTITION, INBOUND_PARTITION, OUTBOUND_PARTITION ->
+            case KILL, PAUSE, THROTTLE, PARTITION, INBOUND_PARTITION, OUTBOUND_PARTITION ->
                 selectNode(drawElement(List.of(Role.values())), leaderName);
             case WIPE, REWIND, CORRUPTION ->
                 selectDisk(random.nextBoolean() ? Role.STORAGE : Role.COORDINATOR, leaderName);
@@ -97,7 +101,12 @@ final class EpisodePlanner {
             case TERMINATION -> selectNode(Role.WORKER, leaderName);
             case DECOMMISSION ->
                 hasSpareStorageNode() && !isStorageShrinking ? selectNode(Role.STORAGE, leaderName) : List.of();
-            case BROKER_RESTART -> List.of(BROKER);
+            case BROKER_RESTART, BROKER_PAUSE, BROKER_DEPOSITION -> List.of(BROKER);
+            case RESCALE, SAVEPOINT -> List.of(Fault.JOB);
+            case UPGRADE ->
+                rolesByNode.keySet().stream()
+                        .filter(name -> rolesByNode.get(name) == Role.WORKER)
+                        .toList();
             case QUORUM_LOSS -> storageNodes.size() < 2 ? List.of() : List.copyOf(storageNodes.subList(0, 2));
             case CLUSTER_CRASH -> List.copyOf(rolesByNode.keySet());
             case STORAGE_NODE_LOSS ->
@@ -136,9 +145,6 @@ final class EpisodePlanner {
         }
         // The square favors short faults, which race with failure detection.
         long durationMillis = (long) (Math.pow(random.nextDouble(), 2) * maxDuration.toMillis());
-        if (type == FaultType.BROKER_RESTART) {
-            durationMillis = Math.min(durationMillis, MAX_BROKER_DOWNTIME.toMillis());
-        }
         return new Fault(
                 type,
                 nodeNames,

@@ -13,6 +13,14 @@ import java.util.List;
  */
 public record Fault(
         FaultType type, List<String> nodeNames, List<String> peerNames, Duration delay, Duration duration, long seed) {
+    /** The target of an operation that acts on no particular node. */
+    public static final String JOB = "job";
+
+    /** Creates a fault that starts at once. */
+    public static Fault createFault(FaultType type, String nodeName, Duration duration) {
+        return new Fault(type, List.of(nodeName), List.of(), Duration.ZERO, duration, 0);
+    }
+
     @Override
     public String toString() {
         return "%s %s%s for %d ms"

@@ -1,9 +1,12 @@
 package io.keylane.chaos.fault;
 
-import fraudchecker.util.Tasks;
+import fraudchecker.broker.ReplicatedKafka;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.Polling;
+import io.keylane.chaos.cluster.Action;
+import io.keylane.chaos.cluster.CpuFaults;
 import io.keylane.chaos.cluster.EventLog;
+import io.keylane.chaos.cluster.KafkaUnderTest;
 import io.keylane.chaos.cluster.SystemUnderTest;
 import io.keylane.node.StartupException;
 import java.io.IOException;
@@ -13,8 +16,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
 
 /** Injects faults and ends them again. Thread-safe for faults on disjoint nodes. */
 public final class FaultInjector {
@@ -28,12 +29,14 @@ public final class FaultInjector {
 
     private final SystemUnderTest system;
     private final EventLog log;
+    private final Operations operations;
     private final Map<FaultType, Integer> faultCounts = new EnumMap<>(FaultType.class);
     private final List<QuorumLoss> quorumLosses = new ArrayList<>();
 
     public FaultInjector(SystemUnderTest system, EventLog log) {
         this.system = system;
         this.log = log;
+        this.operations = new Operations(system);
     }
 
     public synchronized Map<FaultType, Integer> getFaultCounts() {
@@ -45,13 +48,12 @@ public final class FaultInjector {
     }
 
     /** Runs each fault on its own thread, and returns when all have ended. */
-    void runEpisode(List<Fault> faults) throws Exception {
-        runConcurrently(faults.stream()
-                .<Callable<Void>>map(fault -> () -> runFault(fault))
-                .toList());
+    public void runEpisode(List<Fault> faults) throws Exception {
+        Action.runConcurrently(
+                faults.stream().<Action>map(fault -> () -> runFault(fault)).toList());
     }
 
-    private Void runFault(Fault fault) throws Exception {
+    private void runFault(Fault fault) throws Exception {
         Polling.sleepFor(fault.delay());
         log.logEvent("Start: " + fault);
         synchronized (this) {
@@ -70,7 +72,15 @@ public final class FaultInjector {
             case INBOUND_PARTITION -> partitionNode(fault, List.of(), fault.peerNames());
             case OUTBOUND_PARTITION -> partitionNode(fault, fault.peerNames(), List.of());
             case LATENCY_SPIKE -> raiseLatency(fault);
-            case BROKER_RESTART -> system.restartBroker(fault.duration());
+            case THROTTLE ->
+                CpuFaults.throttleProcesses(
+                        List.of(system.getProcess(fault.nodeNames().get(0))), 5, fault.duration());
+            case BROKER_RESTART -> failBroker(fault, KafkaUnderTest.BrokerFault.KILLED);
+            case BROKER_PAUSE -> failBroker(fault, KafkaUnderTest.BrokerFault.PAUSED);
+            case BROKER_DEPOSITION -> failBroker(fault, KafkaUnderTest.BrokerFault.DEPOSED);
+            case RESCALE -> operations.rescaleJob(fault.duration());
+            case SAVEPOINT -> operations.createSavepoint();
+            case UPGRADE -> operations.upgradeJob();
             case STORAGE_NODE_LOSS -> {
                 system.killNodes(fault.nodeNames());
                 system.wipeDisk(fault.nodeNames().get(0));
@@ -78,7 +88,6 @@ public final class FaultInjector {
             }
         }
         log.logEvent("End:   %s %s".formatted(fault.type(), fault.nodeNames()));
-        return null;
     }
 
     private void restartNodes(Fault fault) throws Exception {
@@ -104,9 +113,19 @@ public final class FaultInjector {
                 quorumLosses.add(new QuorumLoss(killEpochMillis, System.currentTimeMillis()));
             }
         }
-        runConcurrently(fault.nodeNames().stream()
-                .map(name -> Executors.<Void>callable(() -> system.startNode(name), null))
+        Action.runConcurrently(fault.nodeNames().stream()
+                .<Action>map(name -> () -> system.startNode(name))
                 .toList());
+    }
+
+    private void failBroker(Fault fault, KafkaUnderTest.BrokerFault brokerFault) throws Exception {
+        int brokerId = ReplicatedKafka.BROKER_IDS.get(Math.floorMod(fault.seed(), ReplicatedKafka.BROKER_IDS.size()));
+        system.getKafka().startFault(brokerId, brokerFault);
+        if (brokerFault == KafkaUnderTest.BrokerFault.DEPOSED) {
+            system.getKafka().waitForFailover(brokerId);
+        }
+        Polling.sleepFor(fault.duration());
+        system.getKafka().endFault(brokerId, brokerFault);
     }
 
     private void decommissionNode(Fault fault) {
@@ -138,9 +157,5 @@ public final class FaultInjector {
         fault.nodeNames().forEach(name -> system.setLatency(name, latency));
         Polling.sleepFor(fault.duration());
         fault.nodeNames().forEach(name -> system.setLatency(name, SystemUnderTest.NORMAL_LATENCY));
-    }
-
-    private static void runConcurrently(List<Callable<Void>> tasks) throws Exception {
-        Tasks.runInParallel(tasks.size(), tasks);
     }
 }

@@ -9,6 +9,8 @@ public enum FaultType {
     /** A worker gets SIGTERM, hands its tasks over and joins again. */
     TERMINATION,
     PAUSE,
+    /** A node is stopped for 95% of the time. */
+    THROTTLE,
     PARTITION,
     /** The node receives nothing from its peers, but they receive its messages. */
     INBOUND_PARTITION,
@@ -19,6 +21,13 @@ public enum FaultType {
     CORRUPTION,
     LATENCY_SPIKE,
     BROKER_RESTART,
+    BROKER_PAUSE,
+    /** A broker loses only its controller. The duration counts from the failover. */
+    BROKER_DEPOSITION,
+    /** A worker is added, and removed after the duration. */
+    RESCALE,
+    SAVEPOINT,
+    UPGRADE,
     /** Two storage nodes are killed. */
     QUORUM_LOSS,
     /** All nodes are killed. */

@@ -30,6 +30,9 @@ public final class GapScenario implements Scenario {
     /** Lets the JIT compilers of new processes finish. */
     private static final Duration WARM_UP_TIME = Duration.ofSeconds(15);
 
+    /** A worker that fails again sooner is readmitted only after a delay. */
+    private static final Duration WORKER_PROBATION_TIME = Duration.ofSeconds(20);
+
     private static final Duration MAX_TIME_PER_FAULT = Duration.ofSeconds(60);
 
     private static final List<Target> TARGETS = List.of(
@@ -84,6 +87,9 @@ public final class GapScenario implements Scenario {
     private @Nullable StatusResponse measureFault(Context context, Measurement measurement, StatusResponse before)
             throws Exception {
         Target target = measurement.target();
+        if (target.role() == Role.WORKER) {
+            Polling.sleepFor(WORKER_PROBATION_TIME);
+        }
         List<String> candidates = context.system().getNodeNames(target.role());
         String nodeName =
                 target.role() == Role.COORDINATOR ? before.leader() : candidates.get(random.nextInt(candidates.size()));
@@ -100,7 +106,7 @@ public final class GapScenario implements Scenario {
                         Duration.ZERO,
                         FAULT_DURATION,
                         random.nextLong())));
-        StatusResponse after = context.recovery().waitForRecovery();
+        StatusResponse after = context.recovery().waitForAllWorkers();
         if (after != null) {
             long nowMillis = System.currentTimeMillis();
             long gapMillis = context.gaps().findLongestGapMillis(startEpochMillis, nowMillis, nowMillis);

@@ -1,6 +1,8 @@
 package io.keylane.chaos.fault;
 
 import io.keylane.chaos.check.OutputGaps;
+import io.keylane.chaos.check.ScoreLatencies;
+import io.keylane.chaos.check.Violations;
 import io.keylane.chaos.cluster.EventLog;
 import io.keylane.chaos.cluster.RecoveryMonitor;
 import io.keylane.chaos.cluster.SystemUnderTest;
@@ -9,7 +11,13 @@ import io.keylane.chaos.cluster.SystemUnderTest;
 public interface Scenario {
     /** What a scenario acts on. */
     record Context(
-            SystemUnderTest system, FaultInjector injector, RecoveryMonitor recovery, OutputGaps gaps, EventLog log) {}
+            SystemUnderTest system,
+            FaultInjector injector,
+            RecoveryMonitor recovery,
+            OutputGaps gaps,
+            ScoreLatencies latencies,
+            Violations violations,
+            EventLog log) {}
 
     /** Returns when the cluster has recovered from the last fault, or after a violation. */
     void runFaults(Context context) throws Exception;

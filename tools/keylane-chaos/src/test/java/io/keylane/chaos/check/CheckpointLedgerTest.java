@@ -61,7 +61,8 @@ class CheckpointLedgerTest {
     @ParameterizedTest
     @CsvSource({"1-2, 20, 0", "1-2, 21, 1", "1-3, 20, 1"})
     void requiresExportOfCompletedCheckpoint(String identifier, long offset, long expectedViolationCount) {
-        ledger.checkExport(new ExportHeader(identifier, List.of(new ExportHeader.Position(0, offset)), 1, 0, 0));
+        ledger.checkExport(
+                new ExportHeader(identifier, List.of(new ExportHeader.Position("payments", 0, offset)), 1, 0, 0));
 
         assertThat(violations.getCount(Promise.P2)).isEqualTo(expectedViolationCount);
     }

@@ -26,7 +26,7 @@ class StateCheckTest {
     /** The hold expires at 700, between the watermarks. The window closes at 999. */
     private static final String EXPORT =
             """
-            {"checkpoint":"1-5","source_offsets":[{"partition":0,"offset":3}],"key_group_count":1,\
+            {"checkpoint":"1-5","source_offsets":[{"source":"payments","partition":0,"offset":3}],"key_group_count":1,\
             "min_watermark":600,"max_watermark":800}
             {"operator":"card","key":"c","state":"profile","value":{"sequence":3,"digest":%d,"clock":801,"balance":14,\
             "settled_count":2,"settled_amount":14,"last_country":"US","last_event_lag_millis":0,\
@@ -104,7 +104,7 @@ class StateCheckTest {
         private static final String WINDOW_N = "\"n\",\"state\":\"windows\"";
         private static final String TIMER_N = "\"n\",\"timer\"";
         private static final String TEMPLATE = """
-                {"checkpoint":"1-5","source_offsets":[{"partition":0,"offset":3}],"key_group_count":%1$d,\
+                {"checkpoint":"1-5","source_offsets":[{"source":"payments","partition":0,"offset":3}],"key_group_count":%1$d,\
                 "min_watermark":%2$d,"max_watermark":%2$d}
                 %3$s
                 {"operator":"card","key":"c","state":"transactions","map_key":"e0","value":{"refundable":7,"settled_at":100},"expiry":700}

@@ -1,6 +1,5 @@
-package io.keylane.chaos;
+package io.keylane.chaos.cluster;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -8,17 +7,12 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 
 /** Repeats an action on its own thread. {@link #stopTask} reports the exception that ended it, if any. */
-final class RepeatingTask {
-    /** One repetition. */
-    interface Action {
-        void runAction() throws IOException;
-    }
-
+public final class RepeatingTask {
     private final String name;
     private final CountDownLatch stopRequest = new CountDownLatch(1);
     private final FutureTask<Void> result;
 
-    RepeatingTask(String name, Duration pause, Action action) {
+    public RepeatingTask(String name, Duration pause, Action action) {
         this.name = name;
         result = new FutureTask<>(() -> {
             do {
@@ -32,7 +26,7 @@ final class RepeatingTask {
     }
 
     /** Returns when the current repetition has ended. */
-    void stopTask() throws InterruptedException {
+    public void stopTask() throws InterruptedException {
         stopRequest.countDown();
         try {
             result.get();

@@ -1,0 +1,63 @@
+package io.keylane.chaos.cases;
+
+import io.keylane.admin.Polling;
+import io.keylane.chaos.cluster.KafkaUnderTest;
+import io.keylane.chaos.fault.Fault;
+import io.keylane.chaos.fault.FaultType;
+import io.keylane.chaos.probe.ProbedFraudJob;
+import io.keylane.cli.process.Role;
+import io.keylane.coordinator.admin.Finding;
+import java.time.Duration;
+import java.util.List;
+
+/** A broker fails without closing its connections, and workers then take over each other's input and output. */
+final class BrokerCases {
+    private static final long MAX_RESUMPTION_MILLIS = 2000;
+
+    private BrokerCases() {}
+
+    /** The broker also leads a third of the output partitions. */
+    static void failInputLeader(Trial trial, KafkaUnderTest.BrokerFault fault) throws Exception {
+        KafkaUnderTest kafka = trial.getSystem().getKafka();
+        int brokerId = kafka.findLeader(kafka.getTopics().getPayments());
+        failBroker(trial, brokerId, fault);
+        killWorker(trial);
+        kafka.endFault(brokerId, fault);
+    }
+
+    /** Each takeover reads progress that is newer than what the deposed leader has. */
+    static void deposeProgressLeader(Trial trial) throws Exception {
+        KafkaUnderTest kafka = trial.getSystem().getKafka();
+        int brokerId = kafka.findLeader(kafka.getTopics().prefix() + ProbedFraudJob.PROGRESS_TOPIC);
+        failBroker(trial, brokerId, KafkaUnderTest.BrokerFault.DEPOSED);
+        killWorker(trial);
+        for (String name : trial.getSystem().getNodeNames(Role.WORKER)) {
+            if (!name.equals(trial.getWorkerName())) {
+                trial.runFaults(Fault.createFault(FaultType.PAUSE, name, WorkerCases.PAUSE_DURATION));
+                Polling.sleepFor(Duration.ofSeconds(2));
+            }
+        }
+        kafka.endFault(brokerId, KafkaUnderTest.BrokerFault.DEPOSED);
+    }
+
+    static void requireGapAfterFailover(Trial trial, long failoverMillis) {
+        trial.requireGap(failoverMillis + trial.getSystem().getKafka().getMarkerDelayMillis() + MAX_RESUMPTION_MILLIS);
+    }
+
+    private static void failBroker(Trial trial, int brokerId, KafkaUnderTest.BrokerFault fault) throws Exception {
+        KafkaUnderTest kafka = trial.getSystem().getKafka();
+        long startMillis = trial.getElapsedMillis();
+        kafka.startFault(brokerId, fault);
+        kafka.waitForFailover(brokerId);
+        long failoverMillis = trial.getElapsedMillis() - startMillis;
+        Polling.sleepFor(Duration.ofSeconds(10));
+        requireGapAfterFailover(trial, failoverMillis);
+    }
+
+    /** The job must recover, with the restarted worker, while the broker is still faulty. */
+    private static void killWorker(Trial trial) throws Exception {
+        trial.runFaults(Fault.createFault(FaultType.KILL, trial.getWorkerName(), Duration.ofSeconds(3)));
+        trial.requireCondition("a new worker joins during the fault", trial.waitForRecovery());
+        trial.requireFinding(List.of(), Finding.Cause.OUTPUT_DELAYED, Finding.Cause.CONNECTOR_UNREACHABLE);
+    }
+}

@@ -1,0 +1,100 @@
+package io.keylane.chaos.cases;
+
+import io.keylane.admin.Polling;
+import io.keylane.chaos.cluster.DataDirectories;
+import io.keylane.chaos.cluster.SmallDisk;
+import io.keylane.chaos.cluster.SystemUnderTest;
+import io.keylane.chaos.fault.Fault;
+import io.keylane.chaos.fault.FaultType;
+import io.keylane.coordinator.admin.Finding;
+import io.keylane.coordinator.admin.StatusResponse;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+
+/** A storage node whose disk is slow, full, empty or damaged. */
+final class StorageCases {
+    private static final String NODE_NAME = "storage-0";
+    private static final Duration TIMEOUT = Duration.ofMinutes(4);
+    private static final int DISK_MEBIBYTES = 2048;
+    private static final int FLIPPED_BIT_COUNT = 50;
+
+    private StorageCases() {}
+
+    static void delayNode(Trial trial) {
+        trial.getSystem().setLatency(NODE_NAME, "uniform:20ms-100ms");
+        Polling.sleepFor(Duration.ofSeconds(30));
+        trial.requireLatency(Duration.ZERO, normalMillis -> normalMillis * 6 / 5);
+        trial.requireAttempts(0);
+        trial.requireFinding(List.of(NODE_NAME), Finding.Cause.STORAGE_SLOW);
+        trial.getSystem().setLatency(NODE_NAME, SystemUnderTest.NORMAL_LATENCY);
+    }
+
+    /** Only the node itself frees space, by trimming its log. */
+    static void fillDisk(Trial trial) throws Exception {
+        SystemUnderTest system = trial.getSystem();
+        Path dataDirectory = system.getDataDirectory(NODE_NAME);
+        try (SmallDisk disk =
+                new SmallDisk(system.getCommands().getOutputDirectory().resolve("disk"), DISK_MEBIBYTES)) {
+            Path movedDirectory = disk.getRoot().resolve(NODE_NAME);
+            system.killNodes(List.of(NODE_NAME));
+            DataDirectories.copyDirectory(dataDirectory, movedDirectory);
+            system.wipeDisk(NODE_NAME);
+            Files.createSymbolicLink(dataDirectory, movedDirectory);
+            system.startNode(NODE_NAME);
+            Polling.sleepFor(Duration.ofSeconds(30));
+
+            disk.fillDisk();
+            Polling.sleepFor(Duration.ofSeconds(5));
+            trial.requireCondition("the node recovers on its full disk", trial.waitForRecovery());
+            trial.requireAttempts(0);
+
+            system.killNodes(List.of(NODE_NAME));
+            Files.delete(dataDirectory);
+            DataDirectories.copyDirectory(movedDirectory, dataDirectory);
+            system.startNode(NODE_NAME);
+        }
+    }
+
+    static void wipeNode(Trial trial) throws Exception {
+        trial.runFaults(Fault.createFault(FaultType.WIPE, NODE_NAME, Duration.ofSeconds(5)));
+        trial.requireCondition(
+                "the node copies its shards",
+                trial.waitForRecovery() && getNodeStatus(trial).repairedBytes() > 0);
+        trial.requireGap(500);
+        trial.requireAttempts(0);
+        trial.requireFinding(List.of(NODE_NAME), Finding.Cause.STORAGE_DOWN);
+    }
+
+    /** The node keeps running, so its caches hide the damage from most reads. */
+    static void flipBits(Trial trial) throws IOException {
+        Path storeFile = trial.getSystem().getDataDirectory(NODE_NAME).resolve("store/data");
+        long repairedCount = getNodeStatus(trial).scrub().repairedShardCount();
+        Polling.waitUntil(TIMEOUT, () -> storeFile.toFile().length() > 1 << 20);
+        trial.getSystem().pauseNode(NODE_NAME);
+        DataDirectories.flipBits(
+                storeFile, FLIPPED_BIT_COUNT, new Random(storeFile.toFile().length()));
+        trial.getSystem().resumeNode(NODE_NAME);
+        // The current pass may already have passed the damaged shards.
+        waitForScrubPass(trial);
+        trial.requireCondition("a whole scrub pass ends", waitForScrubPass(trial));
+        long newCount = getNodeStatus(trial).scrub().repairedShardCount() - repairedCount;
+        trial.requireCondition("shards that the scrub repairs: %d, at least 1".formatted(newCount), newCount > 0);
+        trial.requireAttempts(0);
+    }
+
+    private static boolean waitForScrubPass(Trial trial) {
+        long startEpochMillis = System.currentTimeMillis();
+        return Polling.waitUntil(TIMEOUT, () -> getNodeStatus(trial).scrub().lastPassEndMillis() > startEpochMillis);
+    }
+
+    private static StatusResponse.StorageNodeStatus getNodeStatus(Trial trial) {
+        return trial.getStatus().storageNodes().stream()
+                .filter(node -> node.name().equals(NODE_NAME))
+                .findFirst()
+                .orElseThrow();
+    }
+}
