@@ -81,3 +81,45 @@ meaningless. They need runs of their own.
 
 Overload feeds itself. Once reads queue, up to 32,000 records per task are pending, young collections take 100 ms instead of
 15, and the records are cold when they run. A pending budget that follows the measured read latency might prevent that.
+
+## Scenarios of the first release
+
+[Benchmarks](../benchmarks/README.md#scenarios) defines the loads. Each figure is from one run with **3 million cards**, unless stated. The
+commits are `01ce9f4` (A), `bb5175f` (B) and `9e817ac` (C). In runs marked \*, the virtual cores waited a total of more than 10 s for the host.
+
+| Scenario | Commit | Result | Target | |
+|---|---|---|---|---|
+| `latency`: 100,000 events/s with the [settings for low latency](../docs/internals/worker.md#latency) | A | p50 63 ms, p99 87 ms, p99.9 161 ms; 20,900 events per CPU-second | p99 100 ms, p99.9 250 ms | met |
+| Its windows and expired holds | A | At most 742 and 729 ms | 1 s | met |
+| `peak/500k` | A | Keeps up; p99 315 ms; 48,100 events per CPU-second | | |
+| `hot-card`, 100,000 events/s on the key for 60 s | C\* | p99 221 ms, p99.9 374 ms | p99 250 ms | met |
+| `hot-card`, 200,000 events/s on the key for 60 s | A | Keeps up; p50 213 ms, p99 507 ms | p99 250 ms | **missed** |
+| `hot-merchant`, 200,000 events/s on the key for 60 s | A | p99 224 ms, p99.9 256 ms | p99 250 ms | met |
+| `hot-neighbors/fixed`, 30 s | C | p99 317 to 323 ms against 250 ms: 1.27 to 1.29 times | 1.2 times | **missed** |
+| `hot-neighbors/moving`, 30 s | C | p99 258 to 263 ms: 1.03 to 1.05 times | 1.2 times | met |
+| `dependent-reads`, 100,000 events/s on the key | A | Keeps up; other cards' p99 350 ms, and 433 ms in its task | 250 ms | **missed** |
+| `timer-burst` | C\* | 5 million timers fire within 15.3 s; score p99 248 ms in the first 10 s; old generation at most 960 MiB | p99 1 s, bounded memory | met |
+| `storage-killed`, 210,000 events/s for 40 s | C\* | p99 223 ms in the next 10 s | 250 ms | met |
+| `storage-slow`, likewise | C\* | p99 295 ms in the next 10 s, and about 300 ms from then on | 250 ms | **missed** |
+| `worker-killed`, likewise | C | Output gap 1.3 s; p99 back under 250 ms after 4 s, but about 550 ms for 2 s more, 9 s after the kill | 10 s | first recovery met |
+
+- The peak is between 300,000 and 500,000 events/s; no rate in between was measured. The fault runs use 70% of 300,000.
+- The miss of `hot-neighbors/fixed` comes from one second with a p99 of 510 ms. The cards of all tasks had a p99 of 335 ms, so the hot key's neighbors were no slower than the rest.
+- The highest rate at which a key with dependent reads leaves the other keys under 250 ms was not measured. It is below 100,000 events/s.
+- Flink's latency was not measured beside these runs. [Its page](../benchmarks/flink-peer/README.md#measurements) reports a p99 of 972 ms at 100,000 events/s.
+
+### Checkpoints with many reads in flight
+
+These are backlogs. The target is a p99 of 300 ms for checkpoints and for watermarks, with 10,000 reads in flight per task. **Checkpoints meet it
+at C, and watermarks miss it.** Under `fixed:50ms`, only the peak reaches 10,000 reads.
+
+| Scenario | Commit | Cards, millions | Events/s | Reads in flight per task, median / peak | Checkpoint p99, ms | Watermark p99, ms |
+|---|---|---|---|---|---|---|
+| `in-flight/remote` | B | 2 | 248,000 | 18,900 / 32,768 | 264 | 285 |
+| | C\* | 2 | 232,000 | 17,300 / 32,768 | 239 | Up to 350 |
+| `in-flight/fixed-50ms` | B | 3 | 681,000 | 8,200 / 19,300 | 309 | 502 |
+| | C\* | 10 | 569,000 | 9,100 / 19,100 | 290 | Up to 400 |
+
+The watermark figures of B include the preload, and those of C are the upper bounds of histogram buckets. They include the firing of the
+watermark's timers, and reach 600 ms in most runs at a fixed rate. At A, which had a larger `worker.pending-record-buffer`, the throughput with 100 ms checkpoints was 1.59
+(`remote`) and 1.09 times (`fixed:50ms`) that with 1 s checkpoints. The target is 0.9.
