@@ -55,7 +55,10 @@ final class ClusterPlan {
                 AdminJson.MAPPER.valueToTree(spec.jobArguments()).toString());
         requireNotDerived(spec.settings(), settings.keySet());
         settings.put("worker.tasks", Integer.toString(spec.tasksPerWorker()));
-        settings.put("storage.latency", spec.latency());
+        // The workers share this machine's cores, and each further thread costs wake-ups and smaller batches.
+int coreCount = Runtime.getRuntime().availableProcessors();
+settings.put("worker.threads", Integer.toString(1 + (coreCount - 1) / Math.max(1, spec.workerCount())));
+settings.put("storage.latency", spec.latency());
         settings.put("cluster.expected-workers", Integer.toString(spec.workerCount()));
         settings.put(
                 "cluster.expected-storage-nodes",
