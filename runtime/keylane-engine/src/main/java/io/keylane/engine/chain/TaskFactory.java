@@ -5,6 +5,7 @@ import io.keylane.api.graph.GraphNode;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.task.Stage;
 import io.keylane.engine.task.Task;
+import io.keylane.engine.task.TaskContext;
 import io.keylane.engine.task.TaskEnvironment;
 import io.keylane.engine.task.TaskInput;
 import io.keylane.engine.task.TaskLimits;
@@ -32,7 +33,7 @@ public record TaskFactory(
     /** {@code listeners} has one element per exchange. The first also receives the events of the whole task. */
     public TaskInput createTask(StateClient client, List<? extends TaskListener> listeners) {
         return countExchanges(graph) == 1
-                ? new Task(
+                ? new Task(new TaskContext(
                         taskIndex,
                         assignment,
                         graph,
@@ -42,7 +43,7 @@ public record TaskFactory(
                         listeners.get(0),
                         environment,
                         null,
-                        registry)
+                        registry))
                 : new ChainedTask(this, client, listeners);
     }
 
@@ -50,7 +51,7 @@ public record TaskFactory(
     Task createStage(Stage stage, StateClient client, TaskListener listener) {
         TaskLimits stageLimits =
                 limits.withStateCacheBytes(Math.max(1, limits.stateCacheBytes() / countExchanges(graph)));
-        return new Task(
-                taskIndex, assignment, graph, stageLimits, loop, client, listener, environment, stage, registry);
+        return new Task(new TaskContext(
+                taskIndex, assignment, graph, stageLimits, loop, client, listener, environment, stage, registry));
     }
 }

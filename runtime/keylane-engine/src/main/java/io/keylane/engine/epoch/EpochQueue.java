@@ -160,8 +160,7 @@ public final class EpochQueue {
 
         List<StorageMessage.Segment> segments = new ArrayList<>(shards.length);
         for (int shard : shards) {
-            segments.add(new StorageMessage.Segment(
-                    shard, takeEntries(shard), shard == shards[0] ? OutboxCodec.encodeOutbox(outbox) : NO_BYTES));
+            segments.add(new StorageMessage.Segment(shard, takeEntries(shard), NO_BYTES));
         }
         listener.handleDrainedEpoch(
                 epoch, Math.min(epoch.getEndCursor().watermark(), maxWatermark.getAsLong()), segments, outbox);

@@ -1,19 +1,13 @@
 package io.keylane.engine.task;
 
-import io.keylane.api.JobGraph;
-import io.keylane.engine.client.StateClient;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.KeyReport;
-import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ExchangeMessage;
-import io.keylane.protocol.runtime.EventLoop;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,32 +26,10 @@ public final class Task implements TaskInput, ExchangeReceiver {
     private boolean isRoundScheduled;
     private long completedEpoch;
 
-    /** {@code stage} is null unless the task runs one stage of a chained job. */
-    public Task(
-            int taskIndex,
-            ControlMessage.Assignment assignment,
-            JobGraph graph,
-            TaskLimits limits,
-            EventLoop loop,
-            StateClient client,
-            TaskListener listener,
-            TaskEnvironment environment,
-            @Nullable Stage stage,
-            MeterRegistry registry) {
-        parts = new TaskComponents(
-                taskIndex,
-                assignment,
-                graph,
-                limits,
-                loop,
-                client,
-                listener,
-                environment,
-                stage,
-                registry,
-                this::scheduleRound);
+    public Task(TaskContext context) {
+        parts = new TaskComponents(context, this::scheduleRound);
         rounds = new TaskRounds(parts, this::scheduleRound);
-        completedEpoch = assignment.parent().epoch();
+        completedEpoch = context.assignment().parent().epoch();
     }
 
     @Override

@@ -1,15 +1,17 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.StorageMessage.Segment;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * One task's part of a checkpoint.
  *
  * @param expiryWatermark storage may delete the entries that are expired at it
- * @param segments one for each shard of the task
+ * @param segments one for each shard of the task, ascending; they lack the outbox until {@link #withStoredOutbox}
  * @param outbox the epoch's output, repeated: length (variable-width), then the bytes that a sink encoded
  */
 public record TaskCheckpoint(
@@ -25,12 +27,24 @@ public record TaskCheckpoint(
         segments.forEach(Segment::checkSize);
     }
 
+    /** Compresses the outbox into the segment of the lowest shard. Any thread may call it. */
+    public TaskCheckpoint withStoredOutbox() {
+        List<Segment> storedSegments = new ArrayList<>(segments);
+        Segment first = segments.get(0);
+        storedSegments.set(0, new Segment(first.shard(), first.entries(), OutboxCodec.encodeOutbox(outbox)));
+        return withSegments(storedSegments);
+    }
+
     public TaskCheckpoint withoutSegments() {
-        return new TaskCheckpoint(epoch, positions, watermark, expiryWatermark, List.of(), outbox, summary);
+        return withSegments(List.of());
     }
 
     public static EpochSummary combineSummaries(List<TaskCheckpoint> checkpoints) {
         return EpochSummary.combineSummaries(
                 checkpoints.stream().map(TaskCheckpoint::summary).toList());
+    }
+
+    private TaskCheckpoint withSegments(List<Segment> newSegments) {
+        return new TaskCheckpoint(epoch, positions, watermark, expiryWatermark, newSegments, outbox, summary);
     }
 }

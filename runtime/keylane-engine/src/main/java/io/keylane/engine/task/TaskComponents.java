@@ -35,10 +35,8 @@ import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.runtime.EventLoop;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Creates and connects the components of one task. They belong to the task's loop. */
 final class TaskComponents {
@@ -77,22 +75,16 @@ final class TaskComponents {
     final Pipeline pipeline;
 
     /** {@code onProgress} runs when a component may have work for another round. */
-    TaskComponents(
-            int taskIndex,
-            ControlMessage.Assignment assignment,
-            JobGraph graph,
-            TaskLimits limits,
-            EventLoop loop,
-            StateClient client,
-            TaskListener listener,
-            TaskEnvironment environment,
-            @Nullable Stage stage,
-            MeterRegistry registry,
-            Runnable onProgress) {
-        this.limits = limits;
-        this.loop = loop;
-        this.client = client;
-        this.listener = listener;
+    TaskComponents(TaskContext context, Runnable onProgress) {
+        int taskIndex = context.taskIndex();
+        ControlMessage.Assignment assignment = context.assignment();
+        JobGraph graph = context.graph();
+        TaskEnvironment environment = context.environment();
+        Stage stage = context.stage();
+        limits = context.limits();
+        loop = context.loop();
+        client = context.client();
+        listener = context.listener();
         isSourceStage = stage != null && stage.getIndex() == 0;
         int keyedDepth = stage == null ? 1 : stage.getIndex();
         isLastStage = graph.getKeyedOperators(keyedDepth + 1).isEmpty();
@@ -111,7 +103,7 @@ final class TaskComponents {
                 ? new OperatorWatermarks(taskIndex, owners, assignment.keyGroupWatermarks(), assignment.eventTime())
                 : stage.getWatermarks();
         counter = new RecordCounter(environment.wallClockMillis());
-        meters = new TaskMeters(registry, taskIndex, stage);
+        meters = new TaskMeters(context.registry(), taskIndex, stage);
         inputCredits = new InputCredits(assignment.workers().size(), listener);
         retainedCaches = environment.caches();
         cache = retainedCaches.takeCache(

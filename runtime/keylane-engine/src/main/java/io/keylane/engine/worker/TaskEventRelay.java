@@ -9,6 +9,12 @@ import java.util.List;
 
 /** Moves the events of one task and exchange from the task's loop to the main loop, until the attempt is closed. */
 final class TaskEventRelay implements TaskListener {
+    /** A task with this much output per epoch, as for a hot key, limits the job. So the main loop compresses its outbox. */
+    private static final int MIN_OFFLOADED_BYTES = 1 << 20;
+
+    /** A larger outbox would delay the main loop's messages. */
+    private static final int MAX_OFFLOADED_BYTES = 8 << 20;
+
     private final TaskGroup group;
     private final Attempt attempt;
     private final int localIndex;
@@ -43,7 +49,13 @@ final class TaskEventRelay implements TaskListener {
     @Override
     public void acknowledgeEpoch(TaskCheckpoint checkpoint) {
         attempt.getPhases().recordStep(PhaseRecorder.Step.DRAINED, checkpoint.epoch());
-        executeUnlessClosed(() -> attempt.addTaskCheckpoint(localIndex, checkpoint));
+        int outboxBytes = checkpoint.outbox().length;
+        if (outboxBytes >= MIN_OFFLOADED_BYTES && outboxBytes <= MAX_OFFLOADED_BYTES) {
+            executeUnlessClosed(() -> attempt.addTaskCheckpoint(localIndex, checkpoint.withStoredOutbox()));
+        } else {
+            TaskCheckpoint stored = checkpoint.withStoredOutbox();
+            executeUnlessClosed(() -> attempt.addTaskCheckpoint(localIndex, stored));
+        }
     }
 
     @Override

@@ -56,9 +56,9 @@ final class ClusterPlan {
         requireNotDerived(spec.settings(), settings.keySet());
         settings.put("worker.tasks", Integer.toString(spec.tasksPerWorker()));
         // The workers share this machine's cores, and each further thread costs wake-ups and smaller batches.
-int coreCount = Runtime.getRuntime().availableProcessors();
-settings.put("worker.threads", Integer.toString(1 + (coreCount - 1) / Math.max(1, spec.workerCount())));
-settings.put("storage.latency", spec.latency());
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        settings.put("worker.threads", Integer.toString(1 + (coreCount - 1) / Math.max(1, spec.workerCount())));
+        settings.put("storage.latency", spec.latency());
         settings.put("cluster.expected-workers", Integer.toString(spec.workerCount()));
         settings.put(
                 "cluster.expected-storage-nodes",
