@@ -1,5 +1,6 @@
 package io.keylane.storage.latency;
 
+import java.util.Locale;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +40,7 @@ public final class LatencyProfile {
      * @throws IllegalArgumentException with the constraint that {@code spec} breaks
      */
     public static LatencyProfile parse(String spec) {
-        String strippedSpec = spec.strip();
+        String strippedSpec = spec.strip().toLowerCase(Locale.ROOT);
         List<Component> components = new ArrayList<>();
         BigDecimal remainingPercent = TOTAL_PERCENT;
         Matcher remainder = null;

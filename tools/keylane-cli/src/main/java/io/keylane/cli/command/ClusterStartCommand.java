@@ -45,8 +45,8 @@ final class ClusterStartCommand implements Runnable {
     @Option(
             names = "--latency",
             paramLabel = "SPEC",
-            description = "Injected storage latency, such as none or fixed:50ms. Default: ${DEFAULT-VALUE}.")
-    String latency = "remote";
+            description = "Injected storage latency, such as remote or fixed:50ms. Default: ${DEFAULT-VALUE}.")
+    String latency = "none";
 
     @Option(names = "--restore", paramLabel = "SAVEPOINT", description = "Creates the job from a savepoint.")
     @Nullable
