@@ -1,6 +1,6 @@
 import { createElement, createSvgElement, formatNumber, formatTime } from "./elements.js";
 
-const WIDTH = 400;
+const WIDTH = 280;
 const HEIGHT = 110;
 const LEFT = 36;
 const TOP = 6;

@@ -130,9 +130,9 @@ function renderNodeTables(status) {
     {
       Node: (worker) => worker.name,
       Tasks: (worker) => worker.task_count,
+      "Waits for": (worker) => createSentence(worker.is_alive ? worker.wait_reason : "unreachable"),
       Acknowledged: (worker) => worker.acknowledged_epoch,
       Published: (worker) => worker.published_epoch,
-      "Waits for": (worker) => createSentence(worker.is_alive ? worker.wait_reason : "unreachable"),
     },
     (worker) => !worker.is_alive,
   );
@@ -141,11 +141,11 @@ function renderNodeTables(status) {
     status.storage_nodes,
     {
       Node: (node) => node.name,
+      Health: (node) => createSentence(node.is_alive ? node.disk_failure || "alive" : "unreachable"),
       Zone: (node) => node.zone,
       Shards: (node) => node.shard_count,
       Lagging: (node) => node.lagging_shard_count,
       "Repaired bytes": (node) => formatNumber(node.repaired_bytes),
-      Health: (node) => createSentence(node.is_alive ? node.disk_failure || "alive" : "unreachable"),
     },
     (node) => !node.is_alive || node.lagging_shard_count > 0 || node.disk_failure !== "",
   );
