@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Runs {@code keylane state export} as a user does, and checks each complete export. One thread samples. */
 final class StateSampler {
     private final CommandRunner commands;
-    private final Path configurationFile;
+    private final Path clusterDirectory;
     private final Path exportFile;
 
     private final StateCheck check;
@@ -28,7 +28,7 @@ final class StateSampler {
     StateSampler(
             CommandRunner commands, RunDirectory directory, StateCheck check, Violations violations, EventLog log) {
         this.commands = commands;
-        this.configurationFile = directory.getCluster().resolve("config/worker-0.properties");
+        this.clusterDirectory = directory.getCluster();
         this.exportFile = directory.root().resolve("export.jsonl");
 
         this.check = check;
@@ -41,8 +41,7 @@ final class StateSampler {
         if (!violations.isEmpty()) {
             return false;
         }
-        // With --dir, an export would start the nodes that a fault has killed, and so shorten it.
-        CommandRunner.Execution execution = commands.startCommand("state", "export", "--config=" + configurationFile);
+        CommandRunner.Execution execution = commands.startCommand("state", "export", "--config=" + clusterDirectory);
         boolean hasSucceeded = execution.waitForSuccess();
         Files.move(execution.outputFile(), exportFile, StandardCopyOption.REPLACE_EXISTING);
         if (!hasSucceeded) {

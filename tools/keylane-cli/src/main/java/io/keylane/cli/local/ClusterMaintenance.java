@@ -1,5 +1,6 @@
 package io.keylane.cli.local;
 
+import io.keylane.admin.ExitAction;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.Polling;
 import io.keylane.api.JobGraph;
@@ -43,15 +44,18 @@ public final class ClusterMaintenance {
 
     /** Starts the coordinators and storage nodes of a stopped cluster for the duration of {@code operation}. */
     public void runWithoutWorkers(FileOperation<?> operation) {
-        NodeLauncher.endNodes(launchStatefulNodes(directory::readManifest, operation));
+launcher.launchTemporaryNodes(() -> {
+ClusterManifest manifest = directory.readManifest();
+// Another command may have begun to start the cluster before this one got the lock.
+return manifest.findLiveNodes().isEmpty() ? listStatefulNodes(manifest) : List.of();
+}, nodes -> runAfterElection(nodes, operation));
     }
 
     /** Starts a cluster as {@link LocalCluster#startCluster} does, but runs {@code load} before any worker. */
     public void startWithState(ClusterSpec spec, FileOperation<?> load) {
-        launchStatefulNodes(() -> cluster.prepareCluster(spec), () -> {
+        launcher.launchNodes(() -> listStatefulNodes(cluster.prepareCluster(spec)), nodes -> runAfterElection(nodes, () -> {
             load.runOperation();
-            return launchWorkers(cluster.getJobName(cluster.findWorker(null)));
-        });
+            return launchWorkers(cluster.getJobName(cluster.findWorker(null)));}));
     }
 
     /** Ends a node with SIGTERM, and returns when its next process answers. */
@@ -97,6 +101,11 @@ public final class ClusterMaintenance {
                 StateFormat.checkUpgrade(graph, PinnedScan.readCatalog(client));
             }
         }
+ExitAction.runUninterruptibly("the upgrade", () -> replaceWorkers(jobName, previous, next));
+}
+
+private void replaceWorkers(String jobName, Version previous, Version next) {
+ClusterClient client = cluster.createClient(jobName);
         if (client.getStatus().jobState() == JobState.RUNNING) {
             client.stopJob(STOP_TIMEOUT);
         }
@@ -104,6 +113,7 @@ public final class ClusterMaintenance {
             switchVersion(jobName, next);
         } catch (StartupException failure) {
             System.err.println("The new version did not start, so the previous one resumes.");
+NodeLauncher.killNodes(listWorkers(jobName));
             try {
                 switchVersion(jobName, previous);
             } catch (StartupException secondFailure) {
@@ -115,7 +125,7 @@ public final class ClusterMaintenance {
 
     private void switchVersion(String jobName, Version version) {
         endGracefully(listWorkers(jobName));
-        directory.runLocked(() -> {
+List<LocalNode> workers = directory.runLocked(() -> {
             for (LocalNode worker : listWorkers(jobName)) {
                 directory.updateSetting(worker.name(), ARGUMENTS_SETTING, version.arguments());
                 directory.updateSetting(
@@ -128,9 +138,10 @@ public final class ClusterMaintenance {
                     manifest.workingDirectory(),
                     version.classPath(),
                     manifest.nodes()));
-            return manifest;
-        });
-        launchWorkers(jobName);
+// A worker that "cluster start-node" has started meanwhile runs the other version.
+return launcher.launchWithoutRollback(NodeLauncher.killNodes(listWorkers(jobName)));
+});
+new StartupMonitor(cluster.createClient(jobName), workers).waitForJob();
     }
 
     /** A worker that {@code cluster start-node} has started meanwhile is killed, or its pid would be overwritten. */
@@ -140,23 +151,14 @@ public final class ClusterMaintenance {
                 workers -> new StartupMonitor(cluster.createClient(jobName), workers).waitForJob());
     }
 
-    private List<LocalNode> launchStatefulNodes(
-            FileOperation<ClusterManifest> preparation, FileOperation<?> operation) {
-        return launcher.launchNodes(
-                () -> preparation.runOperation().nodes().stream()
-                        .filter(node -> node.role() != Role.WORKER)
-                        .toList(),
-                nodes -> {
-                    ClusterClient client = cluster.createClient(null);
-                    new StartupMonitor(client, nodes).waitForNodes();
-                    client.withRetryTimeout(ELECTION_TIMEOUT).describeCluster();
-                    try {
-                        operation.runOperation();
-                    } catch (IOException exception) {
-                        throw new UncheckedIOException(exception);
-                    }
-                });
-    }
+private void runAfterElection(List<LocalNode> launchedNodes, FileOperation<?> operation) {
+ClusterClient client = cluster.createClient(null);
+new StartupMonitor(client, launchedNodes).waitForNodes();
+client.withRetryTimeout(ELECTION_TIMEOUT).describeCluster();
+try { operation.runOperation(); } catch (IOException exception) { throw new UncheckedIOException(exception); }
+}
+
+private static List<LocalNode> listStatefulNodes(ClusterManifest manifest) { return manifest.nodes().stream().filter(node -> node.role() != Role.WORKER).toList(); }
 
     private List<LocalNode> listWorkers(String jobName) {
         return cluster.readManifest().findNodes(Role.WORKER).stream()
