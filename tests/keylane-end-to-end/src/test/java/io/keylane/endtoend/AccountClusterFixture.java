@@ -37,7 +37,7 @@ abstract class AccountClusterFixture {
                         classPath,
                         "--base-port",
                         Keylane.findFreePorts(),
-                        "--workers",
+                        "--latency", "REMOTE", "--workers",
                         1,
                         "--set",
                         "job.key-groups=16",
