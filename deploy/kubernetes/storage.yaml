@@ -46,7 +46,7 @@ spec:
             - {name: data, mountPath: /var/lib/keylane}
       volumes:
         - {name: config, configMap: {name: keylane}}
-        - {name: security, secret: {secretName: keylane-security, defaultMode: 0440}}
+        - {name: security, secret: {secretName: keylane-member-security, defaultMode: 0440}}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

@@ -43,5 +43,5 @@ spec:
             - {name: data, mountPath: /var/lib/keylane}
       volumes:
         - {name: config, configMap: {name: keylane}}
-        - {name: security, secret: {secretName: keylane-security, defaultMode: 0440}}
+        - {name: security, secret: {secretName: keylane-member-security, defaultMode: 0440}}
         - {name: data, emptyDir: {}}

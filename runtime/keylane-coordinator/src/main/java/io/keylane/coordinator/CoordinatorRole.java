@@ -5,7 +5,9 @@ import io.keylane.coordinator.raft.RatisLog;
 import io.keylane.node.NodeContext;
 import io.keylane.node.NodeRole;
 import io.keylane.node.StartupException;
+import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.Setting;
+import io.keylane.node.security.ClusterCredentials;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RaftMessage;
@@ -44,6 +46,9 @@ public final class CoordinatorRole implements NodeRole {
             throw new StartupException("node.name='%s' of a coordinator must be one of cluster.coordinators=%s"
                     .formatted(environment.getEndpoint().name(), coordinatorNames));
         }
+        // Without the token, the admin port would accept the key that each node can derive.
+        ClusterCredentials.load(context.getConfiguration().get(CommonSettings.SECURITY_DIRECTORY))
+                .requireAdminToken();
         RatisLog log = new RatisLog(
                 environment,
                 coordinatorNames,

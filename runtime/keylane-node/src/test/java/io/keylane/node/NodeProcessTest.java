@@ -150,7 +150,8 @@ class NodeProcessTest {
                     .isEqualTo(200);
             assertThat(getStatusCode(node, "/missing", credentials.getMonitorToken(), null))
                     .isEqualTo(401);
-            assertThat(getStatusCode(node, "/metrics", credentials.getAdminToken(), null))
+            assertThat(getStatusCode(
+                            node, "/metrics", credentials.listAdminKeys().get(0), null))
                     .isEqualTo(401);
             InetSocketAddress address = getAddress(node.getAdminPort());
             assertError(
@@ -164,7 +165,7 @@ class NodeProcessTest {
     @Test
     void requiresCertificateAndTokenWithTls() throws Exception {
         ClusterCredentials credentials = ClusterCredentials.load(securityDirectory);
-        String token = credentials.getAdminToken();
+        String token = credentials.listAdminKeys().get(0);
         try (NodeProcess node = startNode("cluster.tls=true")) {
             SSLSocketFactory member = credentials.loadTlsContexts().createSocketFactory();
             assertThat(getStatusCode(node, "/health", token, member)).isEqualTo(200);
@@ -177,6 +178,40 @@ class NodeProcessTest {
                         .isInstanceOf(IOException.class);
             }
         }
+    }
+
+    @Test
+    void letsScraperAuthenticateNodeThatRequiresNoTls() throws Exception {
+        ClusterCredentials credentials = ClusterCredentials.load(securityDirectory);
+        try (NodeProcess node = startNode()) {
+            assertThat(getStatusCode(
+                            node,
+                            "/metrics",
+                            credentials.getMonitorToken(),
+                            credentials.loadTlsContexts().createSocketFactory()))
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    void runsWithoutAdminTokenAndGainsNoAccessToNodesWithIt() throws Exception {
+        Path memberDirectory = directory.resolve("member");
+        ClusterAuthority.issueCredentials(securityDirectory, memberDirectory, "member", List.of(), false);
+        try (NodeProcess node = startNode("cluster.security-directory=" + memberDirectory)) {
+            assertThat(AdminClient.create(securityDirectory, false).isHealthy(getAddress(node.getAdminPort())))
+                    .isTrue();
+        }
+        ClusterCredentials member = ClusterCredentials.load(memberDirectory);
+        try (NodeProcess node = startNode("cluster.tls=true")) {
+            assertThat(getStatusCode(
+                            node,
+                            "/echo",
+                            member.listAdminKeys().get(0),
+                            member.loadTlsContexts().createSocketFactory()))
+                    .isEqualTo(401);
+        }
+        assertThatThrownBy(() -> AdminClient.create(memberDirectory, false))
+                .hasMessageContaining("admin.token does not exist");
     }
 
     @Test

@@ -34,6 +34,17 @@ class DeploymentIT {
         Keylane.runCommand("init", "--dir", directory.resolve("authority")).requireFailure("already exists");
         Keylane.runCommand("init", "--dir", directory, "--from", directory.resolve("authority"), "--host", "localhost")
                 .requireSuccess();
+        Keylane.runCommand(
+                        "init",
+                        "--dir",
+                        directory.resolve("member"),
+                        "--from",
+                        directory.resolve("authority"),
+                        "--host",
+                        "localhost",
+                        "--no-admin-token")
+                .requireSuccess();
+        assertThat(directory.resolve("member/security/admin.token")).doesNotExist();
         Path file = directory.resolve("keylane.properties");
         Files.writeString(
                 file,
@@ -93,6 +104,8 @@ class DeploymentIT {
                         "--set=node.name=" + name,
                         "--set=node.data-directory=" + directory.resolve(name),
                         "--set=node.port=" + port,
+                        "--set=cluster.security-directory="
+                                + directory.resolve(role.equals("coordinator") ? "security" : "member/security"),
                         "--set=node.admin-port=" + (port + 1),
                         "--jvm-option=-Djava.io.tmpdir=" + directory)
                 .redirectErrorStream(true)

@@ -73,7 +73,7 @@ abstract class FraudClusterFixture {
                 "fraud",
                 "--base-port",
                 basePort,
-List.of(options).contains("--latency") ? List.of() : List.of("--latency", "remote"),
+                List.of(options).contains("--latency") ? List.of() : List.of("--latency", "remote"),
                 List.of(options),
                 "--",
                 checker.getJobArguments(workload));

@@ -1,9 +1,9 @@
 package io.keylane.endtoend;
 
-import io.keylane.coordinator.admin.JobState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.cli.local.LocalNode;
+import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.json.JsonFormat;
 import java.io.File;
@@ -78,28 +78,35 @@ class UpgradeIT extends AccountClusterFixture {
                         .toList());
     }
 
-@Test
-void recoversFromSignalDuringUpgradeAndFromRestartDuringExport() throws Exception {
-startCluster(Long.MAX_VALUE);
-LocalNode worker = cluster.readManifest().findNode("worker-0");
-Process upgrade = Keylane.prepareCommand("cluster", "upgrade", "--dir", directory).start();
-Keylane.waitUntil("the previous worker has exited", () -> !worker.toProcess().isAlive());
-upgrade.toHandle().destroy();
-assertThat(upgrade.waitFor()).as("exit code after SIGTERM").isEqualTo(143);
-assertAllNodesRun();
+    @Test
+    void recoversFromSignalDuringUpgradeAndFromRestartDuringExport() throws Exception {
+        startCluster(Long.MAX_VALUE);
+        LocalNode worker = cluster.readManifest().findNode("worker-0");
+        Process upgrade =
+                Keylane.prepareCommand("cluster", "upgrade", "--dir", directory).start();
+        Keylane.waitUntil(
+                "the previous worker has exited", () -> !worker.toProcess().isAlive());
+        upgrade.toHandle().destroy();
+        assertThat(upgrade.waitFor()).as("exit code after SIGTERM").isEqualTo(143);
+        assertAllNodesRun();
 
-cluster.killCluster();
-Process export = Keylane.prepareCommand("state", "export", "--dir", directory).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
-Keylane.waitUntil("the export has started nodes", () -> !cluster.readManifest().findLiveNodes().isEmpty());
-cluster.readManifest().nodes().forEach(node -> cluster.startNode(node.name()));
-assertThat(export.waitFor()).isZero();
-assertAllNodesRun();
-}
+        cluster.killCluster();
+        Process export = Keylane.prepareCommand("state", "export", "--dir", directory)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        Keylane.waitUntil(
+                "the export has started nodes",
+                () -> !cluster.readManifest().findLiveNodes().isEmpty());
+        cluster.readManifest().nodes().forEach(node -> cluster.startNode(node.name()));
+        assertThat(export.waitFor()).isZero();
+        assertAllNodesRun();
+    }
 
-private void assertAllNodesRun() {
-assertThat(cluster.readManifest().findLiveNodes()).isEqualTo(cluster.readManifest().nodes());
-Keylane.waitUntil("the job runs", () -> getStatus().jobState() == JobState.RUNNING);
-}
+    private void assertAllNodesRun() {
+        assertThat(cluster.readManifest().findLiveNodes())
+                .isEqualTo(cluster.readManifest().nodes());
+        Keylane.waitUntil("the job runs", () -> getStatus().jobState() == JobState.RUNNING);
+    }
 
     /** A key's first record after the upgrade reads the added field as null, and finds the added state empty. */
     private static Result createExpectedResult(long index, long upgradeIndex) {

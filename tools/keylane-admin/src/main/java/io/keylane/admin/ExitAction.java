@@ -1,6 +1,7 @@
 package io.keylane.admin;
 
 import java.util.concurrent.CompletableFuture;
+
 /** Runs an action once, on {@link #close} or when a signal such as SIGINT ends the JVM, unless it is cancelled. */
 public final class ExitAction implements AutoCloseable {
     private final Runnable action;
@@ -12,15 +13,23 @@ public final class ExitAction implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
-/** Runs {@code operation} to its end, even if a signal such as SIGTERM arrives. It must create no {@code ExitAction}. */
-@SuppressWarnings("try") // The resource only registers the shutdown hook.
-public static void runUninterruptibly(String description, Runnable operation) {
-CompletableFuture<Boolean> end = new CompletableFuture<>();
-try (var delay = new ExitAction(() -> {
-if (!end.isDone()) { System.err.printf("Finishing %s before the exit.%n", description); end.join(); }
-})) {
-try { operation.run(); } finally { end.complete(true); }
-}}
+    /** Runs {@code operation} to its end, even if a signal such as SIGTERM arrives. It must create no {@code ExitAction}. */
+    @SuppressWarnings("try") // The resource only registers the shutdown hook.
+    public static void runUninterruptibly(String description, Runnable operation) {
+        CompletableFuture<Boolean> end = new CompletableFuture<>();
+        try (var delay = new ExitAction(() -> {
+            if (!end.isDone()) {
+                System.err.printf("Finishing %s before the exit.%n", description);
+                end.join();
+            }
+        })) {
+            try {
+                operation.run();
+            } finally {
+                end.complete(true);
+            }
+        }
+    }
 
     /** Returns whether the action has neither started nor been cancelled. */
     public boolean isPending() {

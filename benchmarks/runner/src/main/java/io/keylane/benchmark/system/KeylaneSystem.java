@@ -170,7 +170,9 @@ public final class KeylaneSystem implements MeasuredSystem {
         if (jobName.equals(DependentReadsJob.NAME) || jobName.equals(WideReadsJob.NAME)) {
             arguments.add("--class-path=" + System.getProperty("keylane.benchmark-classes"));
         }
-if (!caseArguments.contains("--latency")) { arguments.add("--latency=remote"); }
+        if (!caseArguments.contains("--latency")) {
+            arguments.add("--latency=remote");
+        }
         arguments.addAll(caseArguments);
         arguments.addAll(options.formatArguments());
         arguments.add("--");

@@ -12,6 +12,7 @@ import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -26,12 +27,15 @@ public final class AdminClient {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration DEFAULT_RESPONSE_TIMEOUT = Duration.ofSeconds(10);
 
-    private final AdminSigner signer;
+    /** {@code signer} has the key that the node has proved. */
+    private record Challenge(String text, AdminSigner signer) {}
+
+    private final List<AdminSigner> signers;
     private final @Nullable SSLSocketFactory socketFactory;
     private final Duration responseTimeout;
 
-    private AdminClient(AdminSigner signer, @Nullable SSLSocketFactory socketFactory, Duration responseTimeout) {
-        this.signer = signer;
+    private AdminClient(List<AdminSigner> signers, @Nullable SSLSocketFactory socketFactory, Duration responseTimeout) {
+        this.signers = signers;
         this.socketFactory = socketFactory;
         this.responseTimeout = responseTimeout;
     }
@@ -39,13 +43,15 @@ public final class AdminClient {
     /** Creates a client with the token, and with TLS the certificate, of {@code securityDirectory}. */
     public static AdminClient create(Path securityDirectory, boolean isTlsEnabled) {
         ClusterCredentials credentials = ClusterCredentials.load(securityDirectory);
+        credentials.requireAdminToken();
         SSLSocketFactory factory = isTlsEnabled ? credentials.loadTlsContexts().createSocketFactory() : null;
-        return new AdminClient(new AdminSigner(credentials.getAdminToken()), factory, DEFAULT_RESPONSE_TIMEOUT);
+        return new AdminClient(
+                credentials.listAdminKeys().stream().map(AdminSigner::new).toList(), factory, DEFAULT_RESPONSE_TIMEOUT);
     }
 
     /** Returns a client that waits up to {@code timeout} for a response, instead of 10 s. */
     public AdminClient withTimeout(Duration timeout) {
-        return new AdminClient(signer, socketFactory, timeout);
+        return new AdminClient(signers, socketFactory, timeout);
     }
 
     /** Sends a GET request, and maps the response to a record, an array of records or a {@code JsonNode}. */
@@ -76,11 +82,12 @@ public final class AdminClient {
         QueryStringEncoder query = new QueryStringEncoder(path);
         parameters.forEach(query::addParam);
         String uri = query.toString();
-        String challenge = requestChallenge(address);
+        Challenge challenge = requestChallenge(address);
         HttpURLConnection connection = openConnection(address, uri);
         try {
-            connection.setRequestProperty(AdminSigner.CHALLENGE_HEADER, challenge);
-            connection.setRequestProperty(AdminSigner.PROOF_HEADER, signer.signRequest(challenge, method, uri));
+            connection.setRequestProperty(AdminSigner.CHALLENGE_HEADER, challenge.text());
+            connection.setRequestProperty(
+                    AdminSigner.PROOF_HEADER, challenge.signer().signRequest(challenge.text(), method, uri));
             connection.setRequestMethod(method);
             if (method.equals("POST")) {
                 // In streaming mode, the JDK does not silently repeat a request.
@@ -94,8 +101,8 @@ public final class AdminClient {
         }
     }
 
-    /** Returns a challenge of a node that has the admin token. */
-    private String requestChallenge(InetSocketAddress address) throws IOException {
+    /** Returns a challenge of a node that has one of the admin keys. */
+    private Challenge requestChallenge(InetSocketAddress address) throws IOException {
         HttpURLConnection connection = openConnection(address, AdminSigner.CHALLENGE_PATH);
         try {
             String nonce = AdminSigner.generateNonce();
@@ -104,29 +111,30 @@ public final class AdminClient {
             String challenge = connection.getHeaderField(AdminSigner.CHALLENGE_HEADER);
             InetSocketAddress expectedAddress =
                     socketFactory == null ? new InetSocketAddress(address.getHostString(), address.getPort()) : null;
-            if (statusCode != HttpURLConnection.HTTP_OK
-                    || challenge == null
-                    || !AdminSigner.isSameSecret(
-                            signer.signChallenge(nonce, challenge, expectedAddress),
-                            connection.getHeaderField(AdminSigner.PROOF_HEADER))) {
-                throw new AdminException(
-                        HttpURLConnection.HTTP_UNAUTHORIZED,
-                        "The server at port=%d did not prove that it has the admin token; it may belong to another cluster"
-                                .formatted(address.getPort()));
+            String proof = connection.getHeaderField(AdminSigner.PROOF_HEADER);
+            for (AdminSigner signer : signers) {
+                if (statusCode == HttpURLConnection.HTTP_OK
+                        && challenge != null
+                        && AdminSigner.isSameSecret(signer.signChallenge(nonce, challenge, expectedAddress), proof)) {
+                    return new Challenge(challenge, signer);
+                }
             }
-            return challenge;
+            throw new AdminException(
+                    HttpURLConnection.HTTP_UNAUTHORIZED,
+                    "The server at port=%d did not prove that it has the admin token; it may belong to another cluster"
+                            .formatted(address.getPort()));
         } finally {
             connection.disconnect();
         }
     }
 
-    private String readResponse(HttpURLConnection connection, String challenge) throws IOException {
+    private String readResponse(HttpURLConnection connection, Challenge challenge) throws IOException {
         int statusCode = connection.getResponseCode();
         InputStream stream =
                 statusCode == HttpURLConnection.HTTP_OK ? connection.getInputStream() : connection.getErrorStream();
         String body = stream == null ? "" : new String(stream.readAllBytes(), StandardCharsets.UTF_8);
         if (!AdminSigner.isSameSecret(
-                signer.signResponse(challenge, statusCode, body),
+                challenge.signer().signResponse(challenge.text(), statusCode, body),
                 connection.getHeaderField(AdminSigner.PROOF_HEADER))) {
             // For example, the node has restarted since it issued the challenge.
             throw new IOException("The response with HTTP status=%d has no valid signature".formatted(statusCode));

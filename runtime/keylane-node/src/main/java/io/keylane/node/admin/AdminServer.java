@@ -27,12 +27,15 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,8 +67,8 @@ public final class AdminServer implements AutoCloseable {
             Consumer<Throwable> failureHandler) {
         this(
                 address,
-                new AdminAuthenticator(credentials.getAdminToken(), credentials.getMonitorToken(), tls != null),
-                tls,
+                new AdminAuthenticator(credentials.listAdminKeys().get(0), credentials.getMonitorToken(), tls != null),
+                createTlsInitializer(credentials, tls),
                 failureHandler);
     }
 
@@ -74,21 +77,20 @@ public final class AdminServer implements AutoCloseable {
         this(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
                 new AdminAuthenticator(ClusterAuthority.generateSecret(), monitorToken, false),
-                null,
+                channel -> {},
                 failureHandler);
     }
 
     private AdminServer(
             InetSocketAddress address,
             AdminAuthenticator authenticator,
-            @Nullable TlsContexts tls,
+            Consumer<Channel> tlsInitializer,
             Consumer<Throwable> failureHandler) {
         this.authenticator = authenticator;
-        SslContext context = tls == null ? null : tls.createServerContext();
         loop = new SocketLoop("admin-loop", failureHandler);
         try {
             port = loop.bindPort(
-                    address, CommonSettings.ADMIN_PORT.name(), channel -> initializeChannel(channel, context));
+                    address, CommonSettings.ADMIN_PORT.name(), channel -> initializeChannel(channel, tlsInitializer));
         } catch (StartupException exception) {
             loop.close();
             throw exception;
@@ -113,11 +115,24 @@ public final class AdminServer implements AutoCloseable {
         handlerThreads.shutdownNow();
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of closing.
-    private void initializeChannel(Channel channel, @Nullable SslContext context) {
-        if (context != null) {
-            channel.pipeline().addLast(context.newHandler(channel.alloc()));
+    private static Consumer<Channel> createTlsInitializer(ClusterCredentials credentials, @Nullable TlsContexts tls) {
+        if (tls != null) {
+            SslContext context = tls.createServerContext();
+            return channel -> channel.pipeline().addLast(context.newHandler(channel.alloc()));
         }
+        AtomicReference<@Nullable SslContext> loaded = new AtomicReference<>();
+        Supplier<SslContext> loader = () -> {
+            SslContext context = Objects.requireNonNullElseGet(
+                    loaded.get(), () -> credentials.loadTlsContexts().createServerContext());
+            loaded.set(context);
+            return context;
+        };
+        return channel -> channel.pipeline().addLast(new OptionalTlsHandler(loader));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of closing.
+    private void initializeChannel(Channel channel, Consumer<Channel> tlsInitializer) {
+        tlsInitializer.accept(channel);
         RequestHandler handler = new RequestHandler(loop.schedule(REQUEST_TIMEOUT_NANOS, channel::close));
         channel.pipeline().addLast(new HttpServerCodec(), new HttpObjectAggregator(MAX_BODY_BYTES), handler);
     }

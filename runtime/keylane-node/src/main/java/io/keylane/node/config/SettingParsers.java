@@ -18,11 +18,12 @@ import java.util.regex.Pattern;
 /** Parsers for {@link Setting}. Each throws {@link IllegalArgumentException} with the constraint that the text breaks. */
 public final class SettingParsers {
     private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,19}(?:\\.[0-9]{1,9})?)\\h*([a-zA-Z]+)");
-private static final Pattern AMBIGUOUS_SIZE = Pattern.compile("([0-9.]+)\\h*([KMGT])B?");
+    private static final Pattern AMBIGUOUS_SIZE = Pattern.compile("([0-9.]+)\\h*([KMGT])B?");
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
     private static final Pattern ENDPOINT = Pattern.compile("([^@]+)@(?:\\[([^\\]]+)]|([^:@\\s]+)):([^:]+)");
-    private static final Map<String, Long> BYTE_UNITS =
-            Map.of("b", 1L, "kib", 1L << 10, "mib", 1L << 20, "gib", 1L << 30, "tib", 1L << 40, "ki", 1L << 10, "mi", 1L << 20, "gi", 1L << 30, "ti", 1L << 40);
+    private static final Map<String, Long> BYTE_UNITS = Map.of(
+            "b", 1L, "kib", 1L << 10, "mib", 1L << 20, "gib", 1L << 30, "tib", 1L << 40, "ki", 1L << 10, "mi", 1L << 20,
+            "gi", 1L << 30, "ti", 1L << 40);
     private static final Map<String, Long> NANOSECOND_UNITS = Map.of(
             "us", TimeUnit.MICROSECONDS.toNanos(1),
             "ms", TimeUnit.MILLISECONDS.toNanos(1),
@@ -36,8 +37,11 @@ private static final Pattern AMBIGUOUS_SIZE = Pattern.compile("([0-9.]+)\\h*([KM
 
     /** Parses a size such as {@code 128MiB} or {@code 128Mi} into bytes. */
     public static long parseByteSize(String text) {
-Matcher ambiguous = AMBIGUOUS_SIZE.matcher(text.toUpperCase(Locale.ROOT));
-if (ambiguous.matches()) { throw new IllegalArgumentException("the unit may be decimal or binary; write %s%siB".formatted(ambiguous.group(1), ambiguous.group(2))); }
+        Matcher ambiguous = AMBIGUOUS_SIZE.matcher(text.toUpperCase(Locale.ROOT));
+        if (ambiguous.matches()) {
+            throw new IllegalArgumentException("the unit may be decimal or binary; write %s%siB"
+                    .formatted(ambiguous.group(1), ambiguous.group(2)));
+        }
         return parseQuantity(text, BYTE_UNITS, "a size with unit B, KiB, MiB, GiB or TiB, such as 128MiB");
     }
 

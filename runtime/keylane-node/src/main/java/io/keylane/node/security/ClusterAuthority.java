@@ -87,9 +87,14 @@ public final class ClusterAuthority {
      * Writes a security directory with a new key and certificate, and without the authority's key, for another machine.
      *
      * @param hosts the names and addresses under which HTTPS clients such as Prometheus reach that machine
+     * @param includesAdminToken false for a machine that runs neither a coordinator nor commands
      */
     public static void issueCredentials(
-            Path authorityDirectory, Path outputDirectory, String name, List<String> hosts) {
+            Path authorityDirectory,
+            Path outputDirectory,
+            String name,
+            List<String> hosts,
+            boolean includesAdminToken) {
         if (!Files.exists(authorityDirectory.resolve(AUTHORITY_KEY_FILE))) {
             throw new StartupException(
                     "Cannot issue a certificate: %s has no %s; use the directory that keylane init created"
@@ -105,8 +110,10 @@ public final class ClusterAuthority {
                     ClusterCredentials.ADMIN_TOKEN_FILE,
                     ClusterCredentials.MONITOR_TOKEN_FILE,
                     ClusterCredentials.CLUSTER_ID_FILE)) {
-                PrivateFiles.writeFile(
-                        outputDirectory.resolve(fileName), Files.readString(authorityDirectory.resolve(fileName)));
+                if (includesAdminToken || !fileName.equals(ClusterCredentials.ADMIN_TOKEN_FILE)) {
+                    PrivateFiles.writeFile(
+                            outputDirectory.resolve(fileName), Files.readString(authorityDirectory.resolve(fileName)));
+                }
             }
         } catch (IOException | GeneralSecurityException exception) {
             throw new StartupException(
@@ -123,8 +130,10 @@ public final class ClusterAuthority {
 
     private static void writeNodeCertificate(Path authorityDirectory, Path directory, String name, List<String> hosts)
             throws IOException, GeneralSecurityException {
-        X509Certificate authority =
-                PemFiles.readCertificate(authorityDirectory.resolve(ClusterCredentials.AUTHORITY_CERTIFICATE_FILE));
+        PrivateKey authorityKey = PemFiles.readPrivateKey(authorityDirectory.resolve(AUTHORITY_KEY_FILE));
+        X509Certificate authority = CertificateChains.readChain(
+                        authorityDirectory.resolve(ClusterCredentials.AUTHORITY_CERTIFICATE_FILE), authorityKey)
+                .get(0);
         X500Name issuer =
                 X500Name.getInstance(authority.getSubjectX500Principal().getEncoded());
         GeneralName[] alternativeNames = Stream.concat(Stream.of("localhost", "127.0.0.1", "::1"), hosts.stream())
@@ -146,7 +155,6 @@ public final class ClusterAuthority {
                         Extension.authorityKeyIdentifier,
                         false,
                         new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority.getPublicKey()));
-        PrivateKey authorityKey = PemFiles.readPrivateKey(authorityDirectory.resolve(AUTHORITY_KEY_FILE));
         PemFiles.writePrivateKey(directory.resolve(ClusterCredentials.NODE_KEY_FILE), keys.getPrivate());
         PemFiles.writeCertificate(
                 directory.resolve(ClusterCredentials.NODE_CERTIFICATE_FILE), signCertificate(builder, authorityKey));
@@ -173,7 +181,8 @@ public final class ClusterAuthority {
             throws GeneralSecurityException {
         try {
             return new JcaX509CertificateConverter()
-                    .getCertificate(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+                    .getCertificate(builder.build(
+                            new JcaContentSignerBuilder(CertificateChains.getSignatureAlgorithm(key)).build(key)));
         } catch (OperatorCreationException exception) {
             throw new GeneralSecurityException(exception);
         }

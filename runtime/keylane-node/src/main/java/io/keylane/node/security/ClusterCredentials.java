@@ -2,15 +2,22 @@ package io.keylane.node.security;
 
 import io.keylane.node.StartupException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -25,34 +32,37 @@ public final class ClusterCredentials {
     static final String NODE_KEY_FILE = "node.key";
 
     private static final String PROOF_ALGORITHM = "HmacSHA256";
+    private static final int CODE_BYTES = 32;
+    private static final int MAX_SECRET_COUNT = 8;
     private static final Pattern TOKEN = Pattern.compile("[!-~]{32,256}");
 
     private final Path directory;
     private final String clusterId;
-    private final String adminToken;
+    private final List<String> adminTokens;
     private final String monitorToken;
-    private final Mac proofMac;
+
+    /** One per line of the secret's file, which has several during a rotation. */
+    private final List<Mac> proofMacs = new ArrayList<>();
 
     private ClusterCredentials(Path directory) throws IOException, GeneralSecurityException {
         this.directory = directory;
-        clusterId = readToken(directory.resolve(CLUSTER_ID_FILE));
-        adminToken = readToken(checkPrivate(directory.resolve(ADMIN_TOKEN_FILE)));
-        monitorToken = readToken(checkPrivate(directory.resolve(MONITOR_TOKEN_FILE)));
-        String secret = readToken(checkPrivate(directory.resolve(CLUSTER_SECRET_FILE)));
-        proofMac = Mac.getInstance(PROOF_ALGORITHM);
-        proofMac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.US_ASCII), PROOF_ALGORITHM));
+        clusterId = readTokens(directory.resolve(CLUSTER_ID_FILE), 1).get(0);
+        Path adminFile = directory.resolve(ADMIN_TOKEN_FILE);
+        adminTokens = Files.notExists(adminFile) ? List.of() : readTokens(checkPrivate(adminFile), MAX_SECRET_COUNT);
+        monitorToken = readTokens(checkPrivate(directory.resolve(MONITOR_TOKEN_FILE)), 1)
+                .get(0);
+        for (String secret : readTokens(checkPrivate(directory.resolve(CLUSTER_SECRET_FILE)), MAX_SECRET_COUNT)) {
+            Mac mac = Mac.getInstance(PROOF_ALGORITHM);
+            mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.US_ASCII), PROOF_ALGORITHM));
+            proofMacs.add(mac);
+        }
     }
 
     public static ClusterCredentials load(Path directory) {
         try {
             return new ClusterCredentials(directory);
-        } catch (NoSuchFileException exception) {
-            throw new StartupException(
-                    "Security file %s does not exist; keylane init creates it".formatted(exception.getFile()),
-                    exception);
         } catch (IOException | GeneralSecurityException exception) {
-            throw new StartupException(
-                    "Cannot read security directory %s: %s".formatted(directory, exception), exception);
+            throw describeFailure(directory, exception);
         }
     }
 
@@ -60,8 +70,21 @@ public final class ClusterCredentials {
         return clusterId;
     }
 
-    public String getAdminToken() {
-        return adminToken;
+    public void requireAdminToken() {
+        if (adminTokens.isEmpty()) {
+            throw new StartupException("Security file %s does not exist; coordinators and commands need it"
+                    .formatted(directory.resolve(ADMIN_TOKEN_FILE)));
+        }
+    }
+
+    /**
+     * Returns the keys of admin requests: the admin tokens, and then one derived from each cluster secret. A node accepts only its first key, and a client
+     * uses whichever the node has.
+     */
+    public synchronized List<String> listAdminKeys() {
+        return Stream.concat(adminTokens.stream(), proofMacs.stream().map(mac -> HexFormat.of()
+                        .formatHex(mac.doFinal("admin key".getBytes(StandardCharsets.US_ASCII)))))
+                .toList();
     }
 
     /** Returns the bearer token that reads only health and metrics. */
@@ -69,32 +92,59 @@ public final class ClusterCredentials {
         return monitorToken;
     }
 
-    /** Returns a code for {@code transcript} that only a holder of the cluster secret can compute. */
+    /** Returns one code for {@code transcript} per cluster secret, which only a holder of that secret can compute. */
     public synchronized byte[] computeProof(byte[] transcript) {
-        return proofMac.doFinal(transcript);
+        ByteBuffer proof = ByteBuffer.allocate(proofMacs.size() * CODE_BYTES);
+        proofMacs.forEach(mac -> proof.put(mac.doFinal(transcript)));
+        return proof.array();
+    }
+
+    /** Returns whether the sender of {@code proof} has one of the cluster secrets. */
+    public synchronized boolean verifyProof(byte[] transcript, byte[] proof) {
+        boolean isValid = false;
+        for (Mac mac : proofMacs) {
+            byte[] expectedCode = mac.doFinal(transcript);
+            for (int offset = 0; offset + CODE_BYTES <= proof.length; offset += CODE_BYTES) {
+                isValid |= MessageDigest.isEqual(expectedCode, Arrays.copyOfRange(proof, offset, offset + CODE_BYTES));
+            }
+        }
+        return isValid;
     }
 
     /** Reads and checks the certificates. Only a process with TLS pays for this. */
     public TlsContexts loadTlsContexts() {
         try {
-            X509Certificate authority = PemFiles.readCertificate(directory.resolve(AUTHORITY_CERTIFICATE_FILE));
-            X509Certificate certificate = PemFiles.readCertificate(directory.resolve(NODE_CERTIFICATE_FILE));
-            certificate.checkValidity();
-            certificate.verify(authority.getPublicKey());
+            List<X509Certificate> authorities =
+                    PemFiles.readCertificates(directory.resolve(AUTHORITY_CERTIFICATE_FILE));
             PrivateKey key = PemFiles.readPrivateKey(checkPrivate(directory.resolve(NODE_KEY_FILE)));
-            return new TlsContexts(authority, certificate, key);
-        } catch (IOException | GeneralSecurityException | IllegalArgumentException exception) {
-            throw new StartupException(
-                    "Cannot use the TLS certificate in %s: %s".formatted(directory, exception), exception);
+            Path chainFile = directory.resolve(NODE_CERTIFICATE_FILE);
+            List<X509Certificate> chain = CertificateChains.readChain(chainFile, key);
+            CertificateChains.checkChain(chainFile, chain, authorities);
+            return new TlsContexts(authorities, chain, key);
+        } catch (IOException | GeneralSecurityException exception) {
+            throw describeFailure(directory, exception);
         }
     }
 
-    private static String readToken(Path file) throws IOException {
-        String token = Files.readString(file).strip();
-        if (!TOKEN.matcher(token).matches()) {
-            throw new StartupException("%s must hold 32 to 256 printable ASCII characters".formatted(file));
+    private static StartupException describeFailure(Path directory, Exception failure) {
+        return new StartupException(
+                failure instanceof NoSuchFileException missing
+                        ? "Security file %s does not exist; keylane init creates it".formatted(missing.getFile())
+                        : "Cannot read security directory %s: %s".formatted(directory, failure),
+                failure);
+    }
+
+    private static List<String> readTokens(Path file, int maxCount) throws IOException {
+        List<String> tokens = Files.readString(file)
+                .lines()
+                .map(String::strip)
+                .filter(line -> !line.isEmpty())
+                .toList();
+        if (tokens.isEmpty() || tokens.size() > maxCount || !tokens.stream().allMatch(TOKEN.asMatchPredicate())) {
+            throw new StartupException("%s must hold 32 to 256 printable ASCII characters%s"
+                    .formatted(file, maxCount == 1 ? "" : " on each of 1 to %d lines".formatted(maxCount)));
         }
-        return token;
+        return tokens;
     }
 
     private static Path checkPrivate(Path file) throws IOException {

@@ -8,28 +8,29 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
 
 /**
- * Mutual TLS 1.3 that trusts the cluster's authority and no other. Host names are not checked: a certificate proves
- * membership, and the transport's handshake checks the node name. Netty uses BoringSSL where its library loads.
+ * Mutual TLS 1.3 that trusts the given authorities and no others. Host names are not checked: the transport's
+ * handshake checks the cluster secret and the node name. Netty uses BoringSSL where its library loads.
  */
 public final class TlsContexts {
     private static final String PROTOCOL = "TLSv1.3";
 
-    private final X509Certificate authority;
-    private final X509Certificate certificate;
+    private final List<X509Certificate> authorities;
+    private final List<X509Certificate> chain;
     private final PrivateKey key;
 
-    TlsContexts(X509Certificate authority, X509Certificate certificate, PrivateKey key) {
-        this.authority = authority;
-        this.certificate = certificate;
+    TlsContexts(List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey key) {
+        this.authorities = authorities;
+        this.chain = chain;
         this.key = key;
     }
 
     public SslContext createServerContext() {
-        return buildContext(SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE));
+        return buildContext(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
     }
 
     public SslContext createClientContext() {
@@ -44,12 +45,12 @@ public final class TlsContexts {
     }
 
     private SslContextBuilder createClientBuilder() {
-        return SslContextBuilder.forClient().keyManager(key, certificate).endpointIdentificationAlgorithm(null);
+        return SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null);
     }
 
     private SslContext buildContext(SslContextBuilder builder) {
         try {
-            return builder.trustManager(authority).protocols(PROTOCOL).build();
+            return builder.trustManager(authorities).protocols(PROTOCOL).build();
         } catch (SSLException exception) {
             throw new StartupException("Cannot initialize TLS: " + exception.getMessage(), exception);
         }

@@ -6,7 +6,6 @@ import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.node.security.ClusterCredentials;
 import io.keylane.protocol.message.ProtocolVersions;
 import io.keylane.protocol.message.TrafficClass;
-import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
@@ -87,15 +86,15 @@ final class Handshake {
             }
             unverifiedResult = parseHello(new ByteReader(frame));
             if (isClient()) {
-                output.accept(computeProof(true));
+                output.accept(credentials.computeProof(createTranscript(true)));
             }
             return null;
         }
-        if (!MessageDigest.isEqual(computeProof(!isClient()), frame)) {
+        if (!credentials.verifyProof(createTranscript(!isClient()), frame)) {
             throw new MalformedBytesException("The peer does not have this cluster's secret");
         }
         if (!isClient()) {
-            output.accept(computeProof(false));
+            output.accept(credentials.computeProof(createTranscript(false)));
         }
         return unverifiedResult;
     }
@@ -132,12 +131,12 @@ final class Handshake {
         }
     }
 
-    private byte[] computeProof(boolean isFromClient) {
+    private byte[] createTranscript(boolean isFromClient) {
         ByteWriter transcript = new ByteWriter();
         transcript.writeByte(isFromClient ? 1 : 0);
         for (byte[] hello : isClient() ? List.of(localHello, peerHello) : List.of(peerHello, localHello)) {
             transcript.writeSizedBytes(hello, 0, hello.length);
         }
-        return credentials.computeProof(transcript.toByteArray());
+        return transcript.toByteArray();
     }
 }

@@ -36,7 +36,8 @@ class AdminAuthenticationTest {
         securityDirectory = directory.resolve("security");
         ClusterAuthority.createCluster(securityDirectory);
         credentials = ClusterCredentials.load(securityDirectory);
-        authenticator = new AdminAuthenticator(credentials.getAdminToken(), credentials.getMonitorToken(), false);
+        authenticator =
+                new AdminAuthenticator(credentials.listAdminKeys().get(0), credentials.getMonitorToken(), false);
         mockServer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         mockServer.start();
     }
@@ -82,14 +83,17 @@ class AdminAuthenticationTest {
                 .singleElement()
                 .asString()
                 .startsWith(AdminSigner.CHALLENGE_PATH)
-                .doesNotContain(credentials.getAdminToken());
+                .doesNotContain(credentials.listAdminKeys().get(0));
     }
 
     @Test
     void refusesUnsignedResponseAndNeverSendsToken() {
         assertThatThrownBy(() -> callMockServer(mockServer.getAddress().getPort()))
                 .hasMessageContaining("no valid signature");
-        assertThat(receivedRequests).hasSize(2).noneMatch(request -> request.contains(credentials.getAdminToken()));
+        assertThat(receivedRequests)
+                .hasSize(2)
+                .noneMatch(
+                        request -> request.contains(credentials.listAdminKeys().get(0)));
     }
 
     @Test
@@ -108,7 +112,7 @@ class AdminAuthenticationTest {
                 .set(AdminSigner.CHALLENGE_HEADER, challenge)
                 .set(
                         AdminSigner.PROOF_HEADER,
-                        new AdminSigner(credentials.getAdminToken()).signRequest(challenge, "POST", signedUri));
+                        new AdminSigner(credentials.listAdminKeys().get(0)).signRequest(challenge, "POST", signedUri));
         return request;
     }
 }

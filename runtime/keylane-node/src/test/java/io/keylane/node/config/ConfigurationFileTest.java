@@ -54,8 +54,8 @@ class ConfigurationFileTest {
                 "zone=a | unknown setting zone; the nearest valid name is node.zone",
                 "node.name=b | duplicate setting node.name, first set at",
                 "storage.cache=128MB | invalid storage.cache=128MB: the unit may be decimal or binary; write 128MiB",
-"storage.cache=2g | write 2GiB",
-"storage.cache=128 | expected a size with unit B, KiB",
+                "storage.cache=2g | invalid storage.cache=2g: the unit may be decimal or binary; write 2GiB",
+                "storage.cache=128 | invalid storage.cache=128: expected a size with unit B, KiB",
                 "storage.cache=1KiB | invalid storage.cache=1KiB: expected a value from 1MiB to 1TiB",
                 "storage.cache=99999999999TiB | invalid storage.cache=99999999999TiB: expected a value that fits",
                 "node.port=70000 | invalid node.port=70000: expected an integer from 0 to 65535",
@@ -110,7 +110,7 @@ class ConfigurationFileTest {
     @Test
     void parsesQuantitiesAndEndpoints() {
         assertThat(SettingParsers.parseByteSize("1.5 GiB")).isEqualTo(3L << 29);
-assertThat(SettingParsers.parseByteSize("128Mi")).isEqualTo(128L << 20);
+        assertThat(SettingParsers.parseByteSize("128Mi")).isEqualTo(128L << 20);
         assertThat(SettingParsers.parseDuration("0.25s")).isEqualTo(Duration.ofMillis(250));
         assertThatThrownBy(() -> SettingParsers.parseDuration("100")).hasMessageContaining("unit");
         assertThat(SettingParsers.parseEndpoints("a@localhost:1, b@[::1]:2"))

@@ -22,10 +22,11 @@ public final class UntrustedClients {
             throws IOException, GeneralSecurityException {
         SslContextBuilder builder = SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
-                .trustManager(PemFiles.readCertificate(serverDirectory.resolve("ca.crt")));
+                .trustManager(PemFiles.readCertificates(serverDirectory.resolve("ca.crt")));
         if (foreignDirectory != null) {
             builder.keyManager(new FixedKeyManager(
-                    PemFiles.readCertificate(foreignDirectory.resolve("node.crt")),
+                    PemFiles.readCertificates(foreignDirectory.resolve("node.crt"))
+                            .get(0),
                     PemFiles.readPrivateKey(foreignDirectory.resolve("node.key"))));
         }
         return ((JdkSslContext) builder.build()).context().getSocketFactory();

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransportSecurityTest extends TransportFixture {
     /** Copies the own security directory, with {@code fileNames} from the foreign one. */
     private static ClusterCredentials mixCredentials(Path target, String... fileNames) throws IOException {
-        ClusterAuthority.issueCredentials(directory.resolve("own"), target, "mixed", List.of());
+        ClusterAuthority.issueCredentials(directory.resolve("own"), target, "mixed", List.of(), true);
         for (String name : fileNames) {
             Files.writeString(
                     target.resolve(name),

@@ -45,6 +45,9 @@ public final class InitCommand implements Callable<Integer> {
                 paramLabel = "HOST",
                 description = "A name or address of that machine.")
         List<String> hosts = new ArrayList<>();
+
+        @Option(names = "--no-admin-token", description = "For a machine that runs only workers and storage nodes.")
+        boolean omitsAdminToken;
     }
 
     @Option(names = "--dir", required = true, paramLabel = "DIRECTORY", description = "Receives the files.")
@@ -68,7 +71,8 @@ public final class InitCommand implements Callable<Integer> {
                     issuance.authorityDirectory.resolve(SECURITY_DIRECTORY_NAME),
                     securityDirectory,
                     issuance.hosts.get(0),
-                    issuance.hosts);
+                    issuance.hosts,
+                    !issuance.omitsAdminToken);
         }
         PrivateFiles.writeFile(configurationFile, formatExample());
         System.out.printf("Created %s and %s.%n", securityDirectory, configurationFile);

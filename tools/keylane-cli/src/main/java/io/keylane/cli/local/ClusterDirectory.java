@@ -58,14 +58,22 @@ public final class ClusterDirectory {
         return root.resolve("tmp").resolve(nodeName);
     }
 
-/** Returns whether the node's process runs only for a command on the stored state. Each launch resets this. */
-boolean isTemporary(LocalNode node) { return Files.exists(getTemporaryMarker(node)); }
+    /** Returns whether the node's process runs only for a command on the stored state. Each launch resets this. */
+    boolean isTemporary(LocalNode node) {
+        return Files.exists(getTemporaryMarker(node));
+    }
 
-void setTemporary(LocalNode node, boolean isTemporary) throws IOException {
-if (isTemporary) { Files.createFile(getTemporaryMarker(node)); } else { Files.deleteIfExists(getTemporaryMarker(node)); }
-}
+    void setTemporary(LocalNode node, boolean isTemporary) throws IOException {
+        if (isTemporary) {
+            Files.createFile(getTemporaryMarker(node));
+        } else {
+            Files.deleteIfExists(getTemporaryMarker(node));
+        }
+    }
 
-private Path getTemporaryMarker(LocalNode node) { return getTemporaryDirectory(node.name()).resolve("temporary-node"); }
+    private Path getTemporaryMarker(LocalNode node) {
+        return getTemporaryDirectory(node.name()).resolve("temporary-node");
+    }
 
     Path getSecurityDirectory() {
         return root.resolve("security");

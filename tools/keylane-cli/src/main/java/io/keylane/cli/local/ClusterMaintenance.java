@@ -1,7 +1,7 @@
 package io.keylane.cli.local;
 
-import io.keylane.admin.ExitAction;
 import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ExitAction;
 import io.keylane.admin.Polling;
 import io.keylane.api.JobGraph;
 import io.keylane.cli.local.ClusterDirectory.FileOperation;
@@ -44,18 +44,23 @@ public final class ClusterMaintenance {
 
     /** Starts the coordinators and storage nodes of a stopped cluster for the duration of {@code operation}. */
     public void runWithoutWorkers(FileOperation<?> operation) {
-launcher.launchTemporaryNodes(() -> {
-ClusterManifest manifest = directory.readManifest();
-// Another command may have begun to start the cluster before this one got the lock.
-return manifest.findLiveNodes().isEmpty() ? listStatefulNodes(manifest) : List.of();
-}, nodes -> runAfterElection(nodes, operation));
+        launcher.launchTemporaryNodes(
+                () -> {
+                    ClusterManifest manifest = directory.readManifest();
+                    // Another command may have begun to start the cluster before this one got the lock.
+                    return manifest.findLiveNodes().isEmpty() ? listStatefulNodes(manifest) : List.of();
+                },
+                nodes -> runAfterElection(nodes, operation));
     }
 
     /** Starts a cluster as {@link LocalCluster#startCluster} does, but runs {@code load} before any worker. */
     public void startWithState(ClusterSpec spec, FileOperation<?> load) {
-        launcher.launchNodes(() -> listStatefulNodes(cluster.prepareCluster(spec)), nodes -> runAfterElection(nodes, () -> {
-            load.runOperation();
-            return launchWorkers(cluster.getJobName(cluster.findWorker(null)));}));
+        launcher.launchNodes(
+                () -> listStatefulNodes(cluster.prepareCluster(spec)),
+                nodes -> runAfterElection(nodes, () -> {
+                    load.runOperation();
+                    return launchWorkers(cluster.getJobName(cluster.findWorker(null)));
+                }));
     }
 
     /** Ends a node with SIGTERM, and returns when its next process answers. */
@@ -101,11 +106,11 @@ return manifest.findLiveNodes().isEmpty() ? listStatefulNodes(manifest) : List.o
                 StateFormat.checkUpgrade(graph, PinnedScan.readCatalog(client));
             }
         }
-ExitAction.runUninterruptibly("the upgrade", () -> replaceWorkers(jobName, previous, next));
-}
+        ExitAction.runUninterruptibly("the upgrade", () -> replaceWorkers(jobName, previous, next));
+    }
 
-private void replaceWorkers(String jobName, Version previous, Version next) {
-ClusterClient client = cluster.createClient(jobName);
+    private void replaceWorkers(String jobName, Version previous, Version next) {
+        ClusterClient client = cluster.createClient(jobName);
         if (client.getStatus().jobState() == JobState.RUNNING) {
             client.stopJob(STOP_TIMEOUT);
         }
@@ -113,7 +118,7 @@ ClusterClient client = cluster.createClient(jobName);
             switchVersion(jobName, next);
         } catch (StartupException failure) {
             System.err.println("The new version did not start, so the previous one resumes.");
-NodeLauncher.killNodes(listWorkers(jobName));
+            NodeLauncher.killNodes(listWorkers(jobName));
             try {
                 switchVersion(jobName, previous);
             } catch (StartupException secondFailure) {
@@ -125,7 +130,7 @@ NodeLauncher.killNodes(listWorkers(jobName));
 
     private void switchVersion(String jobName, Version version) {
         endGracefully(listWorkers(jobName));
-List<LocalNode> workers = directory.runLocked(() -> {
+        List<LocalNode> workers = directory.runLocked(() -> {
             for (LocalNode worker : listWorkers(jobName)) {
                 directory.updateSetting(worker.name(), ARGUMENTS_SETTING, version.arguments());
                 directory.updateSetting(
@@ -138,10 +143,10 @@ List<LocalNode> workers = directory.runLocked(() -> {
                     manifest.workingDirectory(),
                     version.classPath(),
                     manifest.nodes()));
-// A worker that "cluster start-node" has started meanwhile runs the other version.
-return launcher.launchWithoutRollback(NodeLauncher.killNodes(listWorkers(jobName)));
-});
-new StartupMonitor(cluster.createClient(jobName), workers).waitForJob();
+            // A worker that "cluster start-node" has started meanwhile runs the other version.
+            return launcher.launchWithoutRollback(NodeLauncher.killNodes(listWorkers(jobName)));
+        });
+        new StartupMonitor(cluster.createClient(jobName), workers).waitForJob();
     }
 
     /** A worker that {@code cluster start-node} has started meanwhile is killed, or its pid would be overwritten. */
@@ -151,14 +156,22 @@ new StartupMonitor(cluster.createClient(jobName), workers).waitForJob();
                 workers -> new StartupMonitor(cluster.createClient(jobName), workers).waitForJob());
     }
 
-private void runAfterElection(List<LocalNode> launchedNodes, FileOperation<?> operation) {
-ClusterClient client = cluster.createClient(null);
-new StartupMonitor(client, launchedNodes).waitForNodes();
-client.withRetryTimeout(ELECTION_TIMEOUT).describeCluster();
-try { operation.runOperation(); } catch (IOException exception) { throw new UncheckedIOException(exception); }
-}
+    private void runAfterElection(List<LocalNode> launchedNodes, FileOperation<?> operation) {
+        ClusterClient client = cluster.createClient(null);
+        new StartupMonitor(client, launchedNodes).waitForNodes();
+        client.withRetryTimeout(ELECTION_TIMEOUT).describeCluster();
+        try {
+            operation.runOperation();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
 
-private static List<LocalNode> listStatefulNodes(ClusterManifest manifest) { return manifest.nodes().stream().filter(node -> node.role() != Role.WORKER).toList(); }
+    private static List<LocalNode> listStatefulNodes(ClusterManifest manifest) {
+        return manifest.nodes().stream()
+                .filter(node -> node.role() != Role.WORKER)
+                .toList();
+    }
 
     private List<LocalNode> listWorkers(String jobName) {
         return cluster.readManifest().findNodes(Role.WORKER).stream()

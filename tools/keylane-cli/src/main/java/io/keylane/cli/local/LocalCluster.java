@@ -116,9 +116,12 @@ public final class LocalCluster {
     /** Starts a dead node on whatever its data directory holds, and returns when it answers admin requests. */
     public LocalNode startNode(String nodeName) {
         directory.requireManifest();
-launcher.launchNodes(() -> adoptTemporaryNode(nodeName) ? List.of() : List.of(findDeadNode(nodeName)),
-nodes -> new StartupMonitor(createClient(null), List.of(readManifest().findNode(nodeName))).waitForNodes());
-return readManifest().findNode(nodeName);
+        launcher.launchNodes(
+                () -> adoptTemporaryNode(nodeName) ? List.of() : List.of(findDeadNode(nodeName)),
+                nodes -> new StartupMonitor(
+                                createClient(null), List.of(readManifest().findNode(nodeName)))
+                        .waitForNodes());
+        return readManifest().findNode(nodeName);
     }
 
     /** Ends a node with SIGKILL, and returns when its process has ended. */
@@ -215,7 +218,11 @@ return readManifest().findNode(nodeName);
     /** Validates everything that can be validated without a node, then writes the cluster's files. */
     ClusterManifest prepareCluster(ClusterSpec spec) throws IOException {
         ClusterManifest previous = directory.hasManifest() ? readManifest() : null;
-if (previous != null) { NodeLauncher.endNodes(previous.findLiveNodes().stream().filter(directory::isTemporary).toList()); }
+        if (previous != null) {
+            NodeLauncher.endNodes(previous.findLiveNodes().stream()
+                    .filter(directory::isTemporary)
+                    .toList());
+        }
         if (previous != null
                 && !Polling.waitUntil(NodeLauncher.GRACEFUL_EXIT_TIMEOUT, () -> previous.findLiveNodes()
                         .isEmpty())) {
@@ -242,13 +249,13 @@ if (previous != null) { NodeLauncher.endNodes(previous.findLiveNodes().stream().
         return manifest;
     }
 
-/** Returns whether a command on the stored state had started the node, which now outlives that command. */
-private boolean adoptTemporaryNode(String nodeName) throws IOException {
-LocalNode node = readManifest().findNode(nodeName);
-boolean isAdopted = directory.isTemporary(node) && node.toProcess().isAlive();
-directory.setTemporary(node, false);
-return isAdopted;
-}
+    /** Returns whether a command on the stored state had started the node, which now outlives that command. */
+    private boolean adoptTemporaryNode(String nodeName) throws IOException {
+        LocalNode node = readManifest().findNode(nodeName);
+        boolean isAdopted = directory.isTemporary(node) && node.toProcess().isAlive();
+        directory.setTemporary(node, false);
+        return isAdopted;
+    }
 
     private LocalNode findDeadNode(String nodeName) {
         LocalNode node = readManifest().findNode(nodeName);

@@ -37,36 +37,48 @@ final class NodeLauncher {
      */
     List<LocalNode> launchNodes(
             ClusterDirectory.FileOperation<List<LocalNode>> preparation, Consumer<List<LocalNode>> startupWait) {
-return launchWithRollback(preparation, startupWait, false); }
+        return launchWithRollback(preparation, startupWait, false);
+    }
 
-/** Like {@link #launchNodes}, but also ends the nodes after {@code action}, except those that another command has adopted. */
-void launchTemporaryNodes(ClusterDirectory.FileOperation<List<LocalNode>> preparation, Consumer<List<LocalNode>> action) {
-launchWithRollback(preparation, action, true);
-}
+    /** Like {@link #launchNodes}, but also ends the nodes after {@code action}, except those that another command has adopted. */
+    void launchTemporaryNodes(
+            ClusterDirectory.FileOperation<List<LocalNode>> preparation, Consumer<List<LocalNode>> action) {
+        launchWithRollback(preparation, action, true);
+    }
 
-/** Launches nodes that keep running whatever happens to this JVM. Requires the directory's lock. */
-List<LocalNode> launchWithoutRollback(List<LocalNode> nodes) throws IOException {
-List<LocalNode> launchedNodes = new ArrayList<>();
-for (LocalNode node : nodes) { launchedNodes.add(launchNode(node)); waitForStartSlot(launchedNodes); }
-return launchedNodes;
-}
-
-private List<LocalNode> launchWithRollback(ClusterDirectory.FileOperation<List<LocalNode>> preparation, Consumer<List<LocalNode>> startupWait, boolean isTemporary) {
+    /** Launches nodes that keep running whatever happens to this JVM. Requires the directory's lock. */
+    List<LocalNode> launchWithoutRollback(List<LocalNode> nodes) throws IOException {
         List<LocalNode> launchedNodes = new ArrayList<>();
-        try (var rollback = new ExitAction(() -> directory.runLocked(() -> isTemporary ? endNodes(launchedNodes.stream().filter(directory::isTemporary).toList()) : killNodes(launchedNodes)))) {
+        for (LocalNode node : nodes) {
+            launchedNodes.add(launchNode(node));
+            waitForStartSlot(launchedNodes);
+        }
+        return launchedNodes;
+    }
+
+    private List<LocalNode> launchWithRollback(
+            ClusterDirectory.FileOperation<List<LocalNode>> preparation,
+            Consumer<List<LocalNode>> startupWait,
+            boolean isTemporary) {
+        List<LocalNode> launchedNodes = new ArrayList<>();
+        try (var rollback = new ExitAction(() -> directory.runLocked(() -> isTemporary
+                ? endNodes(launchedNodes.stream().filter(directory::isTemporary).toList())
+                : killNodes(launchedNodes)))) {
             directory.runLocked(() -> {
                 for (LocalNode node : preparation.runOperation()) {
                     if (!rollback.isPending()) {
                         throw new StartupException("The start was interrupted");
                     }
                     launchedNodes.add(launchNode(node));
-directory.setTemporary(node, isTemporary);
+                    directory.setTemporary(node, isTemporary);
                     waitForStartSlot(launchedNodes);
                 }
                 return launchedNodes;
             });
             startupWait.accept(launchedNodes);
-if (!isTemporary) { rollback.cancelAction(); }
+            if (!isTemporary) {
+                rollback.cancelAction();
+            }
         }
         return launchedNodes;
     }
