@@ -60,6 +60,15 @@ final class MembershipTest {
     }
 
     @Test
+    void delaysNoWorkerAfterRepeatedCrashesOfAll() {
+        for (int attempt = 2; attempt < 6; attempt++) {
+            cluster.startWorkers();
+            cluster.runUntilState(JobState.RUNNING, attempt);
+        }
+        assertThat(cluster.getStatus().incidents()).hasSize(8).allMatch(incident -> incident.readmissionDelayMillis() == 0);
+    }
+
+    @Test
     void ignoresDisconnectThatReportsFollow() {
         cluster.getLeader().handleDisconnect("worker-0");
         cluster.runForMillis(5000);

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The growing delay before a failed worker gets tasks again. It derives from replicated incidents alone. */
 public final class Readmission {
     private static final long FIRST_DELAY_MILLIS = 15_000;
-    private static final long MAX_DELAY_MILLIS = 300_000;
+    private static final long MAX_DELAY_MILLIS = 120_000;
     private static final int GROWTH_FACTOR = 3;
 
     /** A worker that lasts this long after its delay starts again without one: at most 6 attempts a minute. */

@@ -1,5 +1,6 @@
 package io.keylane.coordinator.raft;
 
+import io.keylane.protocol.message.TrafficClass;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.protocol.message.RaftMessage;
 import io.keylane.protocol.runtime.Transport;
@@ -21,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Blocking calls between coordinators, over a transport that loses and duplicates messages. A request is repeated until
- * it is answered. Requests are served in order on one thread, so a reply follows the fsync of all earlier appends.
+ * Blocking calls between coordinators, which repeat a request until it is answered: a restarted peer ignores
+ * requests until it has reached all others. Requests are served in order on one thread, so a reply follows the fsync of all earlier appends.
  */
 final class RaftChannel implements AutoCloseable {
     /** The ordinals are on the wire. */
@@ -44,6 +45,7 @@ final class RaftChannel implements AutoCloseable {
     private static final int REPLY_TYPE = -1;
     private static final long RESEND_INTERVAL_MILLIS = 100;
     private static final int MAX_SEND_COUNT = 50;
+    private static final int MAX_RESEND_BACKLOG_BYTES = 256 << 10;
     private static final int MAX_QUEUED_REQUEST_COUNT = 64;
 
     private final Transport transport;
@@ -86,7 +88,8 @@ final class RaftChannel implements AutoCloseable {
         pendingCalls.put(message.callId(), reply);
         try {
             for (int sendCount = 0; sendCount < MAX_SEND_COUNT; sendCount++) {
-                if (service != null) {
+                // The previous copy of a large request may still be on its way.
+ if (service != null && (sendCount == 0 || transport.getBacklogBytes(peerName, TrafficClass.CONTROL) < MAX_RESEND_BACKLOG_BYTES)) {
                     transport.sendMessage(peerName, message);
                 }
                 try {
