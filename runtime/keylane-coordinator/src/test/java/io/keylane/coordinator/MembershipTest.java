@@ -65,7 +65,9 @@ final class MembershipTest {
             cluster.startWorkers();
             cluster.runUntilState(JobState.RUNNING, attempt);
         }
-        assertThat(cluster.getStatus().incidents()).hasSize(8).allMatch(incident -> incident.readmissionDelayMillis() == 0);
+        assertThat(cluster.getStatus().incidents())
+                .hasSize(8)
+                .allMatch(incident -> incident.readmissionDelayMillis() == 0);
     }
 
     @Test

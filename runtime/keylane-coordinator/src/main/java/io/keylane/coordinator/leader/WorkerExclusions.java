@@ -227,7 +227,9 @@ final class WorkerExclusions {
     private Incident createIncident(JobRecord job, String workerName, Symptom symptom) {
         // The loss of most workers at once, as in a power loss, is no fault of any one of them.
         long lostCount = job.attempt().workers().stream().filter(this::isLost).count();
-        Incident previous = 2 * lostCount > job.attempt().workers().size() ? null : context.state.getIncidents(job.name()).findLastIncident(workerName);
+        Incident previous = 2 * lostCount > job.attempt().workers().size()
+                ? null
+                : context.state.getIncidents(job.name()).findLastIncident(workerName);
         return Readmission.createIncident(workerName, symptom, previous, context.environment.getEpochMillis());
     }
 

@@ -1,8 +1,8 @@
 package io.keylane.coordinator.raft;
 
-import io.keylane.protocol.message.TrafficClass;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.protocol.message.RaftMessage;
+import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Transport;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -89,7 +89,10 @@ final class RaftChannel implements AutoCloseable {
         try {
             for (int sendCount = 0; sendCount < MAX_SEND_COUNT; sendCount++) {
                 // The previous copy of a large request may still be on its way.
- if (service != null && (sendCount == 0 || transport.getBacklogBytes(peerName, TrafficClass.CONTROL) < MAX_RESEND_BACKLOG_BYTES)) {
+                if (service != null
+                        && (sendCount == 0
+                                || transport.getBacklogBytes(peerName, TrafficClass.CONTROL)
+                                        < MAX_RESEND_BACKLOG_BYTES)) {
                     transport.sendMessage(peerName, message);
                 }
                 try {

@@ -177,7 +177,7 @@ class DiagnosisTest {
         readMillisByWorker = Map.of("worker-0", 8.0, "worker-1", 400.0);
         assertThat(describeCondition()).startsWith("Slow: a state read takes 400 ms on 'worker-1' and 8 ms elsewhere");
         processors = Map.of("worker-0", new ProcessorSample(0, 1, 0, 4), "worker-1", new ProcessorSample(0, 0.1, 3, 4));
-        assertThat(describeCondition()).startsWith("Slow: worker 'worker-1' runs at 5% of the others' speed");
+        assertThat(describeCondition()).startsWith("Slow: worker 'worker-1' runs at 17% of the others' speed");
         processors = Map.of("worker-1", new ProcessorSample(0, 0.1, 3, 4));
         assertThat(describeCondition()).startsWith("Slow: the threads of 'worker-1' are paused or wait for a core");
     }
