@@ -1,6 +1,5 @@
 package io.keylane.chaos.cases;
 
-import io.keylane.admin.Polling;
 import io.keylane.chaos.cluster.KafkaUnderTest;
 import io.keylane.chaos.cluster.SystemUnderTest;
 import io.keylane.chaos.cluster.Zones;
@@ -38,13 +37,10 @@ final class NetworkCases {
         trial.requireFinding(List.of(leaderName), Finding.Cause.LINK_DOWN);
     }
 
-    static void cutWorkersFromKafka(Trial trial) {
-        SystemUnderTest system = trial.getSystem();
-        system.getKafka().setIsolated(true);
-        Polling.sleepFor(CUT_DURATION);
-        system.getKafka().setIsolated(false);
+    static void cutWorkersFromKafka(Trial trial) throws Exception {
+        trial.runFaults(Fault.createFault(FaultType.KAFKA_DELAY, Zones.ISOLABLE_ZONE, CUT_DURATION));
         trial.requireGap(MAX_GAP_MILLIS);
-        trial.requireFinding(listNodeNames(system, true), Finding.Cause.WORKER_EXCLUDED);
+        trial.requireFinding(listNodeNames(trial.getSystem(), true), Finding.Cause.WORKER_EXCLUDED);
     }
 
     static void cutZone(Trial trial) throws Exception {

@@ -5,7 +5,7 @@ import io.keylane.cli.local.LocalNode;
 /** Distributes the nodes of each role over three zones. The workers of one zone can be cut off from Kafka. */
 public final class Zones {
     public static final int ZONE_COUNT = 3;
-    private static final String ISOLABLE_ZONE = "zone-1";
+    public static final String ISOLABLE_ZONE = "zone-1";
 
     private Zones() {}
 

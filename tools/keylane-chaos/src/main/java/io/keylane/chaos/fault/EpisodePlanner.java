@@ -1,5 +1,6 @@
 package io.keylane.chaos.fault;
 
+import io.keylane.chaos.cluster.Zones;
 import io.keylane.cli.process.Role;
 import io.keylane.protocol.Placement;
 import java.time.Duration;
@@ -102,6 +103,7 @@ final class EpisodePlanner {
             case DECOMMISSION ->
                 hasSpareStorageNode() && !isStorageShrinking ? selectNode(Role.STORAGE, leaderName) : List.of();
             case BROKER_RESTART, BROKER_PAUSE, BROKER_DEPOSITION -> List.of(BROKER);
+            case KAFKA_DELAY -> List.of(Zones.ISOLABLE_ZONE);
             case RESCALE, SAVEPOINT -> List.of(Fault.JOB);
             case UPGRADE ->
                 rolesByNode.keySet().stream()

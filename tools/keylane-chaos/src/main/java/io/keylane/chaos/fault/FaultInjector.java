@@ -78,6 +78,11 @@ public final class FaultInjector {
             case BROKER_RESTART -> failBroker(fault, KafkaUnderTest.BrokerFault.KILLED);
             case BROKER_PAUSE -> failBroker(fault, KafkaUnderTest.BrokerFault.PAUSED);
             case BROKER_DEPOSITION -> failBroker(fault, KafkaUnderTest.BrokerFault.DEPOSED);
+            case KAFKA_DELAY -> {
+                system.getKafka().setIsolated(true);
+                Polling.sleepFor(fault.duration());
+                system.getKafka().setIsolated(false);
+            }
             case RESCALE -> operations.rescaleJob(fault.duration());
             case SAVEPOINT -> operations.createSavepoint();
             case UPGRADE -> operations.upgradeJob();
