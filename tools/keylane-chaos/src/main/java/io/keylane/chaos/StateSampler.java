@@ -41,7 +41,7 @@ final class StateSampler {
         if (!violations.isEmpty()) {
             return false;
         }
-        CommandRunner.Execution execution = commands.startCommand("state", "export", "--config=" + clusterDirectory);
+        CommandRunner.Execution execution = commands.startCommand("state", "export", "--dir=" + clusterDirectory);
         boolean hasSucceeded = execution.waitForSuccess();
         Files.move(execution.outputFile(), exportFile, StandardCopyOption.REPLACE_EXISTING);
         if (!hasSucceeded) {
