@@ -51,5 +51,5 @@ a refusal would need the permission to read the topic's configuration.
   takeover can repeat a part of one transaction.
 - A running writer takes a stable offset for a commit marker. KAFKA-21349 can put an abort marker there.
 - Progress records of 0.1.0 name no topics. A restore retires such a job only while a topic has its producer state.
-- Kafka defines no order between a key's records in its old and its new input partition, and producers switch at different times.
-  No consumer can restore it.
+- An added input partition is read after the backlog of the others. That does not order a key that moves between two old
+  partitions, or whose producer switches after the discovery; the log holds no trace of when that happened.

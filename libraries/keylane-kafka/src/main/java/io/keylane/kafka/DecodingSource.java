@@ -40,6 +40,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
     }
 
     @Override
+    public List<PartitionOffset> discoverEndOffsets() {
+        return source.discoverEndOffsets();
+    }
+
+    @Override
     public String describeOutage() {
         return source.describeOutage();
     }

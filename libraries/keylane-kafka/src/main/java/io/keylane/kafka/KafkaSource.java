@@ -46,7 +46,15 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
 
     @Override
     public List<PartitionOffset> discoverPartitions() {
-        return getClients().runRequests("read topic '%s'".formatted(topic), this::listStartOffsets);
+        return getClients().runRequests("read topic '%s'".formatted(topic), retries -> listOffsets(retries, start));
+    }
+
+    @Override
+    public List<PartitionOffset> discoverEndOffsets() {
+        return getClients()
+                .runRequests(
+                        "read topic '%s'".formatted(topic),
+                        retries -> listOffsets(retries, OffsetQuery.Target.LAST_STABLE));
     }
 
     @Override
@@ -84,18 +92,18 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
         return SharedClients.forProperties(properties);
     }
 
-    private List<PartitionOffset> listStartOffsets(RetryLoop retries) {
+    private List<PartitionOffset> listOffsets(RetryLoop retries, OffsetQuery.Target target) {
         ClusterView.Topic description = new ClusterAdmin(retries).describeTopic(topic);
         List<TopicPartition> partitions = IntStream.range(
                         0, description.partitions().size())
                 .mapToObj(index -> new TopicPartition(topic, index))
                 .toList();
         Map<TopicPartition, Long> offsets = new HashMap<>();
-        if (start.timestamp() >= 0) {
+        if (target.timestamp() >= 0) {
             // A partition without a record from the timestamp on starts at the end that it had before the search.
             offsets.putAll(OffsetQuery.listOffsets(retries, partitions, OffsetQuery.Target.LAST_STABLE));
         }
-        OffsetQuery.listOffsets(retries, partitions, start).forEach((partition, offset) -> {
+        OffsetQuery.listOffsets(retries, partitions, target).forEach((partition, offset) -> {
             if (offset >= 0) {
                 offsets.put(partition, offset);
             }

@@ -242,6 +242,19 @@ final class MembershipTest {
     }
 
     @Test
+    void readsAddedPartitionOnlyAfterBacklogOfOthers() {
+        ScriptedWorker restarted = cluster.startWorker("worker-0");
+        restarted.startPositions = ScriptedWorker.createPositions(5, "topic-id", 0);
+        restarted.endPositions = ScriptedWorker.createPositions(5, "topic-id", 3000);
+        cluster.runUntilState(JobState.RUNNING, 2);
+        assertThat(restarted.assignment.partitions()).hasSize(4);
+
+        cluster.runUntil(() -> restarted.assignment.attempt() > 2, 60_000);
+        assertThat(restarted.assignment.partitions()).hasSize(5);
+        assertThat(restarted.assignment.partitions().get(0).position().offset()).isGreaterThanOrEqualTo(3000);
+    }
+
+    @Test
     void namesNoOutputStreamsOfParentAttemptWithoutSink() {
         List<ScriptedWorker> withoutSink = cluster.startWorkers();
         withoutSink.forEach(worker -> worker.hasSink = false);

@@ -44,6 +44,7 @@ final class ScriptedWorker implements MessageHandler {
     List<StateSchema> schemas = List.of(createSchema("count", "long"));
     List<SourcePosition> startPositions = createPositions(4, "topic-id", 0);
 
+    List<SourcePosition> endPositions = List.of();
     Map<String, Integer> sinkPartitionCounts = Map.of("output", 2);
 
     boolean isAcknowledging = true;
@@ -104,7 +105,8 @@ final class ScriptedWorker implements MessageHandler {
                 hasSink,
                 schemas,
                 startPositions,
-                sinkPartitionCounts);
+                sinkPartitionCounts,
+                endPositions);
     }
 
     @Override

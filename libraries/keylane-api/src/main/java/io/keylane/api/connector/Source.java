@@ -14,6 +14,14 @@ public interface Source<T> {
     List<PartitionOffset> discoverPartitions();
 
     /**
+     * Returns the end of each partition, if keys move to added partitions. The job reads an added partition only once it has
+     * reached these offsets in the others, so that such a key keeps its order. May block.
+     */
+    default List<PartitionOffset> discoverEndOffsets() {
+        return List.of();
+    }
+
+    /**
      * Starts to read {@code partitions}, without blocking.
      *
      * @param wakeUp to be called, from any thread, when records or an error become available after a poll returned 0

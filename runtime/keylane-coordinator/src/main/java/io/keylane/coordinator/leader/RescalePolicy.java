@@ -1,9 +1,11 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.coordinator.planning.AttemptPlanner;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.WorkerPhase;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which workers the next attempt of one job gets, and when a healthy attempt should end. */
@@ -61,18 +63,16 @@ final class RescalePolicy {
     /** Returns why the attempt should hand over to a new one, or null. */
     @Nullable
     String findCause(JobRecord job) {
-        // A worker registers only partitions that it adds to those of its attempt, so the counts suffice.
-        int partitionCount = job.attempt().partitions().size();
-        if (selectWorkers(job).stream()
-                .anyMatch(session -> session.registration != null
-                        && session.registration.startPositions().size() > partitionCount)) {
+        List<ControlMessage.WorkerRegistration> registrations = selectWorkers(job).stream()
+                .map(session -> session.registration)
+                .filter(Objects::nonNull)
+                .toList();
+        if (AttemptPlanner.canReadNewPartitions(job, registrations)) {
             return "the input has new partitions";
         }
-        if (selectWorkers(job).stream()
-                .anyMatch(session -> session.registration != null
-                        && ControlMessage.WorkerRegistration.hasNewPartitions(
-                                session.registration.sinkPartitionCounts(),
-                                job.attempt().sinkPartitionCounts()))) {
+        if (registrations.stream()
+                .anyMatch(registration -> ControlMessage.WorkerRegistration.hasNewPartitions(
+                        registration.sinkPartitionCounts(), job.attempt().sinkPartitionCounts()))) {
             return "the output has new partitions";
         }
         List<WorkerSession> changing = workers.getAdmitted().stream()

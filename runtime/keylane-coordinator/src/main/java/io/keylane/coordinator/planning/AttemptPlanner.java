@@ -66,6 +66,14 @@ public final class AttemptPlanner {
         return null;
     }
 
+    /** Returns whether a new attempt would read more source partitions than the running one. */
+    public static boolean canReadNewPartitions(JobRecord job, List<WorkerRegistration> workers) {
+        int partitionCount = job.attempt().partitions().size();
+        // A worker registers only partitions that it adds to those of its attempt, so the counts suffice.
+        return workers.stream().anyMatch(worker -> worker.startPositions().size() > partitionCount)
+                && resolvePositions(job.recoveryPoint().positions(), workers).size() > partitionCount;
+    }
+
     /**
      * Requires at least one worker, and at most as many tasks as key groups.
      *
@@ -127,7 +135,8 @@ public final class AttemptPlanner {
     /**
      * Returns the position of each partition of the workers' sources. A new source starts at the lowest offset that a
      * worker found. A new partition of a stored source starts at 0 whatever the source's start setting: all its records
-     * were written after the job started, so "latest" would skip some.
+     * were written after the job started, so "latest" would skip some. It is left out while the other partitions
+     * may have unread earlier records of its keys.
      */
     private static List<SourcePosition> resolvePositions(
             List<SourcePosition> storedPositions, List<WorkerRegistration> workers) {
@@ -141,11 +150,25 @@ public final class AttemptPlanner {
             if (storedPartitions != null) {
                 partitions.replaceAll((partition, position) ->
                         new SourcePosition(source, partition, position.identity(), 0, position.watermark()));
+                if (!hasReachedEnds(source, storedPartitions, workers)) {
+                    partitions.clear();
+                }
                 partitions.putAll(storedPartitions);
             }
             positions.addAll(partitions.values());
         });
         return positions;
+    }
+
+    /** Returns whether {@code stored} has reached the ends that some worker found together with an added partition. */
+    private static boolean hasReachedEnds(
+            String source, Map<Integer, SourcePosition> stored, List<WorkerRegistration> workers) {
+        return workers.stream()
+                .filter(worker -> worker.startPositions().stream()
+                        .anyMatch(start -> start.source().equals(source) && !stored.containsKey(start.partition())))
+                .anyMatch(worker -> worker.endPositions().stream()
+                        .allMatch(end -> !end.source().equals(source)
+                                || stored.getOrDefault(end.partition(), end).offset() >= end.offset()));
     }
 
     /** A registration may be older than the previous attempt, so a count never falls. */

@@ -2,6 +2,7 @@ package io.keylane.engine.worker;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
 import io.keylane.api.graph.Operation;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class PartitionDiscovery {
     private final Map<String, Integer> assignedCounts;
     private final boolean includesSources;
     private @Nullable List<SourcePosition> extendedPositions;
+    private @Nullable List<SourcePosition> endPositions;
     private @Nullable Map<String, Integer> extendedCounts;
     private boolean isClosed;
 
@@ -59,9 +62,19 @@ public final class PartitionDiscovery {
 
     /** Returns each partition of each source at the offset where a new job starts. It blocks. */
     public static List<SourcePosition> discoverPartitions(JobGraph graph) {
+        return listPositions(graph, Source::discoverPartitions);
+    }
+
+    /** Returns the results of {@link Source#discoverEndOffsets}. It blocks. */
+    static List<SourcePosition> discoverEndPositions(JobGraph graph) {
+        return listPositions(graph, Source::discoverEndOffsets);
+    }
+
+    private static List<SourcePosition> listPositions(
+            JobGraph graph, Function<Source<?>, List<PartitionOffset>> listOffsets) {
         List<SourcePosition> positions = new ArrayList<>();
         for (Operation.Read<?> read : graph.getOperations(Operation.Read.class)) {
-            for (PartitionOffset start : read.source().discoverPartitions()) {
+            for (PartitionOffset start : listOffsets.apply(read.source())) {
                 positions.add(new SourcePosition(
                         read.name(), start.partition(), start.identity(), start.offset(), Long.MIN_VALUE));
             }
@@ -92,7 +105,8 @@ public final class PartitionDiscovery {
                 ? null
                 : registration.withPartitions(
                         Objects.requireNonNullElse(extendedPositions, registration.startPositions()),
-                        Objects.requireNonNullElse(extendedCounts, registration.sinkPartitionCounts()));
+                        Objects.requireNonNullElse(extendedCounts, registration.sinkPartitionCounts()),
+                        Objects.requireNonNullElse(endPositions, registration.endPositions()));
     }
 
     void close() {
@@ -108,14 +122,16 @@ public final class PartitionDiscovery {
             }
             List<SourcePosition> positions =
                     includesSources ? discoverPartitions(context.job().discoveryGraph()) : List.of();
-            mainLoop.execute(() -> handlePositions(positions));
+            List<SourcePosition> ends =
+                    includesSources ? discoverEndPositions(context.job().discoveryGraph()) : List.of();
+            mainLoop.execute(() -> handlePositions(positions, ends));
         } catch (RuntimeException exception) {
-            LOG.warn("Cannot look for new source partitions: {}", exception.toString());
+            LOG.warn("Cannot look for new partitions: {}", exception.toString());
             mainLoop.execute(this::scheduleLookup);
         }
     }
 
-    private void handlePositions(List<SourcePosition> positions) {
+    private void handlePositions(List<SourcePosition> positions, List<SourcePosition> ends) {
         Set<PartitionKey> assignedKeys =
                 assignedPositions.stream().map(PartitionKey::new).collect(Collectors.toSet());
         List<SourcePosition> newPositions = positions.stream()
@@ -124,7 +140,8 @@ public final class PartitionDiscovery {
         if (newPositions.isEmpty()) {
             scheduleLookup();
         } else {
-            LOG.info("The sources have {} new partitions, which the next attempt reads", newPositions.size());
+            LOG.info("The sources have {} new partitions, which a later attempt reads", newPositions.size());
+            endPositions = ends;
             extendedPositions = Stream.concat(assignedPositions.stream(), newPositions.stream())
                     .toList();
         }

@@ -26,7 +26,8 @@ public record PreparedJob(
         List<JobGraph> graphs,
         JobGraph discoveryGraph,
         List<SourcePosition> startPositions,
-        Map<String, Integer> sinkPartitionCounts) {
+        Map<String, Integer> sinkPartitionCounts,
+        List<SourcePosition> endPositions) {
     /** Builds the graphs, discovers the partitions and opens the sinks. It blocks, so no event loop may call it. */
     public static PreparedJob prepareJob(Job job, List<String> arguments, int taskCount) {
         if (taskCount < 1) {
@@ -46,11 +47,13 @@ public record PreparedJob(
                 List.copyOf(graphs),
                 discoveryGraph,
                 startPositions,
-                PartitionDiscovery.discoverSinkPartitions(discoveryGraph));
+                PartitionDiscovery.discoverSinkPartitions(discoveryGraph),
+                PartitionDiscovery.discoverEndPositions(discoveryGraph));
     }
 
     public PreparedJob withName(String newName) {
-        return new PreparedJob(newName, sharedArguments, graphs, discoveryGraph, startPositions, sinkPartitionCounts);
+        return new PreparedJob(
+                newName, sharedArguments, graphs, discoveryGraph, startPositions, sinkPartitionCounts, endPositions);
     }
 
     List<StateSchema> describeSchemas() {

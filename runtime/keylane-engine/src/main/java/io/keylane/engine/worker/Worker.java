@@ -92,7 +92,8 @@ public final class Worker implements MessageHandler {
                 job.hasSink(),
                 job.describeSchemas(),
                 job.startPositions(),
-                job.sinkPartitionCounts());
+                job.sinkPartitionCounts(),
+                job.endPositions());
         offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);
         health = new HealthProbe(environment, coordinators, job.name(), registration.incarnation());

@@ -40,6 +40,7 @@ public sealed interface ControlMessage extends Message {
      * @param startPositions each partition of each source, at the offset where a new job starts; a worker registers
      *     again while its attempt lacks one of them
      * @param sinkPartitionCounts by target, such as a topic; likewise
+     * @param endPositions what the job must read of its partitions before it starts with added ones
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -50,7 +51,8 @@ public sealed interface ControlMessage extends Message {
             boolean hasSink,
             List<StateSchema> schemas,
             List<SourcePosition> startPositions,
-            Map<String, Integer> sinkPartitionCounts)
+            Map<String, Integer> sinkPartitionCounts,
+            List<SourcePosition> endPositions)
             implements ControlMessage {
         /** Returns whether {@code foundCounts} has a sink partition that {@code usedCounts} lacks. */
         public static boolean hasNewPartitions(Map<String, Integer> foundCounts, Map<String, Integer> usedCounts) {
@@ -58,9 +60,19 @@ public sealed interface ControlMessage extends Message {
                     .anyMatch(found -> found.getValue() > usedCounts.getOrDefault(found.getKey(), 0));
         }
 
-        public WorkerRegistration withPartitions(List<SourcePosition> positions, Map<String, Integer> counts) {
+        public WorkerRegistration withPartitions(
+                List<SourcePosition> positions, Map<String, Integer> counts, List<SourcePosition> ends) {
             return new WorkerRegistration(
-                    endpoint, incarnation, taskCount, jobName, graphFingerprint, hasSink, schemas, positions, counts);
+                    endpoint,
+                    incarnation,
+                    taskCount,
+                    jobName,
+                    graphFingerprint,
+                    hasSink,
+                    schemas,
+                    positions,
+                    counts,
+                    ends);
         }
     }
 

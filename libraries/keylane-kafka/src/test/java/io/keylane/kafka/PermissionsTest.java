@@ -1,0 +1,94 @@
+package io.keylane.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.StreamWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A job with SASL and only the documented permissions. */
+class PermissionsTest {
+    private static final String LOGIN_MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule required ";
+    private static final Map<String, String> BROKER_PROPERTIES = Map.of(
+            "listener.security.protocol.map", "PLAINTEXT:PLAINTEXT,PROXIED:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT",
+            "sasl.enabled.mechanisms", "PLAIN",
+            "listener.name.proxied.plain.sasl.jaas.config", LOGIN_MODULE + "user_job=\"correct\";",
+            "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+            "super.users", "User:ANONYMOUS");
+
+    @Test
+    @Timeout(120)
+    void needsClusterPermissionOnlyToAvoidTransactions(@TempDir Path directory) throws Exception {
+        try (TestBroker broker = new TestBroker(directory, null, BROKER_PROPERTIES)) {
+            broker.createTopic("job-output", TestOutput.SEQUENCE_CONFIG);
+            assertThatThrownBy(() -> TestOutput.openSink(createCluster(broker, "wrong"), "job-output"))
+                    .isExactlyInstanceOf(ConnectorException.class)
+                    .hasMessageContaining("Authentication failed");
+            grantOperations(
+                    broker,
+                    ResourceType.TOPIC,
+                    "job-",
+                    AclOperation.READ,
+                    AclOperation.WRITE,
+                    AclOperation.DESCRIBE_CONFIGS,
+                    AclOperation.CREATE);
+            grantOperations(broker, ResourceType.TRANSACTIONAL_ID, "keylane-", AclOperation.WRITE);
+            KafkaCluster cluster = createCluster(broker, "correct");
+            assertThatThrownBy(KafkaSource.builder(cluster, "forbidden").build()::discoverPartitions)
+                    .isExactlyInstanceOf(ConnectorException.class)
+                    .hasMessageContaining("authorization failed");
+
+            KafkaSink<String> sink = TestOutput.openSink(cluster, "job-output");
+            try (StreamWriter writer = sink.getDestination().openStream("job", 0)) {
+                writer.startAttempt(new byte[1]);
+                TestOutput.publishRecords(sink, writer, List.of("a"));
+                assertThat(writer.defersProgress()).isFalse();
+
+                grantOperations(broker, ResourceType.CLUSTER, "kafka-cluster", AclOperation.DESCRIBE_CONFIGS);
+                sink.discoverPartitionCounts();
+                TestOutput.assertVisibleOutput(
+                        sink, writer, KafkaSource.builder(cluster, "job-output").build(), "a");
+                assertThat(writer.defersProgress()).isTrue();
+            }
+        }
+    }
+
+    private static KafkaCluster createCluster(TestBroker broker, String password) {
+        return KafkaCluster.builder(broker.getProxy().getAddress())
+                .setProgressTopic("job-progress")
+                .setProperty("security.protocol", "SASL_PLAINTEXT")
+                .setProperty("sasl.mechanism", "PLAIN")
+                .setProperty("sasl.jaas.config", LOGIN_MODULE + "username=\"job\" password=\"%s\";".formatted(password))
+                .build();
+    }
+
+    private static void grantOperations(TestBroker broker, ResourceType type, String prefix, AclOperation... operations)
+            throws InterruptedException {
+        try (AdminSession session = broker.openAdmin()) {
+            for (AclOperation operation : operations) {
+                var binding = new AclBinding(
+                        new ResourcePattern(type, prefix, PatternType.PREFIXED),
+                        new AccessControlEntry("User:job", "*", operation, AclPermissionType.ALLOW));
+                session.sendRequest(admin -> admin.createAcls(List.of(binding)).all());
+                while (session.sendRequest(
+                                admin -> admin.describeAcls(binding.toFilter()).values())
+                        .isEmpty()) {
+                    Thread.sleep(10);
+                }
+            }
+        }
+    }
+}
