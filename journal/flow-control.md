@@ -52,5 +52,5 @@ one whole limit before it is detected.
 ## Wrong guesses
 
 - An initial limit of 8 records starved a job on storage with a latency of 1 s, and one of 128 put the slow key's checkpoints more
-  than 4 s apart. The limit starts at 8, and grows to 128 with time only while no record finishes and no queue is slow.
+  than 4 s apart. The limit starts at 8, and grows to 256 with time only while few records finish and no queue is slow.
 - Compressing the exchange was not tried: by estimate its records are about a tenth of the 400 bytes that workers send per event.

@@ -16,8 +16,8 @@ package io.keylane.engine.flow;
  * <p>Thread ownership: the task's loop.
  */
 public final class FlowController {
-    /** While no record finishes, as on slow storage, the growth limit rises with time up to this. */
-    private static final long MAX_UNMEASURED_BYTES = 128L * PendingBytes.TYPICAL_RECORD_BYTES;
+    /** While few records finish, as on slow storage, the growth limit rises with time up to this. */
+    private static final long MAX_UNMEASURED_BYTES = 256L * PendingBytes.TYPICAL_RECORD_BYTES;
 
     /** Each sending worker starts with at least this window at each task. */
     static final long MIN_WINDOW_BYTES = 4L * PendingBytes.TYPICAL_RECORD_BYTES;
@@ -120,10 +120,10 @@ public final class FlowController {
         return limitBytes == growthLimitBytes
                 && limitBytes < MAX_UNMEASURED_BYTES
                 && !hasSlowQueue
-                && unfinishedBytes >= limitBytes / MIN_USAGE_DIVISOR;
+                && unfinishedBytes > 0;
     }
 
-    /** Called if no record has finished for half of the drain time. */
+    /** Called if less input has finished in half of the drain time than is still unfinished. */
     public void handleStall() {
         growthLimitBytes *= 2;
     }

@@ -96,10 +96,10 @@ final class TaskRounds {
 
     private void scheduleStallCheck() {
         isStallCheckScheduled = true;
-        long oldFinishedCount = getFinishedCount();
+        long oldFinishedBytes = parts.executor.getFinishedBytes();
         parts.loop.schedule(parts.limits.drainTimeNanos() / 2, () -> {
             isStallCheckScheduled = false;
-            if (getFinishedCount() == oldFinishedCount) {
+            if (parts.executor.getFinishedBytes() - oldFinishedBytes < parts.executor.getUnfinishedBytes()) {
                 parts.flow.handleStall();
             }
             scheduleRound.run();

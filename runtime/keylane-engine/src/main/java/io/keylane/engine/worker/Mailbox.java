@@ -17,7 +17,7 @@ final class Mailbox {
     private final Object lock = new Object();
     private List<Runnable> pendingActions = new ArrayList<>();
     private List<Runnable> runningActions = new ArrayList<>();
-    private boolean needsWakeUp;
+    private volatile boolean hasPendingActions;
     private boolean isUrgentWakeUpScheduled;
     private boolean isBatchWakeUpScheduled;
     private boolean isStarted;
@@ -42,8 +42,8 @@ final class Mailbox {
     void addAction(Runnable action, boolean isUrgent) {
         synchronized (lock) {
             pendingActions.add(action);
+            hasPendingActions = true;
         }
-        needsWakeUp = true;
         if (isUrgentWakeUpScheduled) {
             return;
         }
@@ -64,16 +64,19 @@ final class Mailbox {
 
     /** Passes on the added actions now. */
     void wakeConsumer() {
-        if (isStarted && needsWakeUp) {
-            needsWakeUp = false;
+        if (isStarted && hasPendingActions) {
             consumerLoop.execute(this::runPendingActions);
         }
     }
 
     /** Must be called on the consumer's loop, outside the actions of this mailbox. */
     void runPendingActions() {
+        if (!hasPendingActions) {
+            return;
+        }
         List<Runnable> actions;
         synchronized (lock) {
+            hasPendingActions = false;
             actions = pendingActions;
             pendingActions = runningActions;
         }

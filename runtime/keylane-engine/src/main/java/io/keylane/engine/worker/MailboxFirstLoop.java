@@ -4,8 +4,8 @@ import io.keylane.protocol.runtime.EventLoop;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * A task's loop on which a timeout runs only after the responses that have already arrived. Otherwise a task that was
- * busy would hedge reads whose answers are in its mailbox.
+ * A task's loop on which each action runs only after those that are already in the mailbox. Otherwise a barrier would wait
+ * for the rounds of all tasks of the thread, and a task that was busy would hedge reads whose answers have arrived.
  */
 final class MailboxFirstLoop implements EventLoop {
     private final EventLoop loop;
@@ -23,7 +23,10 @@ final class MailboxFirstLoop implements EventLoop {
 
     @Override
     public void execute(Runnable action) {
-        loop.execute(action);
+        loop.execute(() -> {
+            mailbox.runPendingActions();
+            action.run();
+        });
     }
 
     @Override

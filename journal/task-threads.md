@@ -1,0 +1,55 @@
+# Task threads and batching timers
+
+## Problem
+
+A barrier passed nine polls of 2 ms, and a record seven batching timers, each tuned for CPU time alone. Each task had a thread
+that polled its own mailbox. With 10 workers of 50 tasks on 16 cores, the p99 was 2 s at 125 us of worker CPU time per event.
+
+## Design
+
+- Tasks share one thread per core. A group of tasks has one mailbox in each direction, so a barrier costs one wake-up per thread.
+  The mailbox runs before each round.
+- The main loop no longer sleeps between polls. It only stops reading a `REQUEST` connection until its next batch, and wakes the task
+  threads once after that batch. All other messages wake it.
+- The exchange has no short timer (`flow-control.md`).
+
+Three timers remain on a worker: the source's fetch wait, that batch, and the prefetch window, which adds no wait of its own.
+
+## Results
+
+Single runs. The first table is from 2 workers of 10 tasks at 50,000 events/s, with all nodes on 4 cores of a busy machine.
+
+| Change, added to the row above | Worker CPU per event, us | Storage | Checkpoint p99, ms |
+|---|---|---|---|
+| Channels only | 20.9 | 14.1 | 198 |
+| Shared threads; only reads are batched | 20.8 | 15.6 | 142 |
+| Flow controller; frames wait for the barrier | 18.3 | 14.5 | 121 |
+
+On separate machines (6 workers of 10 tasks, 250,000 events/s), the second row took 25 ms off the latency and 3% off the CPU time.
+Two threads instead of four, with batches of 4 ms and fewer key groups, saved only 4% more and cost 28 ms.
+
+10 workers of 50 tasks on 16 cores of an idle machine, 100,000 events/s, 2 million cards, checkpoints every 50 ms, 60 s:
+
+| Threads per worker | p99, ms | Worker CPU per event, us | Of that, tasks and main loops | Task thread switches per second |
+|---|---|---|---|---|
+| 16 (first run on that machine) | 220 | 72 | 42.5, 16.8 | 52,000 |
+| 2 | 146 | 47 | 25.1, 12.0 | 11,300 |
+
+So `cluster start` divides the cores among its workers. A pool that adds threads only when a group waits would find that count
+by itself, but each group would still send its own read requests. It was not built.
+
+## The CPU target is missed
+
+The goal on separate machines was half of the release's CPU time, and workers still use 28 to 29 us per event. I had expected
+wake-ups to dominate. Parking and unparking fell from 18% to 11% of a worker's samples, but more checkpoints and compression used that
+up. Of the rest, 48% is the tasks' own work, which is flat: callbacks with their serializers 11%, reading and parsing 8%, building
+segments 5%, admitting chunks 4%, applying writes 4%. Socket writes take 6%.
+
+Reading the sources only at the trigger would make each epoch one batch. I estimate 8% less CPU time for 8 ms more latency, and did not
+build it.
+
+## A hot card
+
+One task parses and runs all events of the card: 27% of its thread is the source, 51% the tracker and callbacks, and 7% was the
+compression of its outbox. At 200,000 events/s on one card, with 2 workers of 4 tasks, it stayed 1.3 to 1.8 s behind. The main loop now
+compresses large outboxes, and the pending records may take 24 MiB instead of 10.
