@@ -25,6 +25,7 @@
     <module>libraries/keylane-testing</module>
     <module>tools/keylane-admin</module>
     <module>tools/keylane-transfer</module>
+    <module>tools/keylane-launcher</module>
     <module>tools/keylane-cli</module>
     <module>tests/keylane-simulation</module>
     <module>examples/fraud</module>
@@ -49,6 +50,7 @@
     <ratis-thirdparty.version>1.1.0</ratis-thirdparty.version>
     <jmh.version>1.37</jmh.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-.*sources/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF</errorprone.options>
+    <keylane.simulation-jar-phase>none</keylane.simulation-jar-phase>
   </properties>
 
   <dependencyManagement>
@@ -135,8 +137,31 @@
       </dependency>
       <dependency>
         <groupId>io.keylane</groupId>
+        <artifactId>keylane-launcher</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
         <artifactId>keylane-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-protocol</artifactId>
+        <version>${project.version}</version>
+        <classifier>simulation</classifier>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-store</artifactId>
+        <version>${project.version}</version>
+        <classifier>simulation</classifier>
+      </dependency>
+      <dependency>
+        <groupId>io.keylane</groupId>
+        <artifactId>keylane-storage</artifactId>
+        <version>${project.version}</version>
+        <classifier>simulation</classifier>
       </dependency>
       <dependency>
         <groupId>io.keylane</groupId>
@@ -290,6 +315,28 @@
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
           <executions>
+            <!-- The simulated network and disks get a jar of their own, which only tests and the job harness use. -->
+            <execution>
+              <id>default-jar</id>
+              <configuration>
+                <excludes>
+                  <exclude>io/keylane/*/testing/**</exclude>
+                </excludes>
+              </configuration>
+            </execution>
+            <execution>
+              <id>simulation-jar</id>
+              <phase>${keylane.simulation-jar-phase}</phase>
+              <goals>
+                <goal>jar</goal>
+              </goals>
+              <configuration>
+                <classifier>simulation</classifier>
+                <includes>
+                  <include>io/keylane/*/testing/**</include>
+                </includes>
+              </configuration>
+            </execution>
             <!-- Modules share test doubles. With maven.test.skip the jar is empty, but dependencies on it resolve. -->
             <execution>
               <id>test-jar</id>

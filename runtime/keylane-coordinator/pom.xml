@@ -33,6 +33,12 @@
       <artifactId>keylane-protocol</artifactId>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-protocol</artifactId>
+      <classifier>simulation</classifier>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

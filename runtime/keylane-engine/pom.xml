@@ -35,5 +35,11 @@
       <artifactId>keylane-protocol</artifactId>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-protocol</artifactId>
+      <classifier>simulation</classifier>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

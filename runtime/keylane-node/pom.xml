@@ -87,5 +87,11 @@
       <artifactId>jqwik</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-protocol</artifactId>
+      <classifier>simulation</classifier>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -12,6 +12,10 @@
   <artifactId>keylane-protocol</artifactId>
   <description>Messages, formats and the runtime interfaces of the state machines.</description>
 
+  <properties>
+    <keylane.simulation-jar-phase>package</keylane.simulation-jar-phase>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.github.luben</groupId>

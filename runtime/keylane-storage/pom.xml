@@ -12,6 +12,10 @@
   <artifactId>keylane-storage</artifactId>
   <description>The storage node: segment log, replicas, reads and repair.</description>
 
+  <properties>
+    <keylane.simulation-jar-phase>package</keylane.simulation-jar-phase>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.keylane</groupId>
@@ -36,6 +40,18 @@
       <artifactId>keylane-store</artifactId>
       <type>test-jar</type>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-protocol</artifactId>
+      <classifier>simulation</classifier>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-store</artifactId>
+      <classifier>simulation</classifier>
+      <scope>provided</scope>
     </dependency>
   </dependencies>
 

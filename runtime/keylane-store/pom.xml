@@ -12,6 +12,10 @@
   <artifactId>keylane-store</artifactId>
   <description>The local key-value store of a storage node.</description>
 
+  <properties>
+    <keylane.simulation-jar-phase>package</keylane.simulation-jar-phase>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.keylane</groupId>

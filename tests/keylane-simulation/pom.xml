@@ -50,5 +50,23 @@
       <artifactId>keylane-coordinator</artifactId>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-protocol</artifactId>
+      <classifier>simulation</classifier>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-store</artifactId>
+      <classifier>simulation</classifier>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.keylane</groupId>
+      <artifactId>keylane-storage</artifactId>
+      <classifier>simulation</classifier>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

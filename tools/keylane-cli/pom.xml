@@ -15,15 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.keylane</groupId>
-      <artifactId>keylane-storage</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.keylane</groupId>
-      <artifactId>keylane-coordinator</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.keylane</groupId>
-      <artifactId>keylane-worker</artifactId>
+      <artifactId>keylane-launcher</artifactId>
     </dependency>
     <dependency>
       <groupId>io.keylane</groupId>

@@ -13,7 +13,7 @@ import io.keylane.benchmark.scenario.Catalog;
 import io.keylane.benchmark.scenario.Load;
 import io.keylane.benchmark.scenario.LoadOptions;
 import io.keylane.benchmark.system.KeylaneOptions;
-import io.keylane.cli.local.ClusterDirectory;
+import io.keylane.launcher.local.ClusterDirectory;
 import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package io.keylane.endtoend;
 
-import io.keylane.cli.local.LocalCluster;
-import io.keylane.cli.process.Installation;
+import io.keylane.launcher.local.LocalCluster;
+import io.keylane.launcher.process.Installation;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;

@@ -35,7 +35,8 @@ class ArchitectureTest {
         "examples, examples kafka files json api",
         "admin, admin coordinator node protocol api",
         "transfer, transfer admin coordinator storage store engine node protocol api",
-        "cli, cli transfer admin coordinator storage worker engine node protocol api"
+        "launcher, launcher transfer admin coordinator storage worker engine node protocol api",
+        "cli, cli launcher transfer admin coordinator storage worker engine node protocol api"
     })
     void dependsOnlyOnLowerModules(String module, String allowedModules) {
         String[] allowedPackages = Arrays.stream(allowedModules.split(" ", -1))

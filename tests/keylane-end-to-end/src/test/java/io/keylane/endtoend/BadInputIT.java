@@ -3,9 +3,9 @@ package io.keylane.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.cli.demo.Checker;
-import io.keylane.cli.local.ClusterDirectory;
-import io.keylane.cli.local.LocalNode;
-import io.keylane.cli.process.Role;
+import io.keylane.launcher.local.ClusterDirectory;
+import io.keylane.launcher.local.LocalNode;
+import io.keylane.launcher.process.Role;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

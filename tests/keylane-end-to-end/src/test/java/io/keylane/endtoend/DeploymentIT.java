@@ -3,11 +3,13 @@ package io.keylane.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.keylane.launcher.process.Installation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +83,20 @@ class DeploymentIT {
         decommissionNode(target);
         Keylane.runCommand("cluster", "stop", target).requireSuccess();
         assertThat(Keylane.runCommand("status", target).output()).contains("STOPPED");
+    }
+
+    @Test
+    void keepsSimulationAndChaosOutOfNodeJars() throws IOException {
+        List<String> entryNames = new ArrayList<>();
+        try (var jars = Files.newDirectoryStream(
+                Installation.getCurrent().homeDirectory().resolve("lib"), "keylane-*.jar")) {
+            for (Path jar : jars) {
+                try (var file = new ZipFile(jar.toFile())) {
+                    file.stream().forEach(entry -> entryNames.add(entry.getName()));
+                }
+            }
+        }
+        assertThat(entryNames).isNotEmpty().noneMatch(name -> name.contains("/testing/") || name.contains("/chaos/"));
     }
 
     private void decommissionNode(List<?> target) throws IOException {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.keylane.admin.Polling;
-import io.keylane.cli.local.LocalNode;
 import io.keylane.coordinator.monitoring.DashboardAssets;
+import io.keylane.launcher.local.LocalNode;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;

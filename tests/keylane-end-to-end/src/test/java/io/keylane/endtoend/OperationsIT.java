@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.keylane.cli.demo.Checker;
-import io.keylane.cli.local.LocalCluster;
-import io.keylane.cli.local.LocalNode;
-import io.keylane.cli.process.Installation;
+import io.keylane.launcher.local.LocalCluster;
+import io.keylane.launcher.local.LocalNode;
+import io.keylane.launcher.process.Installation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

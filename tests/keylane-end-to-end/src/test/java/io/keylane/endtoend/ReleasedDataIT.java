@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.admin.Polling;
 import io.keylane.cli.demo.Checker;
-import io.keylane.cli.local.LocalCluster;
-import io.keylane.cli.process.Installation;
 import io.keylane.json.JsonFormat;
+import io.keylane.launcher.local.LocalCluster;
+import io.keylane.launcher.process.Installation;
 import io.keylane.node.security.ClusterAuthority;
 import java.io.File;
 import java.io.IOException;

@@ -3,8 +3,8 @@ package io.keylane.endtoend;
 import static io.keylane.endtoend.Keylane.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keylane.cli.process.Installation;
 import io.keylane.examples.nexmark.check.NexmarkFiles;
+import io.keylane.launcher.process.Installation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

@@ -3,8 +3,8 @@ package io.keylane.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.keylane.cli.local.LocalCluster;
-import io.keylane.cli.process.Installation;
+import io.keylane.launcher.local.LocalCluster;
+import io.keylane.launcher.process.Installation;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

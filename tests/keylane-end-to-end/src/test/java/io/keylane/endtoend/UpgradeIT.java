@@ -2,10 +2,10 @@ package io.keylane.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keylane.cli.local.LocalNode;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.json.JsonFormat;
+import io.keylane.launcher.local.LocalNode;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

@@ -3,7 +3,7 @@ package io.keylane.chaos;
 import io.keylane.chaos.check.Promise;
 import io.keylane.chaos.fault.FaultType;
 import io.keylane.chaos.fault.GapScenario;
-import io.keylane.cli.process.Role;
+import io.keylane.launcher.process.Role;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.keylane.chaos;
 
 import io.keylane.chaos.cluster.SystemUnderTest;
-import io.keylane.cli.local.ClusterSpec;
-import io.keylane.cli.process.Role;
+import io.keylane.launcher.local.ClusterSpec;
+import io.keylane.launcher.process.Role;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.keylane.benchmark.process;
 
-import io.keylane.cli.process.DetachedProcess;
+import io.keylane.launcher.process.DetachedProcess;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
 import java.io.IOException;

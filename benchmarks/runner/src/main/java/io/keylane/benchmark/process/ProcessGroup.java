@@ -1,7 +1,7 @@
 package io.keylane.benchmark.process;
 
 import io.keylane.admin.ExitAction;
-import io.keylane.cli.process.DetachedProcess;
+import io.keylane.launcher.process.DetachedProcess;
 import io.keylane.node.StartupException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -12,7 +12,7 @@ import io.keylane.benchmark.report.Metric;
 import io.keylane.benchmark.report.Timeline;
 import io.keylane.benchmark.scenario.Case;
 import io.keylane.benchmark.system.MeasuredSystem;
-import io.keylane.cli.process.ProcessIdentity;
+import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;

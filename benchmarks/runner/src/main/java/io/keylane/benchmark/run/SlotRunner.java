@@ -12,7 +12,7 @@ import io.keylane.benchmark.system.FlinkSystem;
 import io.keylane.benchmark.system.KeylaneOptions;
 import io.keylane.benchmark.system.KeylaneSystem;
 import io.keylane.benchmark.system.MeasuredSystem;
-import io.keylane.cli.local.ClusterDirectory;
+import io.keylane.launcher.local.ClusterDirectory;
 import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;

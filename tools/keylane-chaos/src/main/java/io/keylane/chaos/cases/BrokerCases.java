@@ -5,8 +5,8 @@ import io.keylane.chaos.cluster.KafkaUnderTest;
 import io.keylane.chaos.fault.Fault;
 import io.keylane.chaos.fault.FaultType;
 import io.keylane.chaos.probe.ProbedFraudJob;
-import io.keylane.cli.process.Role;
 import io.keylane.coordinator.admin.Finding;
+import io.keylane.launcher.process.Role;
 import java.time.Duration;
 import java.util.List;
 

@@ -5,9 +5,9 @@ import io.keylane.chaos.cluster.SystemUnderTest;
 import io.keylane.chaos.cluster.Zones;
 import io.keylane.chaos.fault.Fault;
 import io.keylane.chaos.fault.FaultType;
-import io.keylane.cli.local.LocalNode;
-import io.keylane.cli.process.Role;
 import io.keylane.coordinator.admin.Finding;
+import io.keylane.launcher.local.LocalNode;
+import io.keylane.launcher.process.Role;
 import java.time.Duration;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package io.keylane.chaos.check;
 
-import io.keylane.cli.local.LocalNode;
-import io.keylane.cli.process.DetachedProcess;
-import io.keylane.cli.process.Role;
+import io.keylane.launcher.local.LocalNode;
+import io.keylane.launcher.process.DetachedProcess;
+import io.keylane.launcher.process.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

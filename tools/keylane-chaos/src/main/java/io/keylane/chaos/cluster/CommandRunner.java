@@ -1,8 +1,8 @@
 package io.keylane.chaos.cluster;
 
 import io.keylane.admin.Polling;
-import io.keylane.cli.process.DetachedProcess;
-import io.keylane.cli.process.Installation;
+import io.keylane.launcher.process.DetachedProcess;
+import io.keylane.launcher.process.Installation;
 import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package io.keylane.chaos.cluster;
 
 import io.keylane.admin.ExitAction;
 import io.keylane.admin.Polling;
-import io.keylane.cli.process.ProcessIdentity;
+import io.keylane.launcher.process.ProcessIdentity;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;

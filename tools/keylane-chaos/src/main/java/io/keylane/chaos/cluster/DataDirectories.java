@@ -1,6 +1,6 @@
 package io.keylane.chaos.cluster;
 
-import io.keylane.cli.local.ClusterDirectory;
+import io.keylane.launcher.local.ClusterDirectory;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

@@ -6,7 +6,7 @@ import fraudchecker.kafka.Clients;
 import fraudchecker.kafka.TopicAdmin;
 import fraudchecker.kafka.Topics;
 import io.keylane.chaos.probe.ProbeClient;
-import io.keylane.cli.process.Installation;
+import io.keylane.launcher.process.Installation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

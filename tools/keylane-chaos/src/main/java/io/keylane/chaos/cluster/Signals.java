@@ -1,7 +1,7 @@
 package io.keylane.chaos.cluster;
 
 import io.keylane.admin.Polling;
-import io.keylane.cli.process.ProcessIdentity;
+import io.keylane.launcher.process.ProcessIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

@@ -2,11 +2,11 @@ package io.keylane.chaos.cluster;
 
 import io.keylane.admin.ClusterClient;
 import io.keylane.chaos.check.ProcessMonitor;
-import io.keylane.cli.local.ClusterDirectory;
-import io.keylane.cli.local.LocalCluster;
-import io.keylane.cli.local.LocalNode;
-import io.keylane.cli.process.ProcessIdentity;
-import io.keylane.cli.process.Role;
+import io.keylane.launcher.local.ClusterDirectory;
+import io.keylane.launcher.local.LocalCluster;
+import io.keylane.launcher.local.LocalNode;
+import io.keylane.launcher.process.ProcessIdentity;
+import io.keylane.launcher.process.Role;
 import io.keylane.protocol.Placement;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.keylane.chaos.cluster;
 
-import io.keylane.cli.local.LocalNode;
+import io.keylane.launcher.local.LocalNode;
 
 /** Distributes the nodes of each role over three zones. The workers of one zone can be cut off from Kafka. */
 public final class Zones {

@@ -1,7 +1,7 @@
 package io.keylane.chaos.fault;
 
 import io.keylane.chaos.cluster.Zones;
-import io.keylane.cli.process.Role;
+import io.keylane.launcher.process.Role;
 import io.keylane.protocol.Placement;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.keylane.chaos.fault;
 
 import io.keylane.admin.Polling;
-import io.keylane.cli.local.LocalNode;
-import io.keylane.cli.process.Role;
 import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.launcher.local.LocalNode;
+import io.keylane.launcher.process.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.keylane.chaos.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keylane.cli.local.LocalNode;
-import io.keylane.cli.process.ProcessIdentity;
-import io.keylane.cli.process.Role;
+import io.keylane.launcher.local.LocalNode;
+import io.keylane.launcher.process.ProcessIdentity;
+import io.keylane.launcher.process.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.keylane.chaos.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keylane.cli.process.Role;
+import io.keylane.launcher.process.Role;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

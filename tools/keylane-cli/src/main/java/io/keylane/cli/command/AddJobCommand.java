@@ -1,6 +1,6 @@
 package io.keylane.cli.command;
 
-import io.keylane.cli.local.LocalNode;
+import io.keylane.launcher.local.LocalNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;

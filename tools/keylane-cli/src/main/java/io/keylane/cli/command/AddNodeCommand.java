@@ -1,9 +1,9 @@
 package io.keylane.cli.command;
 
 import io.keylane.cli.admin.ShardMoveMonitor;
-import io.keylane.cli.local.LocalCluster;
-import io.keylane.cli.local.LocalNode;
-import io.keylane.cli.process.Role;
+import io.keylane.launcher.local.LocalCluster;
+import io.keylane.launcher.local.LocalNode;
+import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
 import java.util.LinkedHashMap;
 import java.util.List;

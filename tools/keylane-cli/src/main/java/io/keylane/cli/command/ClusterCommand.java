@@ -1,9 +1,9 @@
 package io.keylane.cli.command;
 
 import io.keylane.admin.ClusterClient;
-import io.keylane.cli.local.LocalCluster;
-import io.keylane.cli.local.LocalNode;
-import io.keylane.cli.process.Installation;
+import io.keylane.launcher.local.LocalCluster;
+import io.keylane.launcher.local.LocalNode;
+import io.keylane.launcher.process.Installation;
 import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,13 +1,13 @@
 package io.keylane.cli.command;
 
 import io.keylane.api.JobGraph;
-import io.keylane.cli.local.ClusterManifest;
-import io.keylane.cli.local.ClusterSpec;
-import io.keylane.cli.local.JobSpec;
-import io.keylane.cli.local.LocalCluster;
-import io.keylane.cli.process.Installation;
-import io.keylane.cli.process.Jobs;
-import io.keylane.cli.process.Role;
+import io.keylane.launcher.local.ClusterManifest;
+import io.keylane.launcher.local.ClusterSpec;
+import io.keylane.launcher.local.JobSpec;
+import io.keylane.launcher.local.LocalCluster;
+import io.keylane.launcher.process.Installation;
+import io.keylane.launcher.process.Jobs;
+import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
 import io.keylane.worker.WorkerConfiguration;
 import java.nio.file.Path;

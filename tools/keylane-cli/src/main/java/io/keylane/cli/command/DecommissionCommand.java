@@ -2,8 +2,8 @@ package io.keylane.cli.command;
 
 import io.keylane.admin.ClusterClient;
 import io.keylane.cli.admin.ShardMoveMonitor;
-import io.keylane.cli.local.LocalCluster;
-import io.keylane.cli.process.Role;
+import io.keylane.launcher.local.LocalCluster;
+import io.keylane.launcher.process.Role;
 import io.keylane.transfer.edit.NodeWiper;
 import java.io.IOException;
 import java.util.concurrent.Callable;

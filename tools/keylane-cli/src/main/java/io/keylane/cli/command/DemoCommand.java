@@ -1,7 +1,7 @@
 package io.keylane.cli.command;
 
 import io.keylane.cli.demo.Demo;
-import io.keylane.cli.process.Installation;
+import io.keylane.launcher.process.Installation;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -1,6 +1,6 @@
 package io.keylane.cli.command;
 
-import io.keylane.cli.process.Settings;
+import io.keylane.launcher.process.Settings;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.node.config.Setting;

@@ -1,7 +1,7 @@
 package io.keylane.cli.command;
 
-import io.keylane.cli.local.JobSpec;
-import io.keylane.cli.process.Jobs;
+import io.keylane.launcher.local.JobSpec;
+import io.keylane.launcher.process.Jobs;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

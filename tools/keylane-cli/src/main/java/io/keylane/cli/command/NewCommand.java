@@ -1,6 +1,6 @@
 package io.keylane.cli.command;
 
-import io.keylane.cli.process.Installation;
+import io.keylane.launcher.process.Installation;
 import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;

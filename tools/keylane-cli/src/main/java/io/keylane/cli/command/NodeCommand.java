@@ -1,9 +1,9 @@
 package io.keylane.cli.command;
 
-import io.keylane.cli.process.Installation;
-import io.keylane.cli.process.Jobs;
-import io.keylane.cli.process.NodeConfiguration;
-import io.keylane.cli.process.Role;
+import io.keylane.launcher.process.Installation;
+import io.keylane.launcher.process.Jobs;
+import io.keylane.launcher.process.NodeConfiguration;
+import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package io.keylane.cli.command;
 
 import io.keylane.cli.admin.RollingRestart;
-import io.keylane.cli.local.LocalCluster;
-import io.keylane.cli.process.Role;
 import io.keylane.coordinator.CoordinatorConfiguration;
+import io.keylane.launcher.local.LocalCluster;
+import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,10 +1,10 @@
 package io.keylane.cli.command;
 
-import io.keylane.cli.local.ClusterSpec;
-import io.keylane.cli.local.EmbeddedCluster;
-import io.keylane.cli.process.Installation;
-import io.keylane.cli.process.JobJar;
-import io.keylane.cli.process.Jobs;
+import io.keylane.launcher.local.ClusterSpec;
+import io.keylane.launcher.local.EmbeddedCluster;
+import io.keylane.launcher.process.Installation;
+import io.keylane.launcher.process.JobJar;
+import io.keylane.launcher.process.Jobs;
 import io.keylane.node.StartupException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;

@@ -1,8 +1,8 @@
 package io.keylane.cli.command;
 
 import io.keylane.api.JobGraph;
-import io.keylane.cli.local.LocalCluster;
-import io.keylane.cli.process.Jobs;
+import io.keylane.launcher.local.LocalCluster;
+import io.keylane.launcher.process.Jobs;
 import io.keylane.node.StartupException;
 import io.keylane.transfer.state.PinnedScan;
 import io.keylane.transfer.state.StateFormat;

@@ -2,9 +2,9 @@ package io.keylane.cli.demo;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.keylane.admin.Polling;
-import io.keylane.cli.process.DetachedProcess;
-import io.keylane.cli.process.Installation;
-import io.keylane.cli.process.ProcessIdentity;
+import io.keylane.launcher.process.DetachedProcess;
+import io.keylane.launcher.process.Installation;
+import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
 import java.io.IOException;

@@ -1,5 +1,0 @@
-/** A cluster of processes on this machine, with all its files in one directory. */
-@NullMarked
-package io.keylane.cli.local;
-
-import org.jspecify.annotations.NullMarked;

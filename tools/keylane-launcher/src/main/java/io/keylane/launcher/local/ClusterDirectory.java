@@ -1,0 +1,168 @@
+package io.keylane.launcher.local;
+
+import com.fasterxml.jackson.core.JacksonException;
+import io.keylane.launcher.process.NodeConfiguration;
+import io.keylane.node.PrivateFiles;
+import io.keylane.node.StartupException;
+import io.keylane.node.admin.AdminJson;
+import io.keylane.node.config.ConfigurationFile;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+
+/**
+ * The files of a local cluster. Only a node's own data is in its data directory, so that wiping or rewinding that
+ * directory affects nothing else. Files and directories are accessible only to their owner.
+ */
+public final class ClusterDirectory {
+    /** An operation on the files. */
+    public interface FileOperation<T> {
+        T runOperation() throws IOException;
+    }
+
+    private final Path root;
+
+    public ClusterDirectory(Path root) {
+        this.root = root.toAbsolutePath().normalize();
+    }
+
+    public Path getRoot() {
+        return root;
+    }
+
+    public Path getConfigurationFile(String nodeName) {
+        return root.resolve("config").resolve(nodeName + ".properties");
+    }
+
+    NodeConfiguration describeNode(LocalNode node) {
+        return new NodeConfiguration(node.role(), getConfigurationFile(node.name()), List.of());
+    }
+
+    Path getDataDirectory(String nodeName) {
+        return root.resolve(nodeName);
+    }
+
+    Path getLogFile(String nodeName) {
+        return root.resolve("logs").resolve(nodeName + ".log");
+    }
+
+    Path getTemporaryDirectory(String nodeName) {
+        return root.resolve("tmp").resolve(nodeName);
+    }
+
+    /** Returns whether the node's process runs only for a command on the stored state. Each launch resets this. */
+    boolean isTemporary(LocalNode node) {
+        return Files.exists(getTemporaryMarker(node));
+    }
+
+    void setTemporary(LocalNode node, boolean isTemporary) throws IOException {
+        if (isTemporary) {
+            Files.createFile(getTemporaryMarker(node));
+        } else {
+            Files.deleteIfExists(getTemporaryMarker(node));
+        }
+    }
+
+    private Path getTemporaryMarker(LocalNode node) {
+        return getTemporaryDirectory(node.name()).resolve("temporary-node");
+    }
+
+    Path getSecurityDirectory() {
+        return root.resolve("security");
+    }
+
+    boolean hasManifest() {
+        return Files.exists(getManifestFile());
+    }
+
+    void requireManifest() {
+        if (!hasManifest()) {
+            throw new StartupException("--dir=%s is not a cluster directory: it has no cluster.json".formatted(root));
+        }
+    }
+
+    public ClusterManifest readManifest() {
+        requireManifest();
+        try {
+            ClusterManifest manifest =
+                    AdminJson.MAPPER.readValue(getManifestFile().toFile(), ClusterManifest.class);
+            if (manifest.formatVersion() != ClusterManifest.FORMAT_VERSION) {
+                throw new StartupException("%s has format_version=%d, expected %d"
+                        .formatted(getManifestFile(), manifest.formatVersion(), ClusterManifest.FORMAT_VERSION));
+            }
+            return manifest;
+        } catch (JacksonException exception) {
+            throw new StartupException(
+                    "%s is malformed: %s".formatted(getManifestFile(), exception.getOriginalMessage()), exception);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    void writeManifest(ClusterManifest manifest) throws IOException {
+        PrivateFiles.writeFile(
+                getManifestFile(),
+                AdminJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(manifest) + "\n");
+    }
+
+    void writeSettings(String nodeName, Map<String, String> settings) throws IOException {
+        PrivateFiles.createDirectory(root.resolve("config"));
+        ConfigurationFile.write(getConfigurationFile(nodeName), settings);
+    }
+
+    void updateSetting(String nodeName, String settingName, String value) throws IOException {
+        Map<String, String> settings = readSettings(nodeName);
+        settings.put(settingName, value);
+        writeSettings(nodeName, settings);
+    }
+
+    /** Returns a modifiable copy. */
+    Map<String, String> readSettings(String nodeName) throws IOException {
+        Properties properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(getConfigurationFile(nodeName))) {
+            properties.load(reader);
+        }
+        Map<String, String> settings = new HashMap<>();
+        properties.stringPropertyNames().forEach(name -> settings.put(name, properties.getProperty(name)));
+        return settings;
+    }
+
+    /** Returns whether a node has ever had this name. The coordinators would take a new one for the old one. */
+    boolean isNameUsed(String nodeName) {
+        return Files.exists(getLogFile(nodeName));
+    }
+
+    /** Runs {@code operation} while no other process, and no other thread with this instance, changes the files. */
+    synchronized <T> T runLocked(FileOperation<T> operation) {
+        if (Files.isRegularFile(root)) {
+            throw new StartupException("--dir=%s is a file, expected a directory".formatted(root));
+        }
+        try {
+            PrivateFiles.createDirectory(root);
+            try (FileChannel channel = FileChannel.open(
+                    root.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                channel.lock();
+                return operation.runOperation();
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Deletes {@code directory} and its content, if it exists. Symbolic links are not followed. */
+    public static void deleteRecursively(Path directory) throws IOException {
+        PrivateFiles.deleteRecursively(directory);
+    }
+
+    private Path getManifestFile() {
+        return root.resolve("cluster.json");
+    }
+}

@@ -1,0 +1,118 @@
+package io.keylane.launcher.process;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.keylane.node.config.Configuration;
+import io.keylane.storage.StorageRole;
+import io.keylane.worker.WorkerConfiguration;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Derives the JVM options of a node from its role, its settings and the machine. */
+final class JvmOptions {
+    private static final long MEBIBYTE = 1 << 20;
+    private static final int FIRST_JDK_WITH_UNSAFE_WARNING = 24;
+    private static final int MAX_COLLECTOR_THREAD_COUNT = 4;
+    /** Eight local nodes then use at most a tenth of the memory for their young generations. */
+    private static final int MEMORY_PER_YOUNG_GENERATION = 48;
+
+    private static final long STORAGE_YOUNG_MEBIBYTES = 256;
+    private static final long WORKER_YOUNG_MEBIBYTES = 1024;
+
+    private JvmOptions() {}
+
+    /** Returns the options that every process needs. */
+    static List<String> getCommonOptions() {
+        List<String> options = new ArrayList<>(List.of(
+                "-XX:+ExitOnOutOfMemoryError",
+                // Avoids full collections while classes are loaded.
+                "-XX:MetaspaceSize=128m",
+                // Sampled buffers would record stack traces.
+                "-Dio.netty.leakDetection.level=disabled",
+                "--enable-native-access=ALL-UNNAMED"));
+        if (Runtime.version().feature() >= FIRST_JDK_WITH_UNSAFE_WARNING) {
+            options.add("--sun-misc-unsafe-memory-access=allow");
+        }
+        return options;
+    }
+
+    /**
+     * A collector or a maximum heap size in {@code userOptions} replaces the whole corresponding group of defaults.
+     *
+     * @param localNodeCount the nodes that are known to share this machine, including {@code node}
+     */
+    static List<String> selectOptions(NodeConfiguration node, int localNodeCount, List<String> userOptions) {
+        List<String> options = new ArrayList<>();
+        if (node.role() == Role.COORDINATOR) {
+            // Saves a third of a coordinator's CPU time (journal/raft-transport.md).
+            options.add("-XX:TieredStopAtLevel=1");
+        } else {
+            // Less inlining halves the compiler's CPU time and shortens each recompilation (journal/worker-cpu.md).
+            options.addAll(List.of("-XX:InlineSmallCode=800", "-XX:FreqInlineSize=120"));
+        }
+        if (userOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+            options.addAll(selectCollector(node.role()));
+        }
+        if (userOptions.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
+            options.addAll(selectHeap(node.role(), node.loadConfiguration(), localNodeCount));
+        }
+        options.addAll(userOptions);
+        return options;
+    }
+
+    private static List<String> selectCollector(Role role) {
+        if (role == Role.COORDINATOR) {
+            return List.of("-XX:+UseSerialGC");
+        }
+        int threadCount =
+                Math.min(MAX_COLLECTOR_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+        List<String> options = new ArrayList<>(
+                role == Role.STORAGE
+                        // Flushes keep replacing old objects, and a full collection takes 200 ms. What survives two
+                        // young
+                        // collections belongs to a memtable or a run (journal/storage-cpu.md).
+                        ? List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30", "-XX:MaxTenuringThreshold=1")
+                        : List.of("-XX:+UseParallelGC"));
+        options.addAll(List.of("-XX:ParallelGCThreads=" + threadCount, "-XX:+UseTransparentHugePages"));
+        return options;
+    }
+
+    private static List<String> selectHeap(Role role, Configuration configuration, int localNodeCount) {
+        return switch (role) {
+            case COORDINATOR -> List.of("-Xms128m", "-Xmx1g", "-Xmn48m");
+            // Beside the cache: staged segments, repair pages and responses.
+            // G1 needs free regions during its marking. With a fixed young generation, it also keeps reusing the same
+            // regions: the first access to a page can take longer than the rest of a pause.
+            case STORAGE ->
+                sizeHeap(
+                        configuration.get(StorageRole.CACHE) * 5 / 4 + 768 * MEBIBYTE,
+                        STORAGE_YOUNG_MEBIBYTES,
+                        localNodeCount);
+            // Beside the cache: evicted entries until a full collection, pending records, segments and outboxes.
+            case WORKER ->
+                sizeHeap(
+                        3 * configuration.get(WorkerConfiguration.STATE_CACHE)
+                                + (2L + configuration.get(WorkerConfiguration.TASKS)) * 192 * MEBIBYTE,
+                        WORKER_YOUNG_MEBIBYTES,
+                        localNodeCount);
+        };
+    }
+
+    /**
+     * A fixed size avoids a full collection at each expansion. Page faults would double the pauses while the old generation
+     * grows (journal/latency.md), so the heap is made resident at the start if the machine has the memory.
+     */
+    private static List<String> sizeHeap(long oldGenerationBytes, long maxYoungMebibytes, int localNodeCount) {
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long youngMebibytes =
+                Math.max(64, Math.min(maxYoungMebibytes, memoryBytes / MEMORY_PER_YOUNG_GENERATION / MEBIBYTE));
+        long heapMebibytes = youngMebibytes + Math.min(oldGenerationBytes, memoryBytes / 4 * 3) / MEBIBYTE;
+        List<String> options = new ArrayList<>(
+                List.of("-Xms" + heapMebibytes + "m", "-Xmx" + heapMebibytes + "m", "-Xmn" + youngMebibytes + "m"));
+        if (heapMebibytes * MEBIBYTE * localNodeCount <= memoryBytes / 2) {
+            options.add("-XX:+AlwaysPreTouch");
+        }
+        return options;
+    }
+}

@@ -1,0 +1,47 @@
+package io.keylane.launcher.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JvmOptionsTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void growsHeapWithStateCache() throws IOException {
+        assertThat(getHeapMebibytes("256MiB")).isGreaterThanOrEqualTo(getHeapMebibytes("128MiB") + 128);
+    }
+
+    @Test
+    void omitsDefaultsThatConflictWithUserOptions() throws IOException {
+        List<String> userOptions = List.of("-XX:+UseG1GC", "-Xmx200m");
+        assertThat(JvmOptions.selectOptions(describeWorker("128MiB"), 1, userOptions))
+                .containsExactly("-XX:InlineSmallCode=800", "-XX:FreqInlineSize=120", "-XX:+UseG1GC", "-Xmx200m");
+    }
+
+    @Test
+    void makesHeapResidentOnlyIfAllLocalNodesFitInMemory() throws IOException {
+        assertThat(JvmOptions.selectOptions(describeWorker("4MiB"), 1, List.of()))
+                .contains("-XX:+AlwaysPreTouch");
+        assertThat(JvmOptions.selectOptions(describeWorker("4MiB"), 100_000, List.of()))
+                .doesNotContain("-XX:+AlwaysPreTouch");
+    }
+
+    private long getHeapMebibytes(String stateCache) throws IOException {
+        return JvmOptions.selectOptions(describeWorker(stateCache), 1, List.of()).stream()
+                .filter(option -> option.startsWith("-Xmx"))
+                .mapToLong(option -> Long.parseLong(option.replaceAll("\\D", "")))
+                .sum();
+    }
+
+    private NodeConfiguration describeWorker(String stateCache) throws IOException {
+        Path file = Files.writeString(directory.resolve("worker.properties"), "worker.tasks=1");
+        return new NodeConfiguration(Role.WORKER, file, List.of("worker.state-cache=" + stateCache));
+    }
+}
