@@ -56,6 +56,16 @@ final class KafkaStreamWriter implements StreamWriter {
     }
 
     @Override
+    public void announcePublication() {
+        producer.announcePublication();
+    }
+
+    @Override
+    public int getPendingPublicationCount() {
+        return producer.getPendingPublicationCount();
+    }
+
+    @Override
     public boolean defersProgress() {
         return producer.defersProgress();
     }

@@ -163,6 +163,46 @@ class ReplicatedTopicTest {
         }
     }
 
+    @Test
+    void publishesToOtherBrokerWhileOneDelaysAndStoresOnlyVisibleProgress() throws Exception {
+        first.createTopic(new NewTopic("slow", Map.of(0, List.of(3))).configs(TestOutput.SEQUENCE_CONFIG));
+        first.createTopic(new NewTopic("fast", Map.of(0, List.of(1))).configs(TestOutput.SEQUENCE_CONFIG));
+        KafkaCluster cluster = KafkaCluster.builder(first.getProxy().getAddress())
+                .setAllowsUnsafeTopics(true)
+                .setProperty("request.timeout.ms", "110000")
+                .build();
+        KafkaSink<String> slow = TestOutput.openSink(cluster, "slow");
+        KafkaSink<String> fast = TestOutput.openSink(cluster, "fast");
+        KafkaSource fastSource = KafkaSource.builder(cluster, "fast").build();
+        try (StreamWriter former = slow.getDestination().openStream("overlapping", 0);
+                var reader = new TestReader(fastSource, fastSource.discoverPartitions())) {
+            former.startAttempt(new byte[1]);
+            TestOutput.publishRecords(fast, former, List.of("a"), 1);
+            var interception = third.getProxy().holdNextRequest(ApiKeys.PRODUCE);
+            var publications = CompletableFuture.runAsync(() -> {
+                TestOutput.publishRecords(slow, former, List.of("b"), 2);
+                TestOutput.publishRecords(fast, former, List.of("c"), 3);
+            });
+            RequestProxy.HeldRequest delayed = interception.get();
+            former.announcePublication();
+            reader.readThrough("c");
+            former.announcePublication();
+            publications.get();
+            assertThat(former.getPendingPublicationCount()).isEqualTo(2);
+            delayed.deliverRequest();
+            former.storeProgress(true);
+        }
+        try (StreamWriter current = slow.getDestination().openStream("overlapping", 0)) {
+            assertThat(current.readProgress()).containsExactly(1);
+            assertThat(current.defersProgress()).isTrue();
+            TestOutput.publishRecords(slow, current, List.of("b"), 2);
+            TestOutput.publishRecords(fast, current, List.of("c"), 3);
+            TestOutput.assertVisibleOutput(fast, current, fastSource, "a", "c");
+            TestOutput.assertVisibleOutput(
+                    slow, current, KafkaSource.builder(cluster, "slow").build(), "b");
+        }
+    }
+
     private static boolean hasLeader(TopicPartitionInfo info, int nodeId) {
         Node leader = info.leader();
         return leader != null && leader.id() == nodeId;

@@ -29,6 +29,17 @@ public interface StreamWriter extends AutoCloseable {
     void publishRecords(EncodedRecords records, byte[] progress);
 
     /**
+     * Announces one more call of {@link #publishRecords}. Any thread may call it, and it does not block. The call before that one may
+     * then return early, so that a slow partition does not delay the next records of the others.
+     */
+    default void announcePublication() {}
+
+    /** Returns how many of the last publications have returned early and are not yet visible. Does not block. */
+    default int getPendingPublicationCount() {
+        return 0;
+    }
+
+    /**
      * Returns whether records after the stored progress may be visible. The stream's next writer is then given those records
      * again, and must drop them. Does not block.
      */
@@ -37,7 +48,7 @@ public interface StreamWriter extends AutoCloseable {
     }
 
     /**
-     * Stores the deferred progress of all calls of {@link #publishRecords} that have returned. A second thread calls it, while
+     * Stores the deferred progress of all visible publications. A second thread calls it, while
      * publishing continues.
      *
      * @param isFinal whether to end the deferral; a later publication may begin it again, which the writer stores first

@@ -26,7 +26,7 @@ public final class BrokerCall {
         return request;
     }
 
-    boolean isDone() {
+    public boolean isDone() {
         return isDone;
     }
 

@@ -93,7 +93,7 @@ public final class BrokerClient implements AutoCloseable {
     }
 
     /** Makes the current or the next poll return at once. Any thread may call it. */
-    void wakeUp() {
+    public void wakeUp() {
         connections.wakeUp();
     }
 

@@ -43,7 +43,7 @@ public final class RetryLoop {
     }
 
     /** Performs I/O until {@code condition} holds. */
-    void waitUntil(BooleanSupplier condition) {
+    public void waitUntil(BooleanSupplier condition) {
         while (!condition.getAsBoolean()) {
             client.pollConnections(getRemainingMillis());
         }

@@ -7,12 +7,16 @@ import io.keylane.kafka.client.ClusterAdmin;
 import io.keylane.kafka.client.ClusterView;
 import io.keylane.kafka.client.ProducerStates;
 import io.keylane.kafka.client.RetryLoop;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -27,8 +31,8 @@ import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends batches in rounds. A round has one request per leader, with one batch per partition. A broker serves a connection's requests
- * one after another, so only a partition's first and last batches wait for replication; the last one confirms all before it.
+ * Keeps one request in flight per leader, with one batch per partition. A broker serves a connection's requests one after
+ * another, so only a partition's first and last batches wait for replication; the last one confirms all before it.
  */
 final class BatchSender {
     private static final short ALL_REPLICAS = -1;
@@ -39,6 +43,7 @@ final class BatchSender {
     private final ProducerSettings settings;
     private final TopicCatalog catalog;
     private final @Nullable String transactionalId;
+    private final Map<BrokerCall, Request> requestsInFlight = new LinkedHashMap<>();
 
     /** {@code transactionalId} is null for partitions that are published with sequences. */
     BatchSender(
@@ -51,14 +56,25 @@ final class BatchSender {
 
     /** Returns once the in-sync replicas have all records of {@code outputs}. */
     void sendRecords(List<PartitionOutput> outputs) {
+        sendRecords(outputs, () -> false);
+    }
+
+    /** Also returns once {@code hasNextCall} holds. That call continues the requests, and must include all unconfirmed outputs. */
+    void sendRecords(List<PartitionOutput> outputs, BooleanSupplier hasNextCall) {
         var retries = new RetryLoop(client, "send output", settings.deliveryTimeoutMillis());
-        List<PartitionOutput> pending = new ArrayList<>(outputs);
-        while (!pending.isEmpty()) {
+        while (outputs.stream().anyMatch(PartitionOutput::hasUnconfirmedRecords) && !hasNextCall.getAsBoolean()) {
+            Set<PartitionOutput> inFlight = new HashSet<>();
+            requestsInFlight.values().forEach(request -> inFlight.addAll(request.unanswered.values()));
+            List<PartitionOutput> unsent = outputs.stream()
+                    .filter(output -> output.hasUnconfirmedRecords() && !inFlight.contains(output))
+                    .toList();
             long epochMillis = System.currentTimeMillis();
-            if (validatePositions(pending, epochMillis, retries) && !runRound(pending, epochMillis, retries)) {
-                retries.waitBeforeRetry();
+            if (validatePositions(unsent, epochMillis, retries)) {
+                startRequests(unsent, epochMillis, retries);
+                if (requestsInFlight.isEmpty() || !awaitAnyResponse(retries, hasNextCall)) {
+                    retries.waitBeforeRetry();
+                }
             }
-            pending.removeIf(output -> !output.hasUnconfirmedRecords());
         }
     }
 
@@ -96,10 +112,10 @@ final class BatchSender {
         }
     }
 
-    /** Returns whether no batch has to be repeated. */
-    private boolean runRound(List<PartitionOutput> outputs, long epochMillis, RetryLoop retries) {
-        boolean isSuccessful = true;
+    private void startRequests(List<PartitionOutput> outputs, long epochMillis, RetryLoop retries) {
         ClusterView view = client.getView();
+        Set<Node> busyLeaders =
+                requestsInFlight.keySet().stream().map(BrokerCall::getNode).collect(Collectors.toSet());
         Map<Node, Request> requests = new HashMap<>();
         for (PartitionOutput output : outputs) {
             Node leader = view.findLeader(output.getPartition());
@@ -107,20 +123,29 @@ final class BatchSender {
                 retries.recordError(
                         Errors.LEADER_NOT_AVAILABLE, "partition %s has no leader".formatted(output.getPartition()));
                 output.invalidatePosition();
-                isSuccessful = false;
-            } else if (output.isRateLimited(epochMillis)) {
-                isSuccessful = false;
-            } else {
+            } else if (!busyLeaders.contains(leader) && !output.isRateLimited(epochMillis)) {
                 requests.computeIfAbsent(leader, unused -> new Request()).addBatch(output, epochMillis);
             }
         }
-        Map<BrokerCall, Request> calls = new LinkedHashMap<>();
-        requests.forEach((leader, request) -> calls.put(
+        requests.forEach((leader, request) -> requestsInFlight.put(
                 client.startCall(
                         leader, new ProduceRequest.Builder(MIN_VERSION, ApiKeys.PRODUCE.latestVersion(), request.data)),
                 request));
-        for (Map.Entry<BrokerCall, Request> entry : calls.entrySet()) {
-            isSuccessful &= entry.getValue().awaitResponse(entry.getKey(), retries);
+    }
+
+    /** Returns whether no batch has to be repeated. */
+    private boolean awaitAnyResponse(RetryLoop retries, BooleanSupplier hasNextCall) {
+        Predicate<Map.Entry<BrokerCall, Request>> hasEnded =
+                entry -> entry.getKey().isDone() || entry.getValue().hasOtherLeader(entry.getKey(), client.getView());
+        retries.waitUntil(() -> hasNextCall.getAsBoolean()
+                || requestsInFlight.entrySet().stream().anyMatch(hasEnded));
+        boolean isSuccessful = true;
+        for (BrokerCall call : requestsInFlight.entrySet().stream()
+                .filter(hasEnded)
+                .map(Map.Entry::getKey)
+                .toList()) {
+            isSuccessful &=
+                    Objects.requireNonNull(requestsInFlight.remove(call)).awaitResponse(call, retries);
         }
         return isSuccessful;
     }
@@ -161,10 +186,14 @@ final class BatchSender {
             }
         }
 
+        boolean hasOtherLeader(BrokerCall call, ClusterView view) {
+            return unanswered.keySet().stream()
+                    .anyMatch(partition -> !call.getNode().equals(view.findLeader(partition)));
+        }
+
         boolean awaitResponse(BrokerCall call, RetryLoop retries) {
             ProduceResponse response =
-                    retries.awaitResponse(call, ProduceResponse.class, view -> unanswered.keySet().stream()
-                            .anyMatch(partition -> !call.getNode().equals(view.findLeader(partition))));
+                    retries.awaitResponse(call, ProduceResponse.class, view -> hasOtherLeader(call, view));
             if (response != null) {
                 for (var topicResponse : response.data().responses()) {
                     // Version 12 identifies a topic by name, and later versions by id.

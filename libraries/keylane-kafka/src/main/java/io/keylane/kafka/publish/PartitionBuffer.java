@@ -114,12 +114,15 @@ final class PartitionBuffer {
         for (long count = 0; count < recordCount && removedBytes < records.getSize(); count++) {
             removedBytes += Integer.BYTES + lengths.getInt(removedBytes);
         }
-        if (removedBytes > 0 && removedBytes == records.getSize()) {
-            if (records.getArray().length / MAX_CAPACITY_FACTOR > Math.max(removedBytes, HEADER_BYTES)) {
+        int keptBytes = records.getSize() - removedBytes;
+        if (removedBytes > keptBytes) {
+            byte[] array = records.getArray();
+            if (array.length / MAX_CAPACITY_FACTOR > Math.max(records.getSize(), HEADER_BYTES)) {
                 records = new ByteWriter();
                 batchBytes = new ByteWriter();
             }
             records.truncate(0);
+            records.writeBytes(array, removedBytes, keptBytes);
             removedBytes = 0;
         }
         batchStart = removedBytes;

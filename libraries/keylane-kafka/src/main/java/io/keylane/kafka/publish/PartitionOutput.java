@@ -139,8 +139,21 @@ final class PartitionOutput {
         transactionEpoch = producer.epoch;
     }
 
-    void endPublication() {
-        previousCount = recordCount;
+    long getRecordCount() {
+        return recordCount;
+    }
+
+    long getConfirmedCount() {
+        return confirmedCount;
+    }
+
+    /** A publication after which this partition had {@code count} records is visible in all its partitions. */
+    void endPublication(long count) {
+        previousCount = count;
+    }
+
+    boolean isInPublication() {
+        return recordCount > previousCount;
     }
 
     boolean hasValidPosition(long epochMillis) {

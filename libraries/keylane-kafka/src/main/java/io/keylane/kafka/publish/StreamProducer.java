@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -60,6 +61,8 @@ public final class StreamProducer implements AutoCloseable {
     private final BatchSender transactionSender;
     private final TransactionSession session;
 
+    private final AtomicInteger announcedCount = new AtomicInteger();
+    private volatile int pendingPublicationCount;
     private volatile boolean defersProgress;
 
     public StreamProducer(StreamConfig config) {
@@ -97,8 +100,19 @@ public final class StreamProducer implements AutoCloseable {
         });
     }
 
-    /** Returns once the records that {@code records} appends are visible. */
+    /** Lets the previous publication return early. Any thread may call it. */
+    public void announcePublication() {
+        announcedCount.incrementAndGet();
+        dataClient.wakeUp();
+    }
+
+    public int getPendingPublicationCount() {
+        return pendingPublicationCount;
+    }
+
+    /** Returns once the records that {@code records} appends are visible or, without a transaction, once more are announced. */
     public void publishRecords(Consumer<RecordTarget> records, byte[] progress) {
+        announcedCount.updateAndGet(count -> Math.max(0, count - 1));
         runLocked(stateLock, () -> {
             recoverState();
             List<TopicSettings> topics = readTopicSettings();
@@ -106,6 +120,8 @@ public final class StreamProducer implements AutoCloseable {
                     && topics.stream()
                             .anyMatch(topic -> topic.sequenceProblem().isEmpty()
                                     != getState().usesSequences(topic.name()))) {
+                sequenceSender.sendRecords(getState().selectOutputs(PartitionOutput::hasUnconfirmedRecords));
+                getState().completePublications();
                 replaceProducer(getState().getProgress(), topics);
             }
             StreamState current = getState();
@@ -116,9 +132,11 @@ public final class StreamProducer implements AutoCloseable {
             if (!sequenced.isEmpty() && current.isSealed()) {
                 unsealStream();
             }
-            sequenceSender.sendRecords(sequenced);
-            List<PartitionOutput> transactional = current.selectOutputs(PartitionOutput::hasUnconfirmedRecords);
+            List<PartitionOutput> transactional =
+                    current.selectOutputs(output -> !output.usesSequences() && output.hasUnconfirmedRecords());
+            sequenceSender.sendRecords(sequenced, () -> transactional.isEmpty() && announcedCount.get() > 0);
             if (sequenced.isEmpty() || !transactional.isEmpty()) {
+                current.completePublications();
                 runLocked(sessionLock, () -> {
                     transactional.forEach(output -> output.beginTransaction(session.getProducer()));
                     // The progress record needs the offsets from which a takeover searches for these records.
@@ -129,11 +147,12 @@ public final class StreamProducer implements AutoCloseable {
                     commitTransaction(createRecord(progress, Map.of()), transactional);
                 });
             }
-            current.endPublication(progress);
+            current.addPublication(progress);
+            pendingPublicationCount = current.completePublications();
         });
     }
 
-    /** Stores the progress of the last publication. If {@code sealsStream}, the next publication first stores another record. */
+    /** Stores the progress of the visible publications. If {@code sealsStream}, the next publication first stores another record. */
     public void storeProgress(boolean sealsStream) {
         List<PartitionOutput> outputs = new ArrayList<>();
         runLocked(
@@ -153,7 +172,12 @@ public final class StreamProducer implements AutoCloseable {
         try {
             ProgressRecord record;
             try {
-                getState().setSealed(sealsStream || getState().isSealed());
+                List<PartitionOutput> unconfirmed = getState().selectOutputs(PartitionOutput::hasUnconfirmedRecords);
+                // Their batches may be below the high watermarks.
+                listPartitions(unconfirmed).forEach(highWatermarks::remove);
+                getState()
+                        .setSealed((sealsStream && unconfirmed.isEmpty())
+                                || getState().isSealed());
                 record = createRecord(null, highWatermarks);
             } finally {
                 stateLock.unlock();
@@ -219,7 +243,8 @@ public final class StreamProducer implements AutoCloseable {
             state = getState()
                     .createSuccessor(usesSequences ? session.allocateProducerId() : RecordBatch.NO_PRODUCER_ID, topics);
             isOwner = true;
-            getState().endPublication(progress);
+            getState().addPublication(progress);
+            getState().completePublications();
             if (usesSequences) {
                 unsealStream();
             } else {

@@ -1,7 +1,9 @@
 package io.keylane.kafka.publish;
 
 import io.keylane.api.connector.ConnectorException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +19,14 @@ final class StreamState {
     /** {@code outputs} is indexed by partition, and null where the stream has no position. */
     private record TopicOutput(String name, Uuid id, boolean usesSequences, List<@Nullable PartitionOutput> outputs) {}
 
+    /** A publication that is not yet visible, with the record counts after it. */
+    private record Publication(byte[] progress, Map<PartitionOutput, Long> recordCounts) {}
+
     private final ProducerSettings settings;
     private final long producerId;
     private final Map<String, TopicOutput> topics = new LinkedHashMap<>();
     private final List<PartitionOutput> outputs = new ArrayList<>();
+    private final ArrayDeque<Publication> publications = new ArrayDeque<>();
     private byte[] progress;
     private boolean isSealed;
 
@@ -112,9 +118,24 @@ final class StreamState {
                 newProgress == null ? progress : newProgress, progress, producerId, isSealed, storedTopics);
     }
 
-    void endPublication(byte[] newProgress) {
-        progress = newProgress;
-        outputs.forEach(PartitionOutput::endPublication);
+    /** {@code newProgress} follows all appended records. */
+    void addPublication(byte[] newProgress) {
+        Map<PartitionOutput, Long> recordCounts = new HashMap<>();
+        selectOutputs(PartitionOutput::isInPublication)
+                .forEach(output -> recordCounts.put(output, output.getRecordCount()));
+        publications.addLast(new Publication(newProgress, recordCounts));
+    }
+
+    /** Advances the progress over the publications whose records are all confirmed, and returns the number of the others. */
+    int completePublications() {
+        while (!publications.isEmpty()
+                && publications.getFirst().recordCounts.entrySet().stream()
+                        .allMatch(entry -> entry.getKey().getConfirmedCount() >= entry.getValue())) {
+            Publication publication = publications.removeFirst();
+            progress = publication.progress;
+            publication.recordCounts.forEach(PartitionOutput::endPublication);
+        }
+        return publications.size();
     }
 
     private PartitionOutput addOutput(TopicOutput topic, ProgressRecord.Position position) {

@@ -44,8 +44,8 @@ final class DeferredProgress {
         return storedEpoch;
     }
 
-    boolean isPublishing() {
-        return isPublishing;
+    boolean isDeferred() {
+        return isDeferred;
     }
 
     void beginPublication() {
@@ -53,8 +53,8 @@ final class DeferredProgress {
         hasPublishedSinceStore = true;
     }
 
-    void endPublication(boolean defersProgress) {
-        isPublishing = false;
+    void endPublication(boolean defersProgress, boolean hasOtherPublication) {
+        isPublishing = hasOtherPublication;
         isDeferred |= defersProgress;
     }
 

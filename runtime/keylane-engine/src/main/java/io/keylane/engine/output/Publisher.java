@@ -9,6 +9,7 @@ import io.keylane.protocol.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Finish each of these streams for the parent attempt.
  *   <li>Commit a start marker to its own stream. A replaced worker that opens the stream later finds the marker and
  *       publishes nothing. The takeover is now complete.
- *   <li>Publish completed epochs from memory, one publication at a time.
+ *   <li>Publish completed epochs from memory. Publications overlap only if the writer defers its progress.
  * </ol>
  *
  * <p>Any error ends the publisher. A stream is never reopened within an attempt, because that could fence a successor.
@@ -37,6 +38,11 @@ public final class Publisher {
         void handleFailure(Failure failure);
     }
 
+    /** A publication, and the epoch of its first record. */
+    private record Publication(long byteCount, long firstEpoch) {}
+
+    private static final int MAX_OVERLAPPING_PUBLICATIONS = 16;
+
     private final Environment environment;
     private final ControlMessage.Assignment assignment;
     private final int workerIndex;
@@ -51,6 +57,10 @@ public final class Publisher {
     /** The streams of this worker's share; the first is its own. Empty for a job without sinks. */
     private final List<StreamHandle> streams = new ArrayList<>();
 
+    /** Those that are not yet visible, of which the writer has returned from the first {@code returnedCount}. */
+    private final ArrayDeque<Publication> publications = new ArrayDeque<>();
+
+    private int returnedCount;
     private int unopenedStreamCount;
     private int unfinishedStreamCount;
     private boolean isTakeoverComplete;
@@ -200,7 +210,7 @@ public final class Publisher {
         if (stream.getStreamIndex() == workerIndex) {
             stream.startAttempt(startMarker, defersProgress -> {
                 progress.beginPublication();
-                progress.endPublication(defersProgress);
+                progress.endPublication(defersProgress, false);
                 handleStreamFinished();
             });
         } else {
@@ -219,21 +229,38 @@ public final class Publisher {
     }
 
     private void publishCompletedEpochs() {
-        if (!isTakeoverComplete || progress.isPublishing() || isClosed) {
+        if (!isTakeoverComplete || isClosed) {
             return;
         }
-        long visibleEpoch = Math.min(completedEpoch, queue.getFirstEpoch() - 1);
-        Transaction transaction = queue.removeTransaction(completedEpoch);
-        if (transaction != null) {
+        while (queue.getFirstEpoch() <= completedEpoch && canStartPublication()) {
+            long firstEpoch = queue.getFirstEpoch();
+            Transaction transaction = Objects.requireNonNull(queue.removeTransaction(completedEpoch));
+            publications.addLast(new Publication(transaction.getByteCount(), firstEpoch));
             progress.beginPublication();
-            streams.get(0).publishTransaction(transaction, defersProgress -> {
-                progress.endPublication(defersProgress);
-                unpublishedBytes -= transaction.getByteCount();
-                publishCompletedEpochs();
-            });
+            streams.get(0).publishTransaction(transaction, this::handlePublicationResult);
         }
-        progress.setVisibleEpoch(visibleEpoch);
+        progress.setVisibleEpoch(publications.isEmpty() ? completedEpoch : publications.getFirst().firstEpoch - 1);
         listener.handlePublisherProgress();
+    }
+
+    /** At most one publication waits behind the running call, so that a slow writer receives merged epochs. */
+    private boolean canStartPublication() {
+        return publications.isEmpty()
+                || (progress.isDeferred()
+                        && publications.size() < MAX_OVERLAPPING_PUBLICATIONS
+                        && publications.size() - returnedCount < 2
+                        && publications.stream()
+                                        .mapToLong(Publication::byteCount)
+                                        .sum()
+                                < settings.maxTransactionBytes());
+    }
+
+    private void handlePublicationResult(StreamHandle.PublicationResult result) {
+        for (returnedCount++; returnedCount > result.pendingCount(); returnedCount--) {
+            unpublishedBytes -= publications.removeFirst().byteCount;
+        }
+        progress.endPublication(result.defersProgress(), !publications.isEmpty());
+        publishCompletedEpochs();
     }
 
     private void reportConflict(String message) {

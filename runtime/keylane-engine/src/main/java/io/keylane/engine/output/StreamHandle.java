@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
 final class StreamHandle {
     private static final Logger LOG = LoggerFactory.getLogger(StreamHandle.class);
 
+    /** {@link StreamWriter#defersProgress} and {@link StreamWriter#getPendingPublicationCount} after a publication. */
+    record PublicationResult(boolean defersProgress, int pendingCount) {}
+
     private final Environment environment;
     private final int streamIndex;
     private final EventLoop mainLoop;
@@ -37,6 +40,9 @@ final class StreamHandle {
     private final AtomicReference<@Nullable StreamWriter> writer = new AtomicReference<>();
 
     private volatile boolean isClosed;
+
+    /** Keeps queued calls from a writer that has thrown. */
+    private volatile boolean hasFailed;
 
     StreamHandle(Environment environment, int streamIndex, Consumer<Failure> onFailure) {
         this.environment = environment;
@@ -77,9 +83,22 @@ final class StreamHandle {
         runWrite(open -> open.startAttempt(marker.encodeProgress()), onStarted);
     }
 
-    /** {@code onVisible} receives {@link StreamWriter#defersProgress}. */
-    void publishTransaction(Transaction transaction, Consumer<Boolean> onVisible) {
-        runWrite(open -> open.publishRecords(transaction, transaction.progress().encodeProgress()), onVisible);
+    /** It may be called again before {@code onReturned} has run. */
+    void publishTransaction(Transaction transaction, Consumer<PublicationResult> onReturned) {
+        StreamWriter announcedWriter = writer.get();
+        if (announcedWriter != null) {
+            announcedWriter.announcePublication();
+        }
+        runCall(
+                blockingLoop,
+                "publish to",
+                () -> {
+                    StreamWriter openWriter = getWriter();
+                    openWriter.publishRecords(
+                            transaction, transaction.progress().encodeProgress());
+                    return new PublicationResult(openWriter.defersProgress(), openWriter.getPendingPublicationCount());
+                },
+                onReturned);
     }
 
     /** Unlike the other calls, it may overlap with a publication. */
@@ -165,13 +184,14 @@ final class StreamHandle {
     private <T> void runCall(EventLoop loop, String verb, Supplier<T> call, Consumer<T> onSuccess) {
         loop.execute(() -> {
             // Opening the stream of an ended attempt would fence its successor.
-            if (isClosed) {
+            if (isClosed || hasFailed) {
                 return;
             }
             try {
                 T result = call.get();
                 executeUnlessClosed(() -> onSuccess.accept(result));
             } catch (RuntimeException exception) {
+                hasFailed = true;
                 executeUnlessClosed(() -> reportException(verb, exception));
             }
         });

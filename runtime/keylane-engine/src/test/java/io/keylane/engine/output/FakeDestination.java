@@ -19,6 +19,10 @@ public final class FakeDestination implements Destination {
     public final Set<Integer> deferredStreams = new HashSet<>();
     public StreamSnapshot.Overlap overlap = StreamSnapshot.Overlap.SHARED;
     boolean defersProgress;
+
+    /** Whether a publication stays pending while another is announced. */
+    boolean returnsEarly;
+
     int transactionCount;
     int openWriterCount;
 
@@ -50,6 +54,8 @@ public final class FakeDestination implements Destination {
     private final class FakeWriter implements StreamWriter {
         private final int streamIndex;
         private byte[] lastProgress = {};
+        private int announcedCount;
+        private int pendingCount;
 
         FakeWriter(int streamIndex) {
             this.streamIndex = streamIndex;
@@ -68,6 +74,8 @@ public final class FakeDestination implements Destination {
             }
             records.forEachRecord(reader -> getRecords(streamIndex).add(reader.readUtf8(reader.getRemainingBytes())));
             lastProgress = progress;
+            announcedCount = Math.max(0, announcedCount - 1);
+            pendingCount = announcedCount > 0 && returnsEarly ? pendingCount + 1 : 0;
             if (defersProgress && !getRecords(streamIndex).isEmpty()) {
                 deferredStreams.add(streamIndex);
             } else {
@@ -76,6 +84,16 @@ public final class FakeDestination implements Destination {
             if (++transactionCount == unansweredTransactionNumber) {
                 throw new IllegalStateException("The commit timed out");
             }
+        }
+
+        @Override
+        public void announcePublication() {
+            announcedCount++;
+        }
+
+        @Override
+        public int getPendingPublicationCount() {
+            return pendingCount;
         }
 
         @Override

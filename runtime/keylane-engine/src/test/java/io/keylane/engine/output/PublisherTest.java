@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -223,6 +224,26 @@ class PublisherTest {
         assertThat(publisher.getPublishedEpoch()).isEqualTo(1);
         cluster.runUntil(() -> publisher.getPublishedEpoch() == 2, Duration.ofMillis(100));
         assertThat(destination.deferredStreams).doesNotContain(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1, 2", "2, 1, 3", "3, 3, 3"})
+    void countsOverlappingPublicationsAsVisibleOnlyWhenWriterSaysSo(
+            int failingCall, long visibleEpoch, int recordCount) {
+        destination.defersProgress = true;
+        destination.returnsEarly = true;
+        Publisher publisher = startFirstAttempt().get(0);
+        LongStream.rangeClosed(1, 3).forEach(epoch -> addEpoch(publisher, 0, epoch, 1, 0));
+        publisher.completeCheckpoint(1);
+        cluster.runUntil(() -> publisher.getVisibleEpoch() == 1, SETTLE_TIME);
+        destination.unansweredTransactionNumber = destination.transactionCount + failingCall;
+
+        publisher.completeCheckpoint(2);
+        publisher.completeCheckpoint(3);
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(publisher.getVisibleEpoch()).isEqualTo(visibleEpoch);
+        assertThat(destination.getRecords(0)).hasSize(recordCount);
     }
 
     @Test
