@@ -98,6 +98,7 @@ final class PeerReplicas {
             return;
         }
         nextReportNanos = context.getNanos() + intervalNanos;
+        long flushEpoch = trimmer.getRequestedFlushEpoch();
         BitSet laggingShards = control.findLaggingShards();
         Map<String, List<ReplicaStatus>> statusesByPeer = new TreeMap<>();
         for (ShardReplica shard : job.getShards()) {
@@ -108,7 +109,7 @@ final class PeerReplicas {
                                 shard.getIndex(),
                                 getDurableEpoch(shard),
                                 !laggingShards.get(shard.getIndex()),
-                                trimmer.isDiskFull() ? shard.getApplied().epoch() : 0));
+                                Math.min(flushEpoch, shard.getApplied().epoch())));
             }
         }
         statusesByPeer.forEach(

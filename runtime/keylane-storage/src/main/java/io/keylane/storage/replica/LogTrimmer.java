@@ -41,6 +41,10 @@ public final class LogTrimmer {
     private long nextPollBytes;
     private long deletedBytes;
     private long freeBytes = Long.MAX_VALUE;
+
+    /** The weight of the log that would fill the free space. Small segments weigh many times their size. */
+    private long freeWeightBytes = Long.MAX_VALUE;
+
     private boolean isMeasuringDisk;
 
     public LogTrimmer(StorageContext context, JobReplica job) {
@@ -98,13 +102,27 @@ public final class LogTrimmer {
         isMeasuringDisk = true;
         context.computeResult(context.getCopyLoop(), context.getDisk()::getFreeBytes, byteCount -> {
             freeBytes = byteCount;
+            freeWeightBytes = (long) ((double) byteCount * (getWeightBytes() + 1.0) / (log.getDiskBytes() + 1.0));
             // Only whole files can be deleted.
             List<LogFile> files = log.getFiles();
-            if (!isDiskFull() && !files.isEmpty() && files.get(files.size() - 1).getWeightBytes() > freeBytes / 4) {
+            if (!isDiskFull()
+                    && !files.isEmpty()
+                    && files.get(files.size() - 1).getWeightBytes() > freeWeightBytes / 4) {
                 log.closeLastFile();
             }
             context.schedule(context.getSettings().repair().lagNanos(), () -> isMeasuringDisk = false);
         });
+    }
+
+    /** Returns the epoch through which peers should flush so that a full disk can delete its closed files, or 0. */
+    public long getRequestedFlushEpoch() {
+        List<LogFile> files = log.getFiles();
+        return isDiskFull() && files.size() > 1
+                ? files.subList(0, files.size() - 1).stream()
+                        .mapToLong(LogFile::getMaxEpoch)
+                        .max()
+                        .orElse(0)
+                : 0;
     }
 
     /** A disk that refuses writes may be full. */
@@ -125,7 +143,7 @@ public final class LogTrimmer {
                 Math.max(MIN_IMPORT_BYTES, IMPORT_SIZE_FACTOR * (settings.retainedBytes() + settings.flushBytes()));
         for (ShardReplica shard : job.getShards()) {
             if (shard.state == ShardReplica.State.IMPORTING
-                    && (isDiskFull() || getBytesAfter(shard.durable) > Math.min(maxBytes, freeBytes))) {
+                    && (isDiskFull() || getBytesAfter(shard.durable) > Math.min(maxBytes, freeWeightBytes))) {
                 job.suspendLogging(shard);
             }
         }
@@ -177,7 +195,7 @@ public final class LogTrimmer {
 
     /** The limits are spread over the last quarter of {@code flushBytes}, so that shards do not flush together. */
     private long getFlushBytes(int shardIndex) {
-        long maxBytes = Math.min(settings.flushBytes(), freeBytes / 2);
+        long maxBytes = Math.min(settings.flushBytes(), freeWeightBytes / 2);
         return maxBytes / 4 * 3 + maxBytes / 4 * (shardIndex % FLUSH_LIMIT_COUNT) / FLUSH_LIMIT_COUNT;
     }
 
@@ -191,7 +209,7 @@ public final class LogTrimmer {
     }
 
     private long getRetainedBytes() {
-        return isDiskFull() ? 0 : Math.min(settings.retainedBytes(), freeBytes / 2);
+        return isDiskFull() ? 0 : Math.min(settings.retainedBytes(), freeWeightBytes / 2);
     }
 
     private long getWeightBytes() {

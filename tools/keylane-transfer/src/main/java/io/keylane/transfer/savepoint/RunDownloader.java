@@ -4,7 +4,6 @@ import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
-import io.keylane.node.PrivateFiles;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.RepairMessage.PinnedRunResponse;
@@ -43,6 +42,11 @@ import org.jspecify.annotations.Nullable;
 final class RunDownloader {
     private static final int STREAMS_PER_NODE = 3;
 
+    /** Smaller files are synced together at the end, so that they share the file system's journal commits. */
+    private static final long MIN_SYNCED_FILE_BYTES = 4 << 20;
+
+    private static final int SYNC_THREAD_COUNT = 256;
+
     /** Each connection has one thread for the network and TLS. */
     private static final int MAX_CONNECTION_COUNT =
             Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
@@ -57,6 +61,7 @@ final class RunDownloader {
     private final long startNanos = System.nanoTime();
     private final Set<String> unreachableNodes = ConcurrentHashMap.newKeySet();
     private final Map<Integer, List<SavedRun>> runsByShard = new ConcurrentSkipListMap<>();
+    private final Set<Path> unsyncedFiles = ConcurrentHashMap.newKeySet();
     private final AtomicInteger formatVersion = new AtomicInteger();
     private final AtomicLong downloadedBytes;
 
@@ -94,6 +99,11 @@ final class RunDownloader {
         } finally {
             connections.forEach(BackupConnection::close);
         }
+        Futures.runTasks(
+                unsyncedFiles.stream()
+                        .<Futures.Task>map(file -> () -> RunFile.finishFile(file))
+                        .toList(),
+                SYNC_THREAD_COUNT);
         return new SavepointRuns(formatVersion.get(), List.copyOf(runsByShard.values()));
     }
 
@@ -128,11 +138,13 @@ final class RunDownloader {
         for (RunSummary run : listing.runs()) {
             Path file = RunFile.getPath(directory, shard, run.runId());
             if (!Files.exists(file)
+                    && !unsyncedFiles.contains(file)
                     && !tryLinkBaseFile(file)
                     && !tryDownloadRun(connection, nodeName, shard, run.runId())) {
                 return false;
             }
-            runs.add(SavedRun.create(run.runId(), Files.size(file)));
+            runs.add(SavedRun.create(
+                    run.runId(), Files.size(unsyncedFiles.contains(file) ? RunFile.getPartialPath(file) : file)));
         }
         formatVersion.accumulateAndGet(Objects.requireNonNull(listing.format()).version(), Math::max);
         runsByShard.put(shard, runs);
@@ -147,16 +159,16 @@ final class RunDownloader {
         try {
             Files.createLink(file, baseFile);
         } catch (FileSystemException | UnsupportedOperationException linkFailure) {
-            Path partialFile = Files.copy(baseFile, RunFile.getPartialPath(file), StandardCopyOption.REPLACE_EXISTING);
-            PrivateFiles.forcePath(partialFile);
-            Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+            Files.copy(baseFile, RunFile.getPartialPath(file), StandardCopyOption.REPLACE_EXISTING);
+            finishFile(file);
         }
         return true;
     }
 
     private boolean tryDownloadRun(BackupConnection connection, String nodeName, int shard, long runId)
             throws IOException {
-        try (RunFile file = RunFile.openForWriting(RunFile.getPath(directory, shard, runId), runId)) {
+        Path path = RunFile.getPath(directory, shard, runId);
+        try (RunFile file = RunFile.openForWriting(path, runId)) {
             while (!file.isComplete()) {
                 PinnedRunResponse response = sendRequest(
                         connection, nodeName, shard, RunQuery.createForParts(shard, runId, file.getNextPartIndex()));
@@ -167,11 +179,19 @@ final class RunDownloader {
                 file.appendPage(page);
                 recordBytes(page.countBytes());
             }
-            file.finishFile();
+            finishFile(path);
             return true;
         } catch (StoreException corruption) {
             System.err.printf("%s sent a damaged run of shard=%d; asking another replica.%n", nodeName, shard);
             return false;
+        }
+    }
+
+    private void finishFile(Path file) throws IOException {
+        if (Files.size(RunFile.getPartialPath(file)) < MIN_SYNCED_FILE_BYTES) {
+            unsyncedFiles.add(file);
+        } else {
+            RunFile.finishFile(file);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.keylane.transfer.savepoint;
 
+import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.Availability;
@@ -126,9 +127,9 @@ final class RunFile implements Closeable {
         }
     }
 
-    /** Gives a complete file its name. The caller syncs the directory. */
-    void finishFile() throws IOException {
-        channel.force(true);
+    /** Makes a complete {@code file} durable, and gives it its name. The caller syncs the directory. */
+    static void finishFile(Path file) throws IOException {
+        PrivateFiles.forcePath(getPartialPath(file));
         Files.move(getPartialPath(file), file, StandardCopyOption.ATOMIC_MOVE);
     }
 

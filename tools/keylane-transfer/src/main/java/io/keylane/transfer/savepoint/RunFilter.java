@@ -105,8 +105,8 @@ final class RunFilter {
                                 RunQuery.createForParts(OUTPUT_SHARD, run.runId(), file.getNextPartIndex()),
                                 PAGE_BYTES));
                     }
-                    file.finishFile();
                 }
+                RunFile.finishFile(path);
                 savedRuns.add(SavedRun.create(run.runId(), Files.size(path)));
             }
         }

@@ -66,7 +66,7 @@ class RunFileTest {
             try (RunFile writer = RunFile.openForWriting(file, runId)) {
                 assertThat(writer.getNextPartIndex()).isEqualTo(partIndex);
                 if (writer.isComplete()) {
-                    writer.finishFile();
+                    RunFile.finishFile(file);
                     return partIndex;
                 }
                 writer.appendPage(readPart(partIndex));
