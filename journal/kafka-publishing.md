@@ -29,16 +29,46 @@ kept half a second longer and read again at a takeover, and that losing the prog
 repair is itself fenced or times out, it aborts committed records. Aborting and publishing the partition's part again is
 idempotent, and reuses the counts that sequences need anyway. Only streams of 0.1.0, whose outbox may be gone, are committed.
 
-**Rounds instead of five requests in flight.** A publication usually has one batch per partition. On a backlog, `acks=1` removes the wait
-for replication, which was the larger part.
+**One request per broker instead of five.** A publication usually has one batch per partition. On a backlog, `acks=1` removes the wait
+for replication, which was the larger part. At first, a publication also waited for the slowest broker of the previous one; at full size
+that phase had a p50 of 52 ms. Now each broker continues by itself. Sending everything with `acks=1` and confirming it with the progress
+record would avoid the wait too, but the worker would no longer know when output is visible.
 
 **Unclean election on input topics is not refused.** The checkpointed leader epoch finds each truncation that affects the job, and
 a refusal would need the permission to read the topic's configuration.
 
 **A cluster with one registered broker is still accepted.** Fenced brokers now count, and lost writes stop the job.
 
+## Results
+
+| Scenario | Transactions | Sequences |
+|---|---|---|
+| The progress topic's leader is deposed | No duplicate | No duplicate |
+| A leader of input and output is deposed | Gap of 10.3 and 9.5 s | 8.0 s |
+| A broker is paused | 12.5 and 14.5 s | 9.4 and 8.6 s |
+
+Kafka's failover takes about 9 s of each gap, and a marker for the paused broker up to 4 s more. Killing one of up to four workers at
+20,000 events/s left gaps of 0.7 to 1.1 s, of which 0.45 s passed before the new attempt.
+
+`PublishBenchmark`, with three brokers on one machine whose cores were all busy with other work, and no added round trip. Six streams
+send 96,000 records/s with LZ4, every 25 ms. A is 0.1.0; its time ends at the commit's response, and the others' at visibility. These runs
+precede the independent brokers.
+
+| | A | E: transactions | D: sequences |
+|---|---|---|---|
+| 60 partitions, p50 / p99 in ms, three alternating runs | 92 / 145, 98 / 180, 106 / 197 | 34 / 109, 63 / 136, 64 / 131 | 8 / 20, 13 / 33, 10 / 29 |
+| Broker CPU seconds, median | 34 | 36 | 18 |
+| Client cores, median | 0.22 | 0.38 | 0.20 |
+| 12 partitions, one run | 77 / 141 | 50 / 162 | 6 / 22 |
+| One partition on a backlog, records/s, one run; A uncompressed | 545,000 | 1,095,000 | 1,884,000; 910,000 with zstd |
+
+D wins, and is used wherever a topic qualifies. E pays client CPU time for seeing its markers.
+
 ## Wrong guesses
 
+- `acks=1` alone did not lower E's latency (p50 72 and 93 ms against A's 97). Three leaders added their partitions to the transaction
+  at once, and waited 20 ms for each other. One `AddPartitionsToTxn` from the client removed that.
+- The partition was first selected by decoding the record again, with a decoder of the sink. A sink that two threads shared corrupted it.
 - A writer that had seen no error kept its position across a leader change, and so missed an unclean election. A changed leader
   epoch now forces a lookup.
 
