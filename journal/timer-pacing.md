@@ -23,3 +23,8 @@ of scores was 532 ms, and a worker's old generation peaked at 497 MiB. The old q
 
 The watermark that functions see now waits up to 600 ms for a burst of more than about 1,750 timers per task, which shows in `keylane_task_watermark_latency_seconds`.
 In a chained job, each stage with such a burst adds that time.
+
+## On separate machines
+
+At 250,000 events/s, the mean p99 of the seconds in which windows close was 1.55 times that of the others before this change, and 1.0 to 1.3 times after it, per 3 minutes
+([runs](production-conditions.md#what-each-change-gained)). The latency of the windows themselves was not measured there.
