@@ -53,4 +53,6 @@ one whole limit before it is detected.
 
 - An initial limit of 8 records starved a job on storage with a latency of 1 s, and one of 128 put the slow key's checkpoints more
   than 4 s apart. The limit starts at 8, and grows to 256 with time only while few records finish and no queue is slow.
+- I scaled a slow key's bound by its share of the task's input. In `keylane chaos`, a second source diluted that share while the key's own
+  source was paused, so one free position admitted 124 records and eight checkpoints were declined. The factor is now capped near the bound.
 - Compressing the exchange was not tried: by estimate its records are about a tenth of the 400 bytes that workers send per event.

@@ -73,8 +73,8 @@ final class SlowKeys {
                 Wait first = entry.getValue().getFirst();
                 double share = (queue.addedCount - first.keyAddedCount() + 1.0)
                         / (taskAddedCount - first.taskAddedCount() + 1);
-                double freeCount = computeMaxLength(queue, entry.getValue()) - queue.getLength();
-                limit = Math.min(limit, freeCount <= 0 ? 0 : queue.getLength() + freeCount / share);
+                limit = Math.min(
+                        limit, computeLimit(queue.getLength(), computeMaxLength(queue, entry.getValue()), share));
             }
         }
         return (long) limit;
@@ -92,6 +92,16 @@ final class SlowKeys {
         });
         reports.sort(Comparator.comparingLong(KeyReport::drainMillis).reversed());
         return reports;
+    }
+
+    /**
+     * While a key is throttled, the input of other sources dilutes its {@code share}. So near {@code maxLength}, few records
+     * are admitted per free position, and four times as many for each further eighth of the queue that is free.
+     */
+    private static double computeLimit(int length, double maxLength, double share) {
+        double freeCount = maxLength - length;
+        double maxRecordsPerPosition = Math.pow(4, 8 * freeCount / maxLength);
+        return freeCount <= 0 ? 0 : length + freeCount * Math.min(1 / share, maxRecordsPerPosition);
     }
 
     private double computeMaxLength(KeyQueue queue, ArrayDeque<Wait> waits) {
