@@ -75,6 +75,12 @@ class PlantedBugTest {
         assertViolation("runStoreSeed", mutation, "P2: .*|.* found replicas that differ", outputDirectory);
     }
 
+    @Test
+    void detectsFlushThatLeavesEntryCacheOutdated(@TempDir Path outputDirectory) throws Exception {
+        Mutation mutation = new Mutation("store.lsm.Flusher", "CachedLookups.updateCells(", "List.of(");
+        assertViolation("runStoreSeed", mutation, "P1: .*", outputDirectory);
+    }
+
     private static void assertViolation(
             String methodName, Mutation mutation, String messagePattern, Path outputDirectory) throws Exception {
         try (URLClassLoader loader = mutation.createClassLoader(outputDirectory)) {

@@ -20,6 +20,7 @@ record MemoryBudget(long totalBytes, long offHeapBytes, StoreSizes sizes) {
     private static final int COMPACT_INDEX_BYTES_PER_BLOCK = 7;
     private static final double COMPACT_INDEX_FRACTION = 0.07;
     private static final int MAX_SAMPLE_SHIFT = 5;
+    private static final int DATA_BYTES_PER_COMPACT_METADATA_BYTE = 48;
     private static final int MAX_DATA_BYTES_PER_CACHED_BYTE = 8;
 
     /** A node gets the reads of a third of its shards, or half after a failure. The rest is a margin for growth. */
@@ -88,15 +89,16 @@ record MemoryBudget(long totalBytes, long offHeapBytes, StoreSizes sizes) {
 
     /** {@code inputBytes} is the size of the runs that are merged, or 0 for a flush, whose run is soon replaced. */
     RunLayout planLayout(long storeDataBytes, long inputBytes) {
-        boolean isCompact = inputBytes > 0 && storeDataBytes > sizes.compactDataRatio() * totalBytes;
+        boolean isCompact = inputBytes > 0 && storeDataBytes > getMaxHeapDataBytes();
         double blockBytes;
         if (isCompact) {
             double indexBytes = RESIDENT_INDEX_FRACTION * storeDataBytes * COMPACT_INDEX_BYTES_PER_BLOCK;
             blockBytes = Math.max(2.0 * sizes.minBlockBytes(), indexBytes / (COMPACT_INDEX_FRACTION * offHeapBytes));
         } else {
-            double heapDataBytes = Math.min((double) storeDataBytes, sizes.compactDataRatio() * totalBytes);
+            double heapDataBytes = Math.min((double) storeDataBytes, getMaxHeapDataBytes());
+            double requiredBytes = RESIDENT_INDEX_FRACTION * heapDataBytes * INDEX_BYTES_PER_BLOCK / getMaxIndexBytes();
             // While larger blocks cost little, two thirds of the indexes' memory are left to memtables.
-            blockBytes = 3 * RESIDENT_INDEX_FRACTION * heapDataBytes * INDEX_BYTES_PER_BLOCK / getMaxIndexBytes();
+            blockBytes = Math.max(requiredBytes, Math.min(PAGE_BLOCK_BYTES, 3 * requiredBytes));
         }
         // Large runs get larger tables and a smaller key sample, because both stay on the heap.
         int sampleShift =
@@ -108,5 +110,11 @@ record MemoryBudget(long totalBytes, long offHeapBytes, StoreSizes sizes) {
                 getMaxNewFilterBytes(),
                 isCompact,
                 Math.min(MAX_SAMPLE_SHIFT, sampleShift));
+    }
+
+    /** Returns the data beyond which merges write compact runs. They never do if the heap has more room for metadata. */
+    private double getMaxHeapDataBytes() {
+        double dataBytes = sizes.compactDataRatio() * totalBytes;
+        return dataBytes / DATA_BYTES_PER_COMPACT_METADATA_BYTE > offHeapBytes ? Double.POSITIVE_INFINITY : dataBytes;
     }
 }

@@ -13,6 +13,8 @@ final class RibbonFilter {
     static final int PLANE_COUNT = 12;
 
     private static final double SLOTS_PER_KEY = 1.09;
+    private static final int MAX_RETRY_COUNT = 3;
+    private static final int RETRY_GROWTH_DIVISOR = 32;
 
     private RibbonFilter() {}
 
@@ -24,6 +26,11 @@ final class RibbonFilter {
     static long[][] createPlanes(LongArrayList hashes) {
         int wordCount = planWordCount(hashes.size());
         long[] rows = eliminateRows(hashes, wordCount);
+        // A dependent equation shows a range with more keys than slots, in which every query would match.
+        for (int retry = 0; retry < MAX_RETRY_COUNT && countRows(rows) < hashes.size(); retry++) {
+            wordCount += wordCount / RETRY_GROWTH_DIVISOR + 1;
+            rows = eliminateRows(hashes, wordCount);
+        }
         long[][] planes = new long[PLANE_COUNT][wordCount];
         for (int plane = 0; plane < PLANE_COUNT; plane += 4) {
             solveFourPlanes(rows, planes, plane);
@@ -49,6 +56,14 @@ final class RibbonFilter {
             }
         }
         return rows;
+    }
+
+    private static long countRows(long[] rows) {
+        long count = 0;
+        for (long row : rows) {
+            count += row & 1;
+        }
+        return count;
     }
 
     /** Back substitution. Each plane is one chain of dependent instructions, so four overlap. */

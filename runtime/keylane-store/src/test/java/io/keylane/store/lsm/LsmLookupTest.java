@@ -13,6 +13,8 @@ import io.keylane.protocol.format.EntryCursor;
 import io.keylane.store.ReadBatch;
 import io.keylane.store.StateStore;
 import io.keylane.store.StoreFixtures.Segment;
+import io.keylane.store.StoreMemory;
+import io.keylane.store.StoreSizes;
 import io.keylane.store.disk.FileStoreDisk;
 import io.keylane.store.disk.StoreDisk;
 import io.keylane.store.testing.SimulatedStoreDisk;
@@ -160,7 +162,8 @@ class LsmLookupTest {
         openStore(new FileStoreDisk(directory), 256 << 10);
         List<String> absentKeys =
                 keys.stream().limit(20_000).map(key -> key + "-").toList();
-        List<String> hotKeys = keys.subList(0, 100);
+        // One bucket of the cache holds this many, so they fit whatever their hashes.
+        List<String> hotKeys = keys.subList(0, 7);
 
         waitUntil(() -> countDiskReads(0, absentKeys) < 100);
         waitUntil(() -> countDiskReads(0, hotKeys) == 0);
@@ -193,6 +196,29 @@ class LsmLookupTest {
         assertThat(countDiskReads(0, absentKeys)).isLessThan(200);
         assertThat(countDiskReads(2, absentKeys)).isGreaterThanOrEqualTo(keys.size());
         assertThat(readValues(2, keys, Integer.MAX_VALUE)).containsOnly("v");
+    }
+
+    @Test
+    void givesFilterMemoryToShardWithOneLookupPerSecond() {
+        ManualRuntime runtime = new ManualRuntime();
+        meters = new SimpleMeterRegistry();
+        store = LsmStateStore.open(
+                new SimulatedStoreDisk(), new StoreMemory(256 << 10, 0), 1, StoreSizes.DEFAULT, runtime, meters);
+        // One whole filter takes more than the quarter of the heap budget that idle filters may have.
+        List<String> keys = createKeys("\1", 50_000);
+        Segment segment = new Segment();
+        keys.forEach(key -> segment.put(key, "v"));
+        IntStream.range(0, 3).forEach(shard -> store.applySegment(shard, createPosition(1), segment.encode()));
+        List<String> absentKeys = keys.stream().map(key -> key + "-").toList();
+
+        for (String key : absentKeys.subList(0, 1000)) {
+            readValues(2, List.of(key), Integer.MAX_VALUE);
+            long endNanos = runtime.getNanos() + 1_000_000_000;
+            runtime.runUntil(() -> runtime.getNanos() >= endNanos);
+        }
+
+        assertThat(countDiskReads(2, absentKeys)).isLessThan(0.01 * keys.size());
+        assertThat(countDiskReads(1, absentKeys)).isGreaterThan(0.2 * keys.size());
     }
 
     @Test
