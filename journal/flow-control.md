@@ -47,7 +47,8 @@ that attempt once, and the next one admits a few records per task until it has p
 row. A burst of large reads needs no restart, but its checkpoint waits for all of its bytes.
 
 A slow key still slows all sources, because checkpoints are aligned. One that appears in a job at full speed also gets its share of
-one whole limit before it is detected.
+one whole limit before it is detected: in `keylane chaos --cases slow_key_backlog`, no checkpoint completed for about 7 s at the onset,
+and then each took 1.5 to 3 s. A limit per key at arrival would prevent that, at a cost for every record; it was not built.
 
 ## Wrong guesses
 

@@ -158,6 +158,11 @@ public final class KeyedExecutor implements TimerExecutor {
         return PendingBytes.countRecords(pendingCount, pendingInputBytes);
     }
 
+    /** Estimates the part of the unfinished bytes that waits for the alignment of a barrier. */
+    public long getHeldBytes() {
+        return heldRecords.isEmpty() ? 0 : getUnfinishedBytes() / pendingCount * heldRecords.size();
+    }
+
     /** Returns the {@link PendingBytes} of all finished records and timers. */
     public long getFinishedBytes() {
         return finishedBytes;

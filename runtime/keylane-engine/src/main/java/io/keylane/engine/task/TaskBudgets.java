@@ -76,9 +76,7 @@ final class TaskBudgets {
 
     /** Returns whether sources may be read and timers may become due. */
     boolean canAdmitNewWork() {
-        return executor.getUnfinishedBytes() < flow.getLimitBytes()
-                && executor.getPendingBytes() < limits.pendingRecordBytes()
-                && canReturnCredit();
+        return getFreeInputBytes() > 0 && executor.getPendingBytes() < limits.pendingRecordBytes() && canReturnCredit();
     }
 
     /** Returns whether other tasks may be told to send more records. */
@@ -88,9 +86,7 @@ final class TaskBudgets {
 
     /** Returns how many records fit into the budget for pending records; at least 1. */
     int getFreeRecordCount() {
-        long freeBytes = Math.min(
-                limits.pendingRecordBytes() - executor.getPendingBytes(),
-                flow.getLimitBytes() - executor.getUnfinishedBytes());
+        long freeBytes = Math.min(limits.pendingRecordBytes() - executor.getPendingBytes(), getFreeInputBytes());
         return (int) Math.max(1, freeBytes / PendingBytes.TYPICAL_RECORD_BYTES);
     }
 
@@ -101,6 +97,12 @@ final class TaskBudgets {
         }
         checkpointRequestEpoch = sourceEpoch;
         return true;
+    }
+
+    /** Alignment takes longer in a large cluster, and is no queue delay. So held records may take a second limit. */
+    private long getFreeInputBytes() {
+        long limitBytes = flow.getLimitBytes();
+        return limitBytes + Math.min(limitBytes, executor.getHeldBytes()) - executor.getUnfinishedBytes();
     }
 
     private boolean needsCheckpoint() {

@@ -36,6 +36,7 @@ import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /** Creates and connects the components of one task. They belong to the task's loop. */
@@ -62,6 +63,7 @@ final class TaskComponents {
     final RecordRouter router;
     final KeyMonitor keyMonitor;
     final FlowController flow;
+    final AtomicBoolean hasMadeCalls;
     final EffectBudget.Account effects;
     final TaskBudgets budgets;
     final WatermarkLatency watermarkLatency;
@@ -135,6 +137,7 @@ final class TaskComponents {
             executor.disablePrefetch();
         }
         effects = environment.effectBudget().openAccount(attempt);
+        hasMadeCalls = environment.hasMadeCalls();
         flow = new FlowController(
                 limits.pendingRecordBytes(),
                 Math.min(limits.epochBytes(), environment.effectBudget().getTaskBytes()),

@@ -2,6 +2,7 @@ package io.keylane.engine.task;
 
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.flow.EffectBudget;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
 /**
@@ -9,6 +10,11 @@ import java.util.function.LongSupplier;
  *
  * @param wallClockMillis the source of processing time
  * @param isWarmUp whether the task's effects are discarded, so that it must not call external services
+ * @param hasMadeCalls whether any task of the worker has made an external call, in any attempt
  */
 public record TaskEnvironment(
-        LongSupplier wallClockMillis, boolean isWarmUp, EffectBudget effectBudget, RetainedCaches caches) {}
+        LongSupplier wallClockMillis,
+        boolean isWarmUp,
+        EffectBudget effectBudget,
+        AtomicBoolean hasMadeCalls,
+        RetainedCaches caches) {}

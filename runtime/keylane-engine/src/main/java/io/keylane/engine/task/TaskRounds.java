@@ -88,7 +88,13 @@ final class TaskRounds {
         parts.inputCredits.reportChanges(parts.flow.getLimitBytes(), parts.budgets.canReturnCredit());
         parts.keyMonitor.updateReports(parts.executor);
         parts.watermarkLatency.recordProgress(parts.timers.getCursor().watermark(), nowNanos);
-        if (!isStallCheckScheduled && parts.flow.canGrowUnmeasured(parts.executor.getUnfinishedBytes())) {
+        if (!parts.hasMadeCalls.get() && parts.services.getCalls().getRunningCount() > 0) {
+            parts.hasMadeCalls.set(true);
+        }
+        // Each unmeasured record could be one more call in the queue of a single key.
+        if (!isStallCheckScheduled
+                && !parts.hasMadeCalls.get()
+                && parts.flow.canGrowUnmeasured(parts.executor.getUnfinishedBytes())) {
             scheduleStallCheck();
         }
         return parts.flow.getLimitBytes() > oldLimitBytes;

@@ -140,6 +140,7 @@ final class TaskHandle {
                 context.environment()::getEpochMillis,
                 context.isWarmUp(),
                 context.effectBudget(),
+                context.hasMadeCalls(),
                 context.caches().get(slotIndex));
         var factory = new TaskFactory(
                 taskIndex,

@@ -7,6 +7,7 @@ import io.keylane.protocol.runtime.Environment;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ record WorkerContext(
         @Nullable Destination destination,
         List<TimedLoop> taskLoops,
         EffectBudget effectBudget,
+        AtomicBoolean hasMadeCalls,
         WorkerSettings settings,
         MeterRegistry registry,
         List<RetainedCaches> caches) {
@@ -41,6 +43,7 @@ record WorkerContext(
                 destination,
                 taskLoops,
                 effectBudget,
+                new AtomicBoolean(),
                 settings,
                 registry,
                 Stream.generate(RetainedCaches::new).limit(job.graphs().size()).toList());

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -49,6 +50,7 @@ final class TaskHost {
                 () -> SimulatedNode.START_EPOCH_MILLIS + cluster.simulation.getNanos() / 1_000_000,
                 false,
                 new EffectBudget(Long.MAX_VALUE, 1),
+                new AtomicBoolean(),
                 new RetainedCaches());
         this.task = new TaskFactory(taskIndex, assignment, graph, cluster.limits, loop, environment, registry)
                 .createTask(client, exchangeEnds);
