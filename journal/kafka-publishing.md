@@ -44,11 +44,14 @@ a refusal would need the permission to read the topic's configuration.
 | Scenario | Transactions | Sequences |
 |---|---|---|
 | The progress topic's leader is deposed | No duplicate | No duplicate |
-| A leader of input and output is deposed | Gap of 10.3 and 9.5 s | 8.0 s |
-| A broker is paused | 12.5 and 14.5 s | 9.4 and 8.6 s |
+| A leader of input and output is deposed | Gap of 10.3 and 9.5 s | 8.0 and 8.2 s |
+| A broker is paused | 12.5 and 14.5 s | 9.4, 8.6 and 26.3 s |
 
 Kafka's failover takes about 9 s of each gap, and a marker for the paused broker up to 4 s more. Killing one of up to four workers at
 20,000 events/s left gaps of 0.7 to 1.1 s, of which 0.45 s passed before the new attempt.
+
+The run with 26.3 s exceeded the limit of 20 s. Its failover took 9.4 s. The long gap began 51 s into the fault, on a machine with a load
+average of 220, when a second broker and a storage node also stopped answering. The output was right in all runs.
 
 `PublishBenchmark`, with three brokers on one machine whose cores were all busy with other work, and no added round trip. Six streams
 send 96,000 records/s with LZ4, every 25 ms. A is 0.1.0; its time ends at the commit's response, and the others' at visibility. These runs
