@@ -66,3 +66,7 @@ A mistake: `StorageNode` dropped the new query, because it lists request types b
 A second mistake: a node first reported every segment that it lacked. With tiny budgets it evicted the resent ones again,
 the next in the chain first, and workers sent 200,000 requests in 158 simulated seconds (seed 831). A node now asks only
 for the segment that continues a chain, and evicts that one last.
+
+Fresh seeds then found two more. The eviction could pick a request that was already evicted (seed 227002661). And with a backlog
+of one byte, each waiting request took an fsync of its own, so all nodes stayed saturated and the slowest never acknowledged again
+(seed 226000662). Waiting requests now enter the log together. Each seed passes with only these changes.

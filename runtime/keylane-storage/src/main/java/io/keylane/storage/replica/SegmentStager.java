@@ -72,10 +72,10 @@ public final class SegmentStager {
         SegmentBatch batch = new SegmentBatch(request.checkpoint(), request.parent(), request.watermark(), segments);
         PendingRequest pending =
                 new PendingRequest(senderName, request.client(), request.requestId(), context.getNanos(), batch);
-        if (stageSegments(pending)) {
+        if (stageSegments(pending, job.isOverloaded())) {
             context.getMetrics().stagedEntries.increment((double) entryCount);
             CheckpointId parent = request.checkpoint();
-            while (retryOrphans(parent)) {
+            while (retryOrphans(parent, job.isOverloaded())) {
                 parent = new CheckpointId(parent.attempt(), parent.epoch() + 1);
             }
         }
@@ -122,7 +122,9 @@ public final class SegmentStager {
 
     /** Stages the orphans whose parents repair has provided, and the requests that waited for the backlog. */
     public void retryAllOrphans() {
-        List.copyOf(orphansByParent.keySet()).forEach(this::retryOrphans);
+        // The waiting requests are in memory anyway, so they enter the backlog together and share one fsync.
+        boolean isOverloaded = job.isOverloaded();
+        List.copyOf(orphansByParent.keySet()).forEach(parent -> retryOrphans(parent, isOverloaded));
     }
 
     /** Drops expired orphans, and returns the shards whose orphans have waited longer than the repair delay or were evicted since the last call. */
@@ -147,7 +149,7 @@ public final class SegmentStager {
     }
 
     /** Returns whether any segment was new. */
-    private boolean stageSegments(PendingRequest request) {
+    private boolean stageSegments(PendingRequest request, boolean isOverloaded) {
         SegmentBatch batch = request.batch;
         if (job.getProgress().isFenced(batch.checkpoint().attempt())) {
             sendResponse(request, Status.FENCED, new int[0]);
@@ -157,7 +159,7 @@ public final class SegmentStager {
             sendResponse(request, Status.UNAVAILABLE, new int[0]);
             return false;
         }
-        if (job.isOverloaded()) {
+        if (isOverloaded) {
             // A refusal would open a gap, whose repair would fill the backlog again.
             holdOrphan(request);
             scheduleRetry();
@@ -213,10 +215,10 @@ public final class SegmentStager {
         job.getLog().runWhenDurable(() -> sendResponse(request, Status.OK, durableShards));
     }
 
-    private boolean retryOrphans(CheckpointId parent) {
+    private boolean retryOrphans(CheckpointId parent, boolean isOverloaded) {
         boolean hasAppended = false;
         for (PendingRequest orphan : removeOrphans(parent)) {
-            hasAppended |= stageSegments(orphan);
+            hasAppended |= stageSegments(orphan, isOverloaded);
         }
         return hasAppended;
     }
@@ -233,7 +235,7 @@ public final class SegmentStager {
                     .flatMap(List::stream)
                     .filter(request -> !continuesChain(request))
                     .findFirst()
-                    .orElse(orphan);
+                    .orElse(orphansByParent.firstEntry().getValue().get(0));
             List<PendingRequest> siblings = Objects.requireNonNull(orphansByParent.get(evicted.batch.parent()));
             siblings.remove(evicted);
             if (siblings.isEmpty()) {

@@ -25,7 +25,7 @@ class SettingsTest {
             Files.writeString(REFERENCE_FILE, expectedPage);
         }
         assertThat(Files.readString(REFERENCE_FILE))
-                .as("Update with: mvn -pl keylane-cli -am test -Dtest=SettingsTest -Dkeylane.update-docs=true")
+                .as("Update with: mvn -pl :keylane-launcher -am test -Dtest=SettingsTest -Dkeylane.update-docs=true")
                 .isEqualTo(expectedPage.toString());
     }
 }
