@@ -51,7 +51,7 @@ Kafka's failover takes about 9 s of each gap, and a marker for the paused broker
 20,000 events/s left gaps of 0.7 to 1.1 s, of which 0.45 s passed before the new attempt.
 
 The run with 26.3 s exceeded the limit of 20 s. Its failover took 9.4 s. The long gap began 51 s into the fault, on a machine with a load
-average of 220, when a second broker and a storage node also stopped answering. The output was right in all runs.
+average of 220, when both other brokers and a storage node also stopped answering. The output was right in all runs.
 
 `PublishBenchmark`, with three brokers on one machine whose cores were all busy with other work, and no added round trip. Six streams
 send 96,000 records/s with LZ4, every 25 ms. A is 0.1.0; its time ends at the commit's response, and the others' at visibility. These runs

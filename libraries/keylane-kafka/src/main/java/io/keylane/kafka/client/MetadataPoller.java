@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MetadataPoller {
     private static final long RESPONSE_TIMEOUT_MILLIS = 1000;
-    private static final long OUTAGE_TIMEOUT_MILLIS = 3000;
+    private static final long OUTAGE_TIMEOUT_MILLIS = 2000;
 
     private static final class Probe {
         @Nullable
