@@ -107,6 +107,7 @@ final class ChaosRun {
                     recovery,
                     recorder.getObserver().getGaps(),
                     recorder.createLatencies(load),
+                    recorder.getLedger(),
                     violations,
                     log));
         } catch (StartupException | ClusterUnavailableException exception) {

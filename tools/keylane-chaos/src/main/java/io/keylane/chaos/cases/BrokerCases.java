@@ -51,13 +51,18 @@ final class BrokerCases {
         kafka.waitForFailover(brokerId);
         long failoverMillis = trial.getElapsedMillis() - startMillis;
         Polling.sleepFor(Duration.ofSeconds(10));
-        requireGapAfterFailover(trial, failoverMillis);
+        if (fault == KafkaUnderTest.BrokerFault.DEPOSED) {
+            // It serves until the failover, which therefore adds nothing to the gap.
+            requireGapAfterFailover(trial, 0);
+        } else {
+            requireGapAfterFailover(trial, failoverMillis);
+            trial.requireFinding(List.of(), Finding.Cause.OUTPUT_DELAYED, Finding.Cause.CONNECTOR_UNREACHABLE);
+        }
     }
 
     /** The job must recover, with the restarted worker, while the broker is still faulty. */
     private static void killWorker(Trial trial) throws Exception {
         trial.runFaults(Fault.createFault(FaultType.KILL, trial.getWorkerName(), Duration.ofSeconds(3)));
         trial.requireCondition("a new worker joins during the fault", trial.waitForRecovery());
-        trial.requireFinding(List.of(), Finding.Cause.OUTPUT_DELAYED, Finding.Cause.CONNECTOR_UNREACHABLE);
     }
 }

@@ -13,7 +13,9 @@ import java.util.List;
 
 /** Runs cases one after another, each on the recovered cluster. */
 public final class CaseScenario implements Scenario {
+    /** Keeps the start, or the recovery from the previous case, out of the normal p99. */
     private static final Duration WARM_UP_TIME = Duration.ofSeconds(10);
+
     private static final Duration MAX_TIME_PER_CASE = Duration.ofMinutes(15);
     private static final Duration STATUS_PAUSE = Duration.ofMillis(250);
 
@@ -40,7 +42,7 @@ public final class CaseScenario implements Scenario {
 
     @Override
     public void runFaults(Context context) throws Exception {
-        Polling.sleepFor(WARM_UP_TIME);
+
         try (ProbeClient probes = new ProbeClient(context.system().getKafka().getTopics(), context.violations())) {
             boolean isHealthy = context.recovery().waitForAllWorkers() != null;
             for (int index = 0; isHealthy && index < cases.size(); index++) {
@@ -52,7 +54,7 @@ public final class CaseScenario implements Scenario {
     /** Returns false after a violation. */
     private boolean runCase(Context context, ProbeClient probes, int index) throws Exception {
         FaultCase faultCase = cases.get(index);
-        Polling.sleepFor(Trial.BASELINE_DURATION);
+        Polling.sleepFor(WARM_UP_TIME.plus(Trial.BASELINE_DURATION));
         // The workers take turns, because one that fails again soon is readmitted later.
         List<String> workerNames = context.system().getNodeNames(Role.WORKER);
         context.log().logEvent("Case " + faultCase);

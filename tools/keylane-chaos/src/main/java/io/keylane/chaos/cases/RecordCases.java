@@ -30,6 +30,7 @@ final class RecordCases {
     }
 
     static void sendSlowKeyBacklog(Trial trial) throws Exception {
+        trial.requireNoDeclinedCheckpoint();
         for (int index = 0; index < 4000; index++) {
             trial.getProbes()
                     .addProbe(

@@ -145,6 +145,13 @@ final class Trial {
         requireAtMost("new attempts", status -> newCount, () -> maxCount);
     }
 
+    /** Applies from now until the recovery. */
+    void requireNoDeclinedCheckpoint() {
+        int initialCount = context.ledger().getDeclinedCount();
+        requireAtMost(
+                "declined checkpoints", status -> (long) context.ledger().getDeclinedCount() - initialCount, () -> 0);
+    }
+
     void requireNoWorkerIncident() {
         List<String> workerNames = getSystem().getNodeNames(Role.WORKER);
         requireAtMost(

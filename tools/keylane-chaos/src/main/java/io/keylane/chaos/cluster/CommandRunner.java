@@ -21,10 +21,9 @@ public final class CommandRunner implements AutoCloseable {
     public record Execution(Process process, Path outputFile, Path errorFile) {
         /** Returns whether the command ended with exit code 0. */
         public boolean waitForSuccess() {
-            if (!Polling.waitUntil(TIMEOUT, () -> !process.isAlive())) {
-                process.destroyForcibly();
-            }
-            return process.onExit().join().exitValue() == 0;
+            Polling.waitUntil(TIMEOUT, () -> !process.isAlive());
+            killProcess(process);
+            return process.exitValue() == 0;
         }
 
         public String readError() {
@@ -93,6 +92,12 @@ public final class CommandRunner implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        processes.forEach(process -> process.destroyForcibly().onExit().join());
+        processes.forEach(CommandRunner::killProcess);
+    }
+
+    /** {@link Process#onExit} would wait for any later process that has the same pid. */
+    private static void killProcess(Process process) {
+        process.destroyForcibly();
+        Polling.waitUntil(TIMEOUT, () -> !process.isAlive());
     }
 }

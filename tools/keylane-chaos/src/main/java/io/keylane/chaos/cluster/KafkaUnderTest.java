@@ -105,7 +105,8 @@ public final class KafkaUnderTest implements AutoCloseable {
     }
 
     public void startFault(int brokerId, BrokerFault fault) throws IOException, InterruptedException {
-        checkerListener.setConnected(brokerId, false);
+        // A broker without its controller serves correctly until the failover.
+        checkerListener.setConnected(brokerId, fault == BrokerFault.DEPOSED);
         switch (fault) {
             case KILLED -> kafka.killNode(brokerId);
             case PAUSED -> kafka.setPaused(brokerId, true);
@@ -117,6 +118,7 @@ public final class KafkaUnderTest implements AutoCloseable {
     public void waitForFailover(int brokerId) throws IOException, InterruptedException {
         kafka.awaitActiveBrokers(
                 ReplicatedKafka.BROKER_IDS.stream().filter(id -> id != brokerId).toList());
+        checkerListener.setConnected(brokerId, false);
     }
 
     /** Returns when the broker is active again. */

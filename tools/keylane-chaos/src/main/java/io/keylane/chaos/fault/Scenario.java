@@ -1,5 +1,6 @@
 package io.keylane.chaos.fault;
 
+import io.keylane.chaos.check.CheckpointLedger;
 import io.keylane.chaos.check.OutputGaps;
 import io.keylane.chaos.check.ScoreLatencies;
 import io.keylane.chaos.check.Violations;
@@ -16,6 +17,7 @@ public interface Scenario {
             RecoveryMonitor recovery,
             OutputGaps gaps,
             ScoreLatencies latencies,
+            CheckpointLedger ledger,
             Violations violations,
             EventLog log) {}
 
