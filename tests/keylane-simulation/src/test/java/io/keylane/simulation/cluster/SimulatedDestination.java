@@ -95,7 +95,7 @@ public final class SimulatedDestination implements Destination {
 
             @Override
             public String describeOutage() {
-                return isReachable.getAsBoolean() ? "" : "The destination is unreachable";
+                return isReachable.getAsBoolean() ? outage : "The destination is unreachable";
             }
         };
     }
