@@ -25,8 +25,11 @@ the attempt. The limit doubled with time, used or not, so two bursts passed it:
 Exchange frames that wait for the barrier, with the new controller: 20.8 to 18.3 us of worker CPU time per event (2 workers of
 10 tasks, 50,000 events/s, 4 cores of a busy machine, one run each).
 
-The slow key, in simulated time (`SlowKeyScenarioTest`): the first checkpoint with records completes after 0.6 s, and the key
-runs at its 5 calls a second. The test requires progress in every 4 s, with one and two workers.
+The slow key in a file that is a backlog from the start, on a local cluster: output in every second, at the key's 5 calls a second, and
+a stop with a last checkpoint in 4 s. `SlowKeyScenarioTest` requires progress in every 4 s, with one and two workers.
+
+24 MiB of pending records instead of 10, on a backlog under `fixed:50ms` (2 tasks, busy machine, one run each): 160,000 instead of 138,000
+events/s, and a checkpoint p99 of 304 instead of 322 ms.
 
 Large values, on a local cluster with 2 workers of 4 tasks and 2 GiB, 5 busy cores, one run each. Each value is random, and is
 written and later read. No process ran out of memory.
@@ -39,16 +42,22 @@ written and later read. No process ran out of memory.
 | 450 x 4 MiB | 50,000 | 2 | 24 s | 3 s, in the reads |
 | 160 x 12 MiB | 50,000 | 2 | 38 s | 4 s |
 
+The first, third and last rows were repeated with 24 MiB of pending records: 18, 16 and 44 s, with the same attempts.
+
 ## What backpressure cannot do
 
 After many small records, the limit admits a whole burst before one of its records has run, and all of them precede the next
 barrier. Their writes would have to be spilled, to disk or as partial segments; neither was built. `EffectBudget` instead ends
-that attempt once, and the next one admits a few records per task until it has passed that input: 850 records/s for 9 s in the last
+that attempt once, and the next one admits a few records per task until it has passed that input: about 850 records/s for 13 to 28 s in the last
 row. A burst of large reads needs no restart, but its checkpoint waits for all of its bytes.
 
 A slow key still slows all sources, because checkpoints are aligned. One that appears in a job at full speed also gets its share of
 one whole limit before it is detected: in `keylane chaos --cases slow_key_backlog`, no checkpoint completed for about 7 s at the onset,
-and then each took 1.5 to 3 s. A limit per key at arrival would prevent that, at a cost for every record; it was not built.
+and then each took 1.5 to 3 s. A limit per key at arrival would prevent that, at a cost for every record; it was not built. The task's other sources
+are throttled too, so their scores had gaps of 9 to 16 s.
+
+In a chained job, a later stage that runs only a few records a second can need more than the checkpoint timeout for one epoch. Four
+seeds of a long simulation sweep then exceeded their limit for progress.
 
 ## Wrong guesses
 

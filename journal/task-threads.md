@@ -52,4 +52,6 @@ build it.
 
 One task parses and runs all events of the card: 27% of its thread is the source, 51% the tracker and callbacks, and 7% was the
 compression of its outbox. At 200,000 events/s on one card, with 2 workers of 4 tasks, it stayed 1.3 to 1.8 s behind. The main loop now
-compresses large outboxes, and the pending records may take 24 MiB instead of 10.
+compresses large outboxes, and the pending records may take 24 MiB instead of 10. With 500 tasks on separate machines, alignment took 40 ms and the
+hot card's partition lagged by up to 4 s, so records that wait for a barrier may now take a second limit. These three changes were not
+measured alone.
