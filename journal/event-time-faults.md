@@ -39,3 +39,6 @@ operator's watermark can be above the start of its shard's timer scan. A record 
 key's queue; a scan page loaded it from the uncommitted changes meanwhile, and the cursor fired it again. The dispatcher now
 ignores loaded timers at or below the operator's restored watermark. The seed passes with only this change; the case has no
 test of its own. The first version of the change also ignored processing-time timers, and failed 3% of the seeds.
+
+Seed 225008426 had the same root: an operator ahead of its task's cursor. A timer callback at the final watermark could set a
+processing-time timer only because the cursor was not there yet. The callback's own watermark now decides.

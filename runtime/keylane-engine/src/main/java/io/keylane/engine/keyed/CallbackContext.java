@@ -102,9 +102,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     @Override
     public void setProcessingTimer(long timeMillis, String tag) {
-        if (getInvocation().input instanceof Timer
-                && getWatermark() >= TaskClock.FINAL_WATERMARK
-                && services.clock.hasFinalWatermark()) {
+        if (getInvocation().input instanceof Timer && getWatermark() >= TaskClock.FINAL_WATERMARK) {
             // Otherwise a periodic timer would keep bounded input from ending.
             countRecord(RecordOutcome.DROPPED_TIMER);
         } else {

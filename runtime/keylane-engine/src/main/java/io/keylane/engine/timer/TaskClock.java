@@ -37,7 +37,7 @@ public final class TaskClock {
     }
 
     /** A restored task may have the final watermark before its sources report their end again. */
-    public boolean hasFinalWatermark() {
+    boolean hasFinalWatermark() {
         return timers.getCursor().watermark() >= FINAL_WATERMARK;
     }
 }
