@@ -23,7 +23,7 @@ are the figure to compare. The replay's hedges for seen cards never find their k
 ## Choices
 
 - **Time partitions in the one run list**, not a tree per state. Copies, repair and savepoints all rely on one list of checkpoint spans. The model gives 0.41
-  reads for this, 0.36 for a tree per state and 0.32 for tiering alone. With the first version of the replay, the file peaked at 4.07 GB before and 3.39 GB after.
+  reads for this, 0.36 for a tree per state and 0.32 for tiering alone. With the first version of the replay, the file peaked at 4.07 GB before and 3.39 GB after; the latter run ended with the first expired partitions.
   There are 3.5 to 5 partitions, not the model's 8, because each doubling costs a filter bit.
 - **The page cache stays**, instead of direct I/O only. A small store, and scans, have no other cache of blocks. Small stores and flushes also keep Bloom filters,
   which are cheaper to build and needed to read format 3.
@@ -44,7 +44,8 @@ are the figure to compare. The replay's hedges for seen cards never find their k
 | Four loading threads instead of one, for 23 GB on an overloaded machine | 128 s | 65 s |
 | Rebuild a ribbon with 3% more slots if an equation is dependent | False positives of 12 planes: mean 0.058%, worst of 60 0.9% | 0.028%, worst of 300 0.3% |
 
-Ribbon filters, compact indexes and the entry cache were measured only together.
+Ribbon filters, compact indexes and the entry cache were measured only together. A store that fits in memory costs 1% to 4% more than before:
+`StoreBenchmark --events 18000000` took 4.39, 6.06 and 10.58 us per event, beside 4.33, 5.88 and 10.16 for `e83daf9` on an overloaded machine. The difference is in flushes and merges.
 
 ## What remains
 

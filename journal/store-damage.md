@@ -25,4 +25,10 @@ random tasks at once, so no message arrives during such a wait, and races within
 
 The first version, with the 40 steps of the other random runs, **did not find `a6d14a4` in 1,000 seeds**. With 120 steps and a power loss every twelfth step,
 it did within a few hundred. Repair no longer creates runs with a common end, so starting nodes rewrite their shards in that layout.
-The simulation found no wrong result in the store. Its replay check found that a sampling counter in a thread-local reader leaked between stores.
+
+**It found a fault in run copies**, in a few of several thousand seeds. A replica copied a run that the producer had merged at a later watermark. After a restart,
+it was at its own earlier position without entries that are live there, which a snapshot of that checkpoint would have lacked. Each page now names the latest expiry time
+that the producer has reclaimed in the shard, and a replica that has not flushed that watermark does the work itself. The value is not stored in the run, because a
+partition that expires whole leaves no run, but widens the span of the next.
+
+The replay check found that a sampling counter in a thread-local reader leaked between stores.

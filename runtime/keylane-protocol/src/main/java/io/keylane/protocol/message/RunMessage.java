@@ -66,6 +66,7 @@ public sealed interface RunMessage extends Message {
      *
      * @param start for a query with boundaries, the run holds the changes after this checkpoint, through {@code end}
      * @param parts consecutive parts of the run as they are stored, with their checksums; the first is its directory
+     * @param minWatermark the run represents its span only from this watermark on, because it lacks expired entries
      */
     record RunPage(
             Availability availability,
@@ -73,9 +74,25 @@ public sealed interface RunMessage extends Message {
             CheckpointId end,
             long runId,
             int directoryBytes,
-            List<byte[]> parts) {
+            List<byte[]> parts,
+            long minWatermark) {
         /** A response ends at this size. A larger one would delay the main loops, and with them reads and acknowledgments. */
         public static final int MAX_BYTES = 2 << 20;
+
+        /** Creates a page for the run of a snapshot, which has a watermark of its own. */
+        public RunPage(
+                Availability availability,
+                CheckpointId start,
+                CheckpointId end,
+                long runId,
+                int directoryBytes,
+                List<byte[]> parts) {
+            this(availability, start, end, runId, directoryBytes, parts, Long.MIN_VALUE);
+        }
+
+        public RunPage withMinWatermark(long watermark) {
+            return new RunPage(availability, start, end, runId, directoryBytes, parts, watermark);
+        }
 
         public long countBytes() {
             return parts.stream().mapToLong(part -> part.length).sum();

@@ -189,8 +189,17 @@ final class RunConsumer {
             // A run's span grows when the producer drops the expired runs before it. This store will drop them too.
             if (!transfer.replacesMemtable()
                     && compactor.isRemovingExpiredRuns(shard, transfer.span().selectRuns(shard.view.runs()))) {
+                pacer.recordWork(page.countBytes(), context.runtime().getNanos());
                 return null;
             }
+            // The producer may be ahead, and have removed entries that are live at the position to which a restart
+            // returns.
+            SealedMemtable sealed = transfer.replacesMemtable() ? flushQueue.findWaitingMemtable(shard) : null;
+            if ((sealed == null ? shard.flushedPosition : sealed.position()).watermark() < page.minWatermark()) {
+                stopWaiting(shardId, sealed == null);
+                return null;
+            }
+            shard.raiseReclaimedExpiry(page.minWatermark());
             shard.openCopyCount++;
         }
         transfers.add(transfer);

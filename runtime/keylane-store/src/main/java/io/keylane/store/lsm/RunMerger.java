@@ -42,6 +42,7 @@ final class RunMerger {
     private final RunWriter writer;
     private final CursorMerger merger;
     private long workBytes;
+    private long reclaimedExpiry = Long.MIN_VALUE;
 
     private RunMerger(
             StoreContext context,
@@ -130,6 +131,7 @@ final class RunMerger {
     /** Returns the registered run, or null if no entry remains. Adds its size to {@code writtenBytes}. */
     @Nullable
     Run finishRun(Counter writtenBytes) {
+        shard.raiseReclaimedExpiry(reclaimedExpiry);
         Run run = writer.finishRun(startWatermark, endWatermark);
         if (scratch.buffer.getArray().length > Scratch.MAX_RETAINED_BYTES) {
             scratch.buffer = new ByteWriter();
@@ -163,6 +165,9 @@ final class RunMerger {
             return;
         }
         workBytes += DROPPED_ENTRY_WORK_BYTES;
+        if (!entry.isTombstone()) {
+            reclaimedExpiry = Math.max(reclaimedExpiry, expiry);
+        }
         if (olderRuns.length > 0) {
             shard.demand.countMergeQuery(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength(), hash);
         }

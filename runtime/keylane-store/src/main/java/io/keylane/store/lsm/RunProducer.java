@@ -49,17 +49,21 @@ final class RunProducer {
 
     private RunPage answerQuery(RunQuery query, long maxBytes) {
         Optional<Match> match;
+        long minWatermark;
         try (var unused = context.lock().acquire()) {
             Shard shard = context.shards().findShard(query.shard());
             if (shard == null || shard.corruption != null) {
                 return RunPage.createEmpty(Availability.UNAVAILABLE);
             }
+            minWatermark = shard.reclaimedExpiry.get();
             match = findMatch(shard.view.runs(), query);
             if (match.isEmpty()) {
                 return RunPage.createEmpty(isPending(shard, query) ? Availability.PENDING : Availability.UNAVAILABLE);
             }
         }
-        return maxBytes <= 0 ? RunPage.createEmpty(Availability.PENDING) : readPage(match.get(), query, maxBytes);
+        return maxBytes <= 0
+                ? RunPage.createEmpty(Availability.PENDING)
+                : readPage(match.get(), query, maxBytes).withMinWatermark(minWatermark);
     }
 
     private static Optional<Match> findMatch(Run[] runs, RunQuery query) {

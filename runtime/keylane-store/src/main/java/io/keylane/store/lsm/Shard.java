@@ -8,6 +8,7 @@ import io.keylane.store.run.LookupDemand;
 import io.keylane.store.run.Run;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one shard. Changes hold the {@link StoreLock}; readers use only the volatile fields. */
@@ -70,6 +71,9 @@ final class Shard {
     /** Whether the shard had few reads per write while its last sealed memtable was active. */
     boolean isRarelyRead;
 
+    /** At least the expiry time of each expired entry that a flush or merge has removed, here or before a copy. */
+    final AtomicLong reclaimedExpiry = new AtomicLong(Long.MIN_VALUE);
+
     final LookupDemand demand = new LookupDemand();
 
     /** Replaced at each seal. See {@link CachedLookups}. */
@@ -87,6 +91,11 @@ final class Shard {
         position = runPosition;
         sealedPosition = runPosition;
         flushedPosition = runPosition;
+        raiseReclaimedExpiry(runPosition.watermark());
+    }
+
+    void raiseReclaimedExpiry(long expiry) {
+        reclaimedExpiry.accumulateAndGet(expiry, Math::max);
     }
 
     /** Returns the view for one lookup or scan, and counts it. */

@@ -14,6 +14,7 @@ import io.keylane.protocol.message.RunMessage.RunRequest;
 import io.keylane.protocol.message.RunMessage.SealNotice;
 import io.keylane.store.RunExchange.Role;
 import io.keylane.store.ShardSnapshot;
+import io.keylane.store.StoreFixtures;
 import io.keylane.store.StoreFixtures.Segment;
 import io.keylane.store.testing.SimulatedStoreDisk;
 import java.util.List;
@@ -81,6 +82,29 @@ class RunExchangeTest {
         waitUntil(() -> consumer.fetchRuns(producer, 1));
         assertThat(consumer.getMeter("flushed.bytes")).isZero();
         assertThat(scanShard(consumer.store(), 0)).hasSize(70_000).isEqualTo(scanShard(producer.store(), 0));
+    }
+
+    @Test
+    void refusesRunsOfProducerThatHasReclaimedEntriesBeyondItsOwnWatermark() {
+        byte[] entries = new Segment().put("expiring", "value", 100).encode();
+        epoch = 1;
+        producer.store().applySegment(0, createPosition(epoch), entries);
+        consumer.store().applySegment(0, createPosition(epoch), entries);
+        applyAndSeal(100);
+        producer.store()
+                .applySegment(
+                        0,
+                        createPosition(100),
+                        new Segment()
+                                .put("later", "value")
+                                .put("expiring", "value", 100)
+                                .encode());
+        StoreFixtures.flushShard(producer.store(), 0);
+        consumer.fetchRuns(producer, Integer.MAX_VALUE);
+
+        assertThat(consumer.getMeter("copied.bytes")).isZero();
+        waitUntil(() -> consumer.getMeter("flushed.bytes") > 0);
+        assertThat(readValue(consumer.store(), 0, "expiring")).isEqualTo("value");
     }
 
     /** The parts are the directory, two tables and a filter. */
