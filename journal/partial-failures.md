@@ -42,7 +42,11 @@ cluster counted against each worker, and a chaos run kept one out for 5 minutes.
 
 Doubling the workers on the same machines made some miss the timeout, and each new attempt added load. A longer timeout for
 all would slow each real failover. It is now extended only for 10 s after the job has grown or reports have been late.
-Only the simulation checks this.
+Going from 10 to 20 workers of 50 tasks on one overloaded machine, at 2,000 events/s, took one handover with a gap of at most
+1.8 s, and declared nobody dead. The earlier build was not run there, so that run does not show that the extension was needed.
+
+For 30 minutes, three workers and three storage nodes shared one core with four busy loops, and one card had half of the
+events. No worker was excluded. The leader changed once, when the whole machine stalled for over 10 s.
 
 ## Caches after a failure
 
@@ -69,5 +73,6 @@ The state of these runs is too small to show what retained caches gain.
 ## Open risks
 
 - A path that passes small packets and drops large ones can look connected.
+- The workers of a returning zone can rejoin in two handovers instead of one.
 - Time that a hypervisor steals is seen only as timer lateness.
 - Only the class of connection that carries reads is probed for storage.
