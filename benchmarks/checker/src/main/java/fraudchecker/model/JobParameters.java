@@ -1,6 +1,6 @@
 package fraudchecker.model;
 
-/** The parameters of FRAUD_JOB.md that affect the output. */
+/** The parameters of docs/reference/fraud-job.md that affect the output. */
 public record JobParameters(long maxOutOfOrdernessMs, long holdTimeoutMs, long windowMs, long retentionMs) {
     public static final JobParameters DEFAULTS = new JobParameters(2000, 604_800_000L, 60_000, 10_368_000_000L);
 

@@ -3,7 +3,7 @@ package fraudchecker.model;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The sequential model of FRAUD_JOB.md for one input partition. */
+/** The sequential model of docs/reference/fraud-job.md for one input partition. */
 public final class PartitionModel {
     private final JobParameters parameters;
     private final KeySample sample;

@@ -12,7 +12,7 @@ import fraudchecker.model.Score.Status;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** All expected values are computed by hand from FRAUD_JOB.md. */
+/** All expected values are derived from docs/reference/fraud-job.md, without running the model. */
 class CardModelTest {
     private final ModelFixture fixture = new ModelFixture();
 

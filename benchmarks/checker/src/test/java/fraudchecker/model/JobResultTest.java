@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** All expected values are computed by hand from FRAUD_JOB.md. */
+/** All expected values are derived from docs/reference/fraud-job.md, without running the model. */
 class JobResultTest {
     private final ModelFixture fixture = new ModelFixture();
 

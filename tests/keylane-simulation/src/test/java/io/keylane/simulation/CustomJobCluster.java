@@ -31,7 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** A whole simulated cluster that runs one hand-written keyed function. The test checks the output itself. */
+/** A whole simulated cluster that runs one test-specific keyed function. The test checks the output itself. */
 final class CustomJobCluster implements Job {
     static final List<String> STORAGE_NAMES = List.of("storage-0", "storage-1", "storage-2");
 

@@ -23,7 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Runs a hand-written job on a {@link TaskCluster}, with one input partition, and collects its committed output. */
+/** Runs a test-specific job on a {@link TaskCluster}, with one input partition, and collects its committed output. */
 final class TaskScenario {
     static final TaskLimits DEFAULT_LIMITS = TaskLimits.createDefault(1 << 24);
 
