@@ -2,6 +2,7 @@ package io.keylane.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.StreamWriter;
@@ -145,6 +146,29 @@ class SequenceSinkTest extends BrokerFixture {
             assertThat(current.readProgress()).containsExactly(2);
             assertVisibleOutput(current, "a", "b");
         }
+    }
+
+    /** The engine's call of {@code storeProgress} may already wait for the publication when that fails. */
+    @Test
+    void doesNotCommitPartialTransactionWhenStoringProgressAfterFailedPublication() throws Exception {
+        var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        String largeValue = Arrays.toString(IntStream.range(0, 1000).toArray());
+        Throwable storeFailure;
+        try (StreamWriter former = startAttempt()) {
+            broker.changeConfig(resource, "retention.bytes", "1000000000");
+            sink.discoverPartitionCounts();
+            broker.changeConfig(resource, "max.message.bytes", "200");
+            assertThatThrownBy(() -> publishValues(former, 1, "a", largeValue)).isInstanceOf(ConnectorException.class);
+            storeFailure = catchThrowable(() -> former.storeProgress(false));
+        }
+
+        broker.changeConfig(resource, "max.message.bytes", "100000");
+        try (StreamWriter current = openStream()) {
+            assertThat(current.readProgress()).containsExactly(0);
+            publishValues(current, 1, "a", largeValue);
+            assertVisibleOutput(current, "a", largeValue);
+        }
+        assertThat(storeFailure).isInstanceOf(ConnectorException.class);
     }
 
     private void publishAndExpireState() throws InterruptedException {

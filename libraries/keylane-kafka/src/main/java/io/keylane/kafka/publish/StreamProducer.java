@@ -65,6 +65,12 @@ public final class StreamProducer implements AutoCloseable {
     private volatile int pendingPublicationCount;
     private volatile boolean defersProgress;
 
+    /**
+     * Set before the failed call releases its lock. A call that waits for that lock must fail too: it would commit the open
+     * transaction with only a part of its records, or with the other call's progress record.
+     */
+    private volatile @Nullable RuntimeException failure;
+
     public StreamProducer(StreamConfig config) {
         this.config = config;
         log = new ProgressLog(config.progressTopic(), config.transactionalId());
@@ -172,6 +178,7 @@ public final class StreamProducer implements AutoCloseable {
         try {
             ProgressRecord record;
             try {
+                requireNoFailure();
                 List<PartitionOutput> unconfirmed = getState().selectOutputs(PartitionOutput::hasUnconfirmedRecords);
                 // Their batches may be below the high watermarks.
                 listPartitions(unconfirmed).forEach(highWatermarks::remove);
@@ -182,7 +189,7 @@ public final class StreamProducer implements AutoCloseable {
             } finally {
                 stateLock.unlock();
             }
-            commitTransaction(record, List.of());
+            runLocked(sessionLock, () -> commitTransaction(record, List.of()));
         } finally {
             sessionLock.unlock();
         }
@@ -201,8 +208,8 @@ public final class StreamProducer implements AutoCloseable {
 
     @Override
     public void close() {
-        runLocked(sessionLock, transactionClient::close);
-        runLocked(stateLock, dataClient::close);
+        closeClient(sessionLock, transactionClient);
+        closeClient(stateLock, dataClient);
     }
 
     private StreamState getState() {
@@ -317,10 +324,30 @@ public final class StreamProducer implements AutoCloseable {
         return outputs.stream().map(PartitionOutput::getPartition).toList();
     }
 
-    private static void runLocked(ReentrantLock lock, Runnable action) {
+    private void requireNoFailure() {
+        RuntimeException exception = failure;
+        if (exception != null) {
+            throw exception;
+        }
+    }
+
+    private void runLocked(ReentrantLock lock, Runnable action) {
         lock.lock();
         try {
+            requireNoFailure();
             action.run();
+        } catch (RuntimeException exception) {
+            failure = exception;
+            throw exception;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private static void closeClient(ReentrantLock lock, BrokerClient client) {
+        lock.lock();
+        try {
+            client.close();
         } finally {
             lock.unlock();
         }
