@@ -78,7 +78,7 @@ final class BatchReader {
         }
         prefetchMemtables(views);
         readMemtables(views, maxBytes);
-        cachedLookups.readCells(context.cache(), keys, versions);
+        cachedLookups.readCells(context.cache(), keys, shards, versions);
         runLookups.findCells(
                 context.file(),
                 context.indexes(),

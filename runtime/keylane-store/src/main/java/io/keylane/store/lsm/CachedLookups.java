@@ -37,10 +37,12 @@ final class CachedLookups {
     private int missCount;
 
     /** Finds the cached cells of the keys that have none yet. */
-    void readCells(EntryCache cache, LookupGroup keys, Version[] versions) {
+    void readCells(EntryCache cache, LookupGroup keys, Shard[] shards, Version[] versions) {
         int candidateCount = 0;
         for (int key = 0; key < keys.keyCount; key++) {
-            if (!keys.hasCell(key) && versions[key].owner != EntryCache.NO_OWNER) {
+            // If the shard has abandoned the owner, the view may lack a memtable that did not update the owner's cells.
+            int owner = versions[key].owner;
+            if (!keys.hasCell(key) && owner != EntryCache.NO_OWNER && owner == shards[key].cacheVersion.owner) {
                 missedKeys[candidateCount++] = key;
             }
         }
