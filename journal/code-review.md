@@ -57,3 +57,54 @@ attempt. This needed no new message. Records that reach a new partition within t
   several MiB at once and exhaust the worker's heap. This follows from the code and was not run. A lower
   `worker.pending-record-buffer` avoids it.
 - A job that writes more than 256 MiB to one key group in one checkpoint restarts with an error. Segments cannot be split.
+
+## Second review: code that the simulation does not cover
+
+It read publishing without transactions, savepoints of runs, the off-heap cache and filters, the repair of a torn Raft tail and the
+coordinators' backup.
+
+### Fixed
+
+**Lost output: `storeProgress` committed a failed publication.** It needs a stream with topics of both modes, or a switch to transactions.
+
+1. A publication appends its progress record and its first batch in a transaction. `storeProgress` waits for the lock.
+2. The second batch is refused or times out, and the publication throws.
+3. Before the main loop has closed the writer, `storeProgress` sends its record with the same epoch and sequence 0. The broker
+   acknowledges it as a duplicate, and `EndTxn` commits the publication's progress with only the first batch.
+4. The next writer continues after that progress, without an error.
+
+In the opposite order, a publication would commit its records with the older progress of a failed `storeProgress`, and they would be repeated.
+Now a failure is recorded under the lock, and all later calls throw it. `doesNotCommitPartialTransactionWhenStoringProgressAfterFailedPublication`
+runs the first order on a broker.
+
+**A stale cell from the entry cache.**
+
+1. The cache has a key's old cell under owner 5, and the active memtable has the new one.
+2. A lookup reads the shard's `cacheVersion`, and its thread is descheduled.
+3. The shard is a rarely read consumer, so the seal abandons owner 5. A flush or copy removes the memtable without updating the cache.
+4. The lookup reads the view, which has no memtable, and finds the old cell under owner 5.
+
+The lookup now compares the owner again after it has read the view. `readsCachedCellOnlyIfShardStillHasItsOwner` sets up the state of step 4; it runs no threads.
+
+### Open risks
+
+These follow from the code, and were not run.
+
+| Effect | Sequence | Possible fix |
+|---|---|---|
+| Repeated output | A writer crashes while it commits its switch to sequences. The takeover accepts that aborted record, publishes under its producer id, and crashes before it stores a record. Compaction removes the aborted record. The next takeover publishes the same records in a transaction. | Commit the recovered record again before publishing. |
+| Lost and repeated output | Outbox records of 0.1.0 name no partition, and those without a key get a random one. The first takeover's transaction misses a marker in one partition. The second takeover assigns other partitions, but drops records by count. | Derive their partition from the progress. |
+| Repeated output | The coordinators and their backups lose commits whose output is visible but after the stored progress. `requireNoLaterOutput` misses that in each partition to which the takeover sends nothing. Only the storage nodes then detect the loss. | Apply the lookup of `StreamRecovery` to the confirmed counts. |
+| A position that is too low | A topic has five replicas and `min.insync.replicas=2`. `OffsetQuery` also accepts the in-sync replicas of its view. If that set of two is stale, and both have lost the controller, they confirm a former leader's epoch. With three replicas both conditions are equal. | Count only replicas. |
+| The job stops | A stream starts with a stale partition count, so an added partition gets `searchOffset=0`. If retention has removed offset 0 before the stream's first record for it, the scan reports missing offsets although nothing was sent. | Store a high watermark before the first batch. |
+| A damaged savepoint | `savepoint create --base` checks only the sizes of the base's files, so damage passes to each successor until a merge replaces the run. Only `savepoint verify` or a restore finds it. | Verify linked files, which reads the whole base. |
+| A stopped job after a log loss | Backup holders are at different revisions. The older one answers first, which ends the leader's wait. If the leader then starts an attempt whose number the newer backup has used, it refuses that backup. | Wait for the highest reported position. |
+| No backup | `CoordinatorBackups` deletes its file before it writes the next, and all holders do so at about the same time. A power loss in between leaves none. | Alternate between two files. |
+
+### Suspected, and found correct
+
+- The high watermarks in a fenced writer's progress record: they are read before the record is sent, and a fenced writer cannot append it.
+- A former writer's batch after a seal by its successor: the successor has published all committed records first, so it is a duplicate or out of order.
+- Filter and index pages: they are unpublished before they are freed, and freed only after the current read epochs.
+- Cached cells after an import or deletion: the new `Shard` has no owner, and no owner number is used twice.
+- A run id that two savepoints use for different runs: it has a random 32-bit salt and a hash of the run's size.
