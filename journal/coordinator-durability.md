@@ -31,3 +31,8 @@ A holder writes its backup only once it has stopped changing, so a running job p
 Open risks: if the three holders lose power together with both coordinators, their backups are stale, and the job stops as
 before. Checkpoint history and decommissioning marks are not backed up. If all three logs are lost, a job is restored only
 if it gets its former id again, which holds for a cluster with one job.
+
+The first risk was reproduced on a local cluster, by zeroing the second half of the last complete entry on all three coordinators.
+The job recovered if the storage nodes kept running, or were killed 2 s after the coordinators. If all nodes were killed together, it
+stayed `FAILED` with "lost committed log entries", and `state export` was refused. A power loss has this effect only on disks that
+lose synced writes. Half an entry after the last complete one was truncated, also with all nodes killed together.

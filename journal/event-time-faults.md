@@ -42,3 +42,8 @@ test of its own. The first version of the change also ignored processing-time ti
 
 Seed 225008426 had the same root: an operator ahead of its task's cursor. A timer callback at the final watermark could set a
 processing-time timer only because the cursor was not there yet. The callback's own watermark now decides.
+
+## Open risk: the checker and future-dated records
+
+On input whose only partition had a record dated 2100 and one in microseconds, `checker verify` reported two merchant windows as
+missing. The fraud job had correctly kept them open, since such records do not move its watermark. No generated workload has them.

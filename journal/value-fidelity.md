@@ -71,3 +71,21 @@ mutable ones are copied between any two functions, not only at a branch.
 | `monitor.token` without TLS on loopback | Kept. It reads metrics, masked keys and failures, which no longer quote records. |
 
 A second erasure in one test found that the purge of a shard without runs never ended.
+
+## Further examples of the same faults
+
+These changed a value without an error, and are now refused. The CPU cost of the new checks was not measured.
+
+| Input | Former result |
+|---|---|
+| A repeated field in a polymorphic JSON class that has its type id as a property | The last value. Now only the type id may repeat. |
+| `2026-02-31` in a `Date` | 2026-03-03 |
+| Microseconds in a `java.sql.Timestamp` or `Calendar`; a number in a `Timestamp` | Truncated; read as milliseconds |
+| A `String` with an unpaired surrogate in Avro | `?` |
+
+Open risks, all reproduced:
+
+- JSON map keys are not checked. `{"1":"a","01":"b"}` in a `Map<Long, String>` loses an entry, and a `Double` key is rounded.
+- A `Calendar` loses its offset, and a `java.sql.Date` its time of day. A `Timestamp` that the job creates is written in milliseconds.
+- A `UUID` field accepts 24 characters of Base64, and a `Set` drops repeated elements.
+- `JobHarness.getOutput` shows a change that a function makes to a record after `emit`. A real sink does not.

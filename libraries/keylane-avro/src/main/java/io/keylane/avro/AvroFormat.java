@@ -74,7 +74,7 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @Override
     public void write(T record, ByteWriter writer) {
-        BinaryEncoder encoder = EncoderFactory.get().directBinaryEncoder(writer.asOutputStream(), null);
+        BinaryEncoder encoder = new CheckedBinaryEncoder(writer.asOutputStream());
         try {
             datumWriter.write(record, encoder);
         } catch (IOException exception) {

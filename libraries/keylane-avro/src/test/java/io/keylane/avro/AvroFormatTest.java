@@ -34,6 +34,17 @@ class AvroFormatTest {
     }
 
     @Test
+    void refusesUnpairedSurrogate() {
+        GenericRecord user = new GenericRecordBuilder(NAME_SCHEMA)
+                .set("name", "a\ud83d\ude00")
+                .build();
+        assertThat(NAME_FORMAT.fromBytes(NAME_FORMAT.toBytes(user))).isEqualTo(user);
+
+        user.put("name", "a\ud83d");
+        assertThatThrownBy(() -> NAME_FORMAT.toBytes(user)).hasMessageContaining("surrogate");
+    }
+
+    @Test
     void refusesKeyThatContainsMap() {
         Schema tagsSchema = SchemaBuilder.array().items().map().values().stringType();
         Schema keySchema = SchemaBuilder.record("Key")

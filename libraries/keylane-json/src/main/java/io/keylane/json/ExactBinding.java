@@ -20,6 +20,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.ArrayType;
 import com.fasterxml.jackson.databind.type.LogicalType;
+import com.fasterxml.jackson.databind.util.StdDateFormat;
 import java.io.IOException;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,8 @@ final class ExactBinding extends BeanDeserializerModifier {
                         .setDeserializerModifier(new ExactBinding())
                         .addDeserializer(Number.class, new UntypedNumberDeserializer()))
                 .addHandler(new FieldNameCheck.Collector())
+                // A lenient format reads 2026-02-31 as 2026-03-03.
+                .defaultDateFormat(new StdDateFormat().withLenient(false))
                 .disable(
                         DeserializationFeature.ACCEPT_FLOAT_AS_INT,
                         DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
@@ -64,7 +67,7 @@ final class ExactBinding extends BeanDeserializerModifier {
         } else if (!deserializer.getClass().getName().startsWith("com.fasterxml.jackson.")) {
             // The application's own deserializer decides what it accepts.
             return deserializer;
-        } else if (TimeDeserializer.TIME_CLASSES.contains(type)) {
+        } else if (TimeDeserializer.isTimeClass(type)) {
             return new TimeDeserializer(deserializer, type);
         }
         return ScalarDeserializer.isScalar(type) ? new ScalarDeserializer(deserializer, type) : deserializer;

@@ -2,6 +2,7 @@ package io.keylane.json;
 
 import com.fasterxml.jackson.core.ErrorReportConfiguration;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -45,9 +46,10 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
                         mapper.isEnabled(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
                                 || !mapper.isEnabled(DeserializationFeature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS))
                 .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-        this.objectReader = JsonShape.repeatsTypeProperty(mapper, valueClass)
-                ? reader
-                : reader.with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+        List<String> repeatedNames = JsonShape.listRepeatedTypeProperties(mapper, valueClass);
+        this.objectReader = repeatedNames.isEmpty()
+                ? reader.with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                : reader.withAttribute(DuplicateFieldCheck.class, new DuplicateFieldCheck(repeatedNames));
         this.objectWriter = mapper.writer().without(SerializationFeature.INDENT_OUTPUT);
     }
 
@@ -109,8 +111,16 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
     @SuppressWarnings("TypeParameterUnusedInFormals") // objectReader determines the type.
     static <V> V readValue(ObjectReader objectReader, ByteReader reader) {
         int length = reader.getRemainingBytes();
+        int offset = reader.skipBytes(length);
         try {
-            return JsonErrors.requireValue(objectReader.readValue(reader.getArray(), reader.skipBytes(length), length));
+            if (objectReader.getAttributes().getAttribute(DuplicateFieldCheck.class)
+                    instanceof DuplicateFieldCheck check) {
+                try (JsonParser parser =
+                        check.wrapParser(objectReader.createParser(reader.getArray(), offset, length))) {
+                    return JsonErrors.requireValue(objectReader.readValue(parser));
+                }
+            }
+            return JsonErrors.requireValue(objectReader.readValue(reader.getArray(), offset, length));
         } catch (IOException exception) {
             throw new MalformedBytesException(JsonErrors.describeError(exception));
         }

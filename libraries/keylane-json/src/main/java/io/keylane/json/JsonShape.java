@@ -39,10 +39,12 @@ final class JsonShape {
     }
 
     /** Returns whether Jackson may write a field twice: as a type id, and as a property of the class. */
-    static boolean repeatsTypeProperty(ObjectMapper mapper, Class<?> valueClass) {
+    static List<String> listRepeatedTypeProperties(ObjectMapper mapper, Class<?> valueClass) {
         JsonShape shape = new JsonShape(mapper);
         String structure = shape.describeShape(mapper.constructType(valueClass), null);
-        return shape.typeProperties.stream().anyMatch(name -> ResolvingFormat.hasField(structure, name));
+        return shape.typeProperties.stream()
+                .filter(name -> ResolvingFormat.hasField(structure, name))
+                .toList();
     }
 
     static boolean containsSet(ObjectMapper mapper, Class<?> valueClass) {

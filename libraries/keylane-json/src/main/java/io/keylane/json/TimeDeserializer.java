@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import java.io.IOException;
+import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -21,6 +22,7 @@ import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.Calendar;
 import java.util.Date;
+import java.util.GregorianCalendar;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -32,7 +34,7 @@ final class TimeDeserializer extends DelegatingDeserializer {
     /** A reader's attribute: whether its mapper is configured for times as numbers, which defines their unit. */
     static final String HAS_NUMERIC_TIMES = "keylane.has-numeric-times";
 
-    static final Set<Class<?>> TIME_CLASSES = Set.of(
+    private static final Set<Class<?>> TIME_CLASSES = Set.of(
             Instant.class,
             OffsetDateTime.class,
             ZonedDateTime.class,
@@ -40,22 +42,30 @@ final class TimeDeserializer extends DelegatingDeserializer {
             LocalDateTime.class,
             LocalTime.class,
             Duration.class,
-            Date.class,
-            Calendar.class);
+            Calendar.class,
+            GregorianCalendar.class);
 
     private static final long serialVersionUID = 1;
     private static final Pattern NUMBER = Pattern.compile("\\s*+-?[0-9.]++\\s*+");
+    private static final Pattern SUBMILLISECOND_DIGITS = Pattern.compile("\\.\\d{3}0*[1-9]");
     private static final Map<Class<?>, Pattern> DROPPED_PARTS = Map.of(
             LocalDate.class, Pattern.compile("T"),
             LocalTime.class, Pattern.compile("T"),
             LocalDateTime.class, Pattern.compile("Z"),
-            Date.class, Pattern.compile("\\.\\d{3}0*[1-9]"));
+            Date.class, SUBMILLISECOND_DIGITS,
+            Timestamp.class, SUBMILLISECOND_DIGITS,
+            Calendar.class, SUBMILLISECOND_DIGITS,
+            GregorianCalendar.class, SUBMILLISECOND_DIGITS);
 
     private final Class<?> timeClass;
 
     TimeDeserializer(JsonDeserializer<?> delegate, Class<?> timeClass) {
         super(delegate);
         this.timeClass = timeClass;
+    }
+
+    static boolean isTimeClass(Class<?> type) {
+        return TIME_CLASSES.contains(type) || Date.class.isAssignableFrom(type);
     }
 
     @Override
@@ -74,7 +84,7 @@ final class TimeDeserializer extends DelegatingDeserializer {
                 || (format.getShape().isNumeric()
                         && (format.getShape() != Shape.NUMBER_INT
                                 || timeClass == LocalDate.class
-                                || timeClass == Date.class));
+                                || Date.class.isAssignableFrom(timeClass)));
         return format.hasPattern() || declaresUnit ? contextual.getDelegatee() : contextual;
     }
 

@@ -12,12 +12,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.Serializer;
 import java.math.BigDecimal;
+import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
+import java.util.Calendar;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -32,6 +35,9 @@ class ExactBindingTest {
             LocalDateTime local,
             LocalDate day,
             Duration duration,
+            Date date,
+            Timestamp timestamp,
+            Calendar calendar,
             Object untyped,
             Map<String, Object> extras,
             JsonNode tree,
@@ -61,6 +67,9 @@ class ExactBindingTest {
             "tree":{"a":[1.000000000000000001,19.90]}
             "number":1.000000000000000001
             "amount":19.90
+            "date":"2028-02-29T21:15:00.123+00:00"
+            "timestamp":"2026-06-30T21:15:00.123+00:00"
+            "calendar":"2026-06-30T21:15:00.123+00:00"
             "ratio":0.30000000000000004
             "ratio":"NaN"
             "ratios":[0.0,1.5,"Infinity"]
@@ -82,6 +91,10 @@ class ExactBindingTest {
             "instant":""                     | not a valid Instant
             "local":"2026-06-30T21:15:00Z"   | not a valid LocalDateTime
             "day":"2026-06-30T21:15:00"      | not a valid LocalDate
+            "date":"2026-02-31T00:00:00Z"    | not a valid Date
+            "timestamp":1800000000           | a number has no unit
+            "timestamp":"2026-06-30T21:15:00.123456Z" | not a valid Timestamp
+            "calendar":"2026-06-30T21:15:00.123456Z"  | not a valid Calendar
             "count":1,"count":2              | duplicate field
             "extras":{"4111":1,"4111":2}     | duplicate field
             "count":"12"                     | it is a string
@@ -161,5 +174,25 @@ class ExactBindingTest {
 
         assertThat(format.fromBytes(format.toBytes(event)))
                 .isEqualTo(new Refund("refund", new BigDecimal("1.000000000000000001"), 0.1 + 0.2));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {"type":"refund","rate":1,"amount":1,"amount":2}
+            {"rate":1,"rate":2,"type":"refund"}
+            {"type":"refund","rate":1,"amount":{"4111":1,"4111":2}}
+            """)
+    void refusesDuplicateFieldOfSubtypeThatHasTheTypeProperty(String json) {
+        assertThatThrownBy(() -> JsonFormat.forClass(Event.class).fromJson(json))
+                .hasMessageContaining("duplicate field")
+                .hasMessageNotContaining("4111");
+    }
+
+    @Test
+    void acceptsEqualFieldNamesInDifferentObjectsOfSubtype() {
+        String json = "{'type':'refund','unknown':{'rate':0},'amount':[{'rate':1},{'rate':2}],'rate':3}";
+
+        assertThat(JsonFormat.forClass(Event.class).fromJson(json.replace('\'', '"')))
+                .isEqualTo(new Refund("refund", List.of(Map.of("rate", 1), Map.of("rate", 2)), 3));
     }
 }
