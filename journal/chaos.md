@@ -171,3 +171,51 @@ longest output gap is 29 s, on disks that are limited to 1,500 operations/s. The
 directory sync; see the [journal](power-loss.md).
 
 The run at full CPU load has a local cluster, Kafka, a load of 30,000 events/s and eight busy loops on 8 cores.
+
+## Named cases on three brokers
+
+Random faults end after seconds, so they could not show that the job stays stopped for as long as a partial failure lasts. The
+cases hold one fault for 20 to 70 s, and compare the reaction with a requirement.
+
+| Decision | Reason |
+|---|---|
+| The load and the checks have their own Kafka listener, which loses a faulty broker at once. | Their 30 s request timeout would be measured as Keylane's gap. |
+| One zone's workers reach Kafka through a relay that can hold their bytes. | It needs no privileges, and it delivers a replaced worker's writes late, which a firewall rule would drop. |
+| Large values, slow calls and invalid records come from a second source of the fraud job. | The fraud model stays unchanged, and the scores show the effect on other keys. |
+| The full disk is a tmpfs in a user namespace, reached through `/proc/PID/root`. | The node starts as usual and gets a real `ENOSPC`. |
+| Recovery accepts a worker without tasks during its readmission delay. | The delay is intended. The worker must still rejoin after it. |
+
+Mistakes on the way:
+
+- The checks first lost a deposed broker at the start of the fault. The gap was then their own 9 s, although that broker serves until
+  the failover. They now lose it at the failover, and the allowed gap is 2 s.
+- The normal p99 included the worker's return from the previous case, which made "normal" too easy. There are now 10 s between them.
+- `Process.onExit` of a command that had ended minutes before waited for another process with its pid, so a run never ended.
+- Four runs with the defaults of `--cases`, on 8 cores each, used 28 of the 32 cores and gave no result within their time limit.
+- A scrub pass over 1,024 shards took over the 4 minutes that `flipped_bits` allows, on an overloaded machine. The case now has 96.
+
+### Measurements
+
+Commit `b469a0c`, one run of each case, 4,000 payments/s, three storage nodes. Four clusters shared an otherwise idle 32-core
+machine: three with three workers on 7 cores, and one with six workers (\*) on 11. No promise was violated. The p99 before the cases
+was 295 to 763 ms, with the first two mistakes above, so these runs **do not show a return to 250 ms**. For separate machines, see [Scale](scale.md).
+
+| Case | Measured | Required | Met |
+|---|---|---|---|
+| `throttled_worker`\* | Gap 781 ms; p99 404 ms after 15 s, 400 after 30 s, 476 before | 1 s; normal | Yes |
+| `starved_worker`\* | Not excluded, as a third of a core sufficed; p99 372 and 348 ms | 1 s; normal | Yes |
+| `storage_cut`: both ways, inbound, outbound | 1,859; 1,379; 3,237 ms | 5 s | Yes |
+| `leader_cut`: the same | 1,291; 955; 2,172 ms, with no new attempt | 5 s | Yes |
+| `peer_cut`: both ways, one way | 1,502; 2,355 ms | 5 s | Yes |
+| `kafka_cut`: without, with transactions | 5,356; 5,446 ms | 5 s | **No** |
+| `paused_broker`: the same | Failover plus 4.1; 0.9 s | Plus 2; 6 s | **No**; yes |
+| `zone_cut`: the same | Failover plus 1.4; 2.2 s. p99 331; 212 ms after 30 s | Plus 2; 6 s. 1 s | Yes |
+| `killed_worker`: the same, and \* | 685; 680; 1,063 ms. p99 355; 275; 442 ms after 5 s | 1 s; normal | Yes; yes; **no** |
+| `slow_storage_node`\* | p99 324 ms, 345 before. `status` does not name the node. | 1.2 times | Yes, except `status` |
+| `slow_key_backlog`\* | Gap 8,804 ms; SIGTERM got a last checkpoint | 5 s | **No** |
+
+With three storage nodes no shard can move, so `zone_cut` did not test that requirement.
+
+No worker was excluded in 30 minutes at 1,500 payments/s, with the cluster, a broker and the checks on two cores that other work
+also used (`197eab1`, 2.7 million records verified). Nor was one in `equally_slow_workers` or `hot_key`. `flapping_worker` caused 5
+attempts in 60 s.
