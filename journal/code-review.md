@@ -86,6 +86,10 @@ runs the first order on a broker.
 
 The lookup now compares the owner again after it has read the view. `readsCachedCellOnlyIfShardStillHasItsOwner` sets up the state of step 4; it runs no threads.
 
+**Two more, by reading.** With five replicas and `min.insync.replicas=2`, a stale in-sync set could confirm a former leader; the
+set now counts only where that setting is 1. And a storage node deleted its backup of the coordinators before it wrote the next; it now
+alternates between two files.
+
 ### Open risks
 
 These follow from the code, and were not run.
@@ -95,11 +99,9 @@ These follow from the code, and were not run.
 | Repeated output | A writer crashes while it commits its switch to sequences. The takeover accepts that aborted record, publishes under its producer id, and crashes before it stores a record. Compaction removes the aborted record. The next takeover publishes the same records in a transaction. | Commit the recovered record again before publishing. |
 | Lost and repeated output | Outbox records of 0.1.0 name no partition, and those without a key get a random one. The first takeover's transaction misses a marker in one partition. The second takeover assigns other partitions, but drops records by count. | Derive their partition from the progress. |
 | Repeated output | The coordinators and their backups lose commits whose output is visible but after the stored progress. `requireNoLaterOutput` misses that in each partition to which the takeover sends nothing. Only the storage nodes then detect the loss. | Apply the lookup of `StreamRecovery` to the confirmed counts. |
-| A position that is too low | A topic has five replicas and `min.insync.replicas=2`. `OffsetQuery` also accepts the in-sync replicas of its view. If that set of two is stale, and both have lost the controller, they confirm a former leader's epoch. With three replicas both conditions are equal. | Count only replicas. |
 | The job stops | A stream starts with a stale partition count, so an added partition gets `searchOffset=0`. If retention has removed offset 0 before the stream's first record for it, the scan reports missing offsets although nothing was sent. | Store a high watermark before the first batch. |
 | A damaged savepoint | `savepoint create --base` checks only the sizes of the base's files, so damage passes to each successor until a merge replaces the run. Only `savepoint verify` or a restore finds it. | Verify linked files, which reads the whole base. |
 | A stopped job after a log loss | Backup holders are at different revisions. The older one answers first, which ends the leader's wait. If the leader then starts an attempt whose number the newer backup has used, it refuses that backup. | Wait for the highest reported position. |
-| No backup | `CoordinatorBackups` deletes its file before it writes the next, and all holders do so at about the same time. A power loss in between leaves none. | Alternate between two files. |
 
 ### Suspected, and found correct
 

@@ -101,3 +101,24 @@ median to about 30,000 events.
 
 After the fixes, seeds 0 to 49,999 passed in 326 s on six threads. The 1,000 seeds of CI and the replay test took 71 s
 on two cores. Both ran on a heavily loaded machine.
+
+## Fresh seeds after the data path was rebuilt
+
+A quarter of the seeds, those divisible by 4, used the production store.
+
+At 67a419c, 37 of about 55,000 failed: 15 on copied runs without live TTL entries, 13 on an exception in the orphan eviction, one on a
+processing-time timer, and eight on P5. The first three kinds are fixed, and three of the eight.
+
+At 2fffe0f, 5 of 46,186 failed, all on P5, none with a wrong result. **These and five of the earlier ones are open.**
+
+| Seeds | Commit | What happens |
+|---|---|---|
+| 226000964, 224000612, 226005393, 225007728 | 67a419c | A chained job with tiny budgets runs a few records per second. Rebalancing discards its uncommitted epochs, or they are declined. |
+| 226012988 | 67a419c | A restore into a stopped cluster does not end after the loss of storage nodes. The stopped job's shard moves are pending; cause not confirmed. |
+| 82002124, 82004122 | 2fffe0f | One epoch still scans when the limit ends. |
+| 82006300 | 2fffe0f | Like the first row, by its status; not traced. |
+| 82007306, 83008676 | 2fffe0f | Two jobs, an fsync of up to 20 ms, a 25 ms interval and tiny staging budgets: one replica never acknowledges again. Not traced. |
+
+The changes to existing tests were read by someone other than their author, as a diff of removed assertions and limits. Three lose coverage:
+the simulated network no longer duplicates or reorders messages, because channels exclude that; `ReleasedDataIT` ignores the times of session timers; and
+the test of write hedges went with them.

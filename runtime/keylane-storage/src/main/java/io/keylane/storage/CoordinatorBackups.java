@@ -55,6 +55,9 @@ final class CoordinatorBackups {
     private final StorageContext context;
     private final Map<Integer, JobBackup> backups = new TreeMap<>();
 
+    /** The file with each job's saved backup. A job alternates between two. Owned by the log loop. */
+    private final Map<Integer, String> fileNames = new TreeMap<>();
+
     /** Loads the saved backups, on the log loop. */
     CoordinatorBackups(StorageContext context) throws IOException {
         this.context = context;
@@ -63,7 +66,12 @@ final class CoordinatorBackups {
             if (name.startsWith(FILE_PREFIX)) {
                 try {
                     Backup backup = decodeFile(disk.readBytes(name, 0, (int) disk.getFileSize(name)));
-                    backups.put(backup.position().jobId(), new JobBackup(backup, true));
+                    int jobId = backup.position().jobId();
+                    JobBackup other = backups.get(jobId);
+                    if (other == null || backup.position().includes(other.position)) {
+                        backups.put(jobId, new JobBackup(backup, true));
+                        fileNames.put(jobId, name);
+                    }
                 } catch (MalformedBytesException e) {
                     LOGGER.warn("Ignoring file={}, which the leader will replace: {}", name, e.getMessage());
                 }
@@ -119,14 +127,20 @@ final class CoordinatorBackups {
     /** A failure leaves the backup in memory. The segment log reports a failed disk. */
     private void replaceFile(int jobId, @Nullable Backup contents) {
         Disk disk = context.getDisk();
-        String name = FILE_PREFIX + jobId;
+        String firstName = FILE_PREFIX + jobId;
+        String secondName = firstName + "-2";
+        String oldName = fileNames.getOrDefault(jobId, secondName);
+        String name = oldName.equals(firstName) ? secondName : firstName;
         try {
             disk.deleteFile(name);
             if (contents != null) {
                 byte[] bytes = encodeFile(contents);
                 disk.appendBytes(name, bytes, bytes.length);
                 disk.syncFile(name);
+                disk.syncDirectory();
+                fileNames.put(jobId, name);
             }
+            disk.deleteFile(oldName);
             disk.syncDirectory();
         } catch (IOException e) {
             LOGGER.warn("Cannot replace file={}: {}", name, e.toString());

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * One round of {@code ListOffsets} requests, each of which a broker answers only in the expected leader epoch.
  *
  * <p>A former leader that has lost its controller still answers in its old epoch. An offset is therefore <b>confirmed</b>
- * only if followers are in that epoch too: so many that no later leader can have had {@code min.insync.replicas}, or all in-sync
+ * only if followers are in that epoch too: so many that no later leader can have had {@code min.insync.replicas} or, if that is 1, all in-sync
  * ones, from which the controller elects. A confirmed offset covers all writes that were acknowledged before the query began.
  */
 public final class OffsetQuery {
@@ -134,8 +134,14 @@ public final class OffsetQuery {
         int minCount = getMinInSyncReplicas.applyAsInt(partition.topic());
         ClusterView.Partition replicas = Objects.requireNonNull(partitions.get(partition));
         Set<Integer> answering = answeringReplicas.getOrDefault(partition, Set.of());
-        return replicas.replicas().size() - answering.size() < minCount
-                || (answering.size() >= minCount && answering.containsAll(replicas.inSyncReplicas()));
+        return isEpochConfirmed(replicas.replicas().size(), replicas.inSyncReplicas(), answering, minCount);
+    }
+
+    /** {@code inSyncReplicas} may be stale, so they count only where the alternative would need every replica. */
+    static boolean isEpochConfirmed(
+            int replicaCount, Collection<Integer> inSyncReplicas, Set<Integer> answering, int minInSyncCount) {
+        return replicaCount - answering.size() < minInSyncCount
+                || (minInSyncCount == 1 && !answering.isEmpty() && answering.containsAll(inSyncReplicas));
     }
 
     private void startCalls(Target target, boolean isToLeader) {
