@@ -106,7 +106,7 @@ on two cores. Both ran on a heavily loaded machine.
 
 A quarter of the seeds, those divisible by 4, used the production store.
 
-At 67a419c, 37 of about 55,000 failed: 15 on copied runs without live TTL entries, 13 on an exception in the orphan eviction, one on a
+At 67a419c, 37 of at least 51,000 failed: 15 on copied runs without live TTL entries, 13 on an exception in the orphan eviction, one on a
 processing-time timer, and eight on P5. The first three kinds are fixed, and three of the eight.
 
 At 2fffe0f, 5 of 46,186 failed, all on P5, none with a wrong result. **These and five of the earlier ones are open.**
