@@ -100,3 +100,61 @@ found it; it needs large shards. The small store tests frequency, not size.
 | `MemtableTest` has no equal-hash case | The index no longer stores hashes. Its chains always hold other keys, which the new test looks up. |
 | `ShardMoveTest` ignores moves off other nodes | Yes. Balancing moves are new; the assertions on the lost node remain. |
 | `CompactionPolicyTest` fixes the size ratio at 8 | The same test, but shards now use 6 to 10. |
+
+## The second check, after the rewrites that followed `9f84fc2`
+
+The transport, flow control, staging, repair, the store's caches, publishing, event time and worker exclusion were replaced. This
+check too was made separately from that work. **It found no wrong, lost or repeated result.** It did find missed time limits.
+
+### Promises
+
+| Promise | Source | Evidence |
+|---|---|---|
+| P1 to P5, and no half-applied state after a storage restart (F3) | Requirements | Each `keylane chaos` run: all output, the time of each score, the checkpoint history and exports |
+| A hot or slow key does not block others (F1) | Requirements | Each workload has a card and a merchant with 5%. **Missed** by `slow_key_backlog`. |
+| Drains stay short with 10,000 requests in flight (F2) | Requirements | Not checked; these rates are too low. |
+| Output is exactly once with and without transactions, with deposed leaders and late writes | [Kafka](../docs/guide/kafka.md) | Broker faults and `kafka_delay` in both modes; the reference broker scenarios |
+| A partial failure stops the job only briefly, and `status` names it | [Coordinators](../docs/internals/coordinator.md#partial-failures) | [The cases](chaos.md#measurements) |
+| An empty, old, full or corrupt disk recovers, and the scrub finds unread damage | [Guarantees](../docs/reference/guarantees.md) | Random faults with 4 MiB of retained log, and three cases |
+| Rescales, shard moves, savepoints, restores, upgrades and restarts lose and repeat nothing | The operations pages | The `kills_during` cases, random faults, the reference checker |
+| Dead letters and `skip` affect only their record; large values cause backpressure | [Writing jobs](../docs/guide/writing-jobs.md) | `invalid_records`, `large_values` |
+
+### Runs
+
+The runs had 1,000 to 2,000 payments/s and shared a machine at load averages of 40 to 240, so their times mean little.
+
+| Run | Commit | Result |
+|---|---|---|
+| Seed 720002: one broker, four storage nodes, small store | `197eab1` | Passes: 52 faults, 960,008 records, 33 exports |
+| Seed 720004: transactions | Shortly before `6e196f6` | Passes: 18 faults, 420,008 records |
+| Eight cases, with kills during savepoints, rescales and upgrades | The same | No violation; three of the faults below |
+| Seed 720007: Kafka faults | Shortly after `9cbc8d3` | **No result**: a merge had broken the tool's export command. |
+| `interrupted_upgrade`, `export_during_restart`, `wiped_storage_node` and four other cases | Shortly before `b469a0c` | No violation |
+| Seed 720011: TLS, four storage nodes, small store, every fault type | `72df4fd` | Passes: 37 faults, 600,008 records, 15 exports |
+| Seed 720012: transactions | `72df4fd` | Passes: 32 faults, 360,008 records, 14 exports |
+| `kafka_cut`, `paused_broker`, `deposed_input_leader`, `large_values`, `flipped_bits`, `full_disk`, `kills_during_shard_move` | `72df4fd` | No violation in 1.6 million records. The scrub repaired 30 shards. |
+| Reference scenarios `deposed-data-leader`, `paused-broker` | `72df4fd` | Pass, with gaps of 9.5 and 11.1 s |
+| Reference scenario `deposed-progress-leader` | `72df4fd` | The first run ended before its fault, as some partition had no score within 30 s. The second passes. |
+| Reference checker with operations, two seeds | `6e196f6`, `72df4fd` | Both pass: 710,008 records each |
+| Seed 720017: Kafka faults, kills, pauses and wipes | `90ea60a` | Passes: 33 faults, 210,008 records, 17 exports |
+
+The reference checker and scenarios are unmodified. The operations were a savepoint, `add-node storage`, an incremental savepoint with
+`--stop`, a restore into a new cluster, `cluster restart`, and an export and import. Two nodes were killed during each savepoint, the
+addition and the restore, and one of them was wiped. Only the second run still had input during the restore, and neither during
+the import. Neither compared the live consumer's record.
+
+### Faults found
+
+| Fault | State |
+|---|---|
+| A node whose disk another file had filled failed again every 1.3 s, until its shards had moved away. | Fixed in `b112b8c`; the case passes. |
+| A savepoint of 18 MB in 6,039 files took 5 minutes. | Fixed in `b112b8c`, which syncs small files together. |
+| A worker without Kafka stopped the output for 5.4 s. | The outage timeout is now 2 s. One run then measured 4.6 s. |
+| Behind a slow key, 8 checkpoints in a row were declined, and its task read nothing from a second source for 22 s. | **Open**: the start of such a backlog still misses the 5 s gap. |
+| Without transactions, output resumed 4.1 and 4.8 s after a paused broker's failover, and 3.4 s after a deposed one's, instead of 2 s. Only the first figure is from an idle machine. | **Open**, cause unknown |
+| Bursts of large values caused no restart, but a gap of 12 s on the overloaded machine. | **Open**; not measured on an idle one |
+| `status` does not name a storage node with ten times the latency. | **Open** |
+| Publication took 2 to 7 s for two minutes after a start, while checkpoints took under 400 ms. | **Open**. The overloaded brokers may be the cause; they were not measured alone. |
+
+These runs did not find the lost Kafka output and the stale cache read that a [review](code-review.md) found at the same time, nor the
+missing entries with a TTL that the simulation found. They include no power loss, erasure or second machine.
