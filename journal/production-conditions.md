@@ -38,7 +38,7 @@ phase with 60 partitions was 131 instead of 198 ms; that run also had a newer bu
 cannot hold 15 minutes otherwise, so **all later runs have six brokers**.
 
 Wrong guesses: small TCP buffers (a 1 MB burst took 20 to 28 ms with 128 KB and with 4 MB); the followers' fetch timeout (`replica.fetch.wait.max.ms=25` left
-the stall at 22 s); garbage collection (young pauses take 5 to 12 ms, and a worker's one full collection in 12 minutes took 80 ms). CUBIC showed no
+the stall at 22 s). CUBIC showed no
 gain beyond the noise, and stayed on.
 
 ## What each change gained
@@ -98,3 +98,36 @@ A round trip takes 2 to 6 ms here, a connection carries about 55 MB/s, and an fs
 **Twice the release's events per CPU-second is missed**: the same machines gave 20,000 to 21,500 for the release and 18,700 to 19,400 now, at a third of the interval.
 At 4,200 events/s per task, a round has a few records, and a worker switches context 30,000 times per second. Two designs were tried: one thread per core gave about 3%,
 and half as many threads with twice the poll interval 5% more, for 27 ms. During the preload, at twice the rate, the same processes reach 28,000.
+
+## Full size
+
+Both runs used default settings and verified 1.6 billion events. The hot card's model did not keep up on its load host, and ran on a machine of its own.
+
+| Build | Hot card's p99 | p99 of the other nine load hosts | Mean barrier / drain / staging / commit / publication, ms |
+|---|---|---|---|
+| `a712b7d`, 10 minutes | 2.1 to 3.5 s per 3 minutes | 375 to 494 ms | 47 / 62 / 30 / 14 / 71 |
+| `bdfd278`, with `worker.pending-record-buffer` at 24 instead of 10 MiB, 5 minutes | 1.8 s | 461 ms | 51 / 63 / 33 / 15 / 74 |
+
+Neither had independent sending per broker (`ec9969d`). Open:
+
+- The barrier takes four times as long as with six workers. Each worker sends and receives one frame per peer and checkpoint, 3,000 per second, on a main loop that
+  is 40% busy and also compresses segments. A tree of barriers would not remove them, since merchants' records go to all peers anyway.
+- Alone on a backlog, the hot card's worker read 155,000 records/s with 1.4 busy task threads, 5,600 pending records against limits of 40,500, no backpressure from the
+  exchange and 1.4 MB unpublished. So the suspects are one saturated task thread and the fetch of one partition. No profile was taken.
+- Catch-up fell from 3.5 to 2.4 million events/s against the first release, which had changed settings, another backlog and other machines. This backlog directly
+  followed the zone's return, and the generators lagged by 2 to 11 s.
+- After the zone cut, output took 25 s to resume, against 12 s on one eighth. The cause is unknown.
+
+## Fifteen minutes
+
+At `98ed13c`, 4 of 10 intervals of 3 minutes exceeded 250 ms, although runs of 6 and 7 minutes at earlier builds had stayed between 199 and 228 ms.
+
+I had wrongly ruled out garbage collection, after an early run in which the workers' full collections took 60 to 90 ms. Those were their *second* ones. The first took 190 to 440 ms,
+probably because it touches the collector's bitmaps for the first time. All workers promote at the same rate, so most have it within the same 3 minutes, 9 to 15 minutes into
+the run. Four or five such pauses delay more than 1% of those minutes' events. **This is not fixed.**
+
+G1 for workers is the next thing to try. With 6 million cards and a heap of 1.2 GB for 2 minutes, it had a p99 of 204 ms and 22,900 events per CPU-second; the parallel collector had
+210 ms and 20,700 on other machines. Neither collected its old generation in that time, so this shows only that G1 is not plainly worse.
+
+The other two misses were the first intervals. In their slow seconds, a load host, broker or storage node lost 0.4 to 1.0 cores, and the checker's model was still running on the load hosts for
+the first 100 s.
