@@ -6,11 +6,41 @@
 |---|---|---|---|
 | `6e9273a` | 37,600 to 38,100 | 21,700 to 25,300 | 1.49 |
 | `bb5175f` | 47,400 to 48,400 | 21,800 to 24,800 | 1.92 |
+| `9f84fc2`, release 0.1.0 | 45,600 to 51,000 | 24,400 to 26,000, on 8 cores | 1.87 |
+| `58b1fff` | 39,500 to 40,600 | The same runs | 1.55 |
 
-The goal of 2 is missed by 0.9 us per event. Workers take 11.4 us against an estimate of 6, and storage nodes 8.9. `worker-cpu.md`,
+The goal of 2 is missed by 5.6 us per event. At `bb5175f` it was missed by 0.9 us: workers took 11.4 us against an estimate of 6, and storage nodes 8.9. `worker-cpu.md`,
 `storage-cpu.md`, `storage-reads.md` and `run-copies.md` have the designs that were tried.
 
-## Every run of the final table
+## Every run of the second release
+
+The rows are in the order of the runs. The first nine shared one fresh 32-core virtual machine, and the last two another. In place of `--warm-up`, 96 GiB of
+memory were written during the build. Keylane had 20 cores and Flink 8, unless stated. Every run with figures passed sampled verification, and Keylane's had no declined
+checkpoint and no new attempt. None was repeated or discarded.
+
+| Commit | Case | Seed | Events/s | Per CPU-second | Workers / storage / coordinators / Kafka, us per event | p50 / p99 / p99.9, ms | Checkpoint p50 / p99, ms | Efficiency trend |
+|---|---|---|---|---|---|---|---|---|
+| `9f84fc2` | `headline` | 64290924 | 299,989 | 45,587 | 12.1 / 9.3 / 0.5 / 2.7 | 163 / 237 / 262 | 66 / 99 | 0.88 |
+| `58b1fff` | `headline` | 716468318 | 299,622 | 40,590 | 13.0 / 10.8 / 0.8 / 2.2 | 123 / 186 / 208 | 65 / 103 | 0.99 |
+| | `flink-local/backlog` | 701793125 | 184,704 | 24,377 | Kafka 1.4 | | 795 / 1,341 | |
+| `9f84fc2` | `headline` | 171454711 | 300,016 | 50,981 | 10.7 / 8.4 / 0.5 / 2.5 | 158 / 230 / 263 | 65 / 94 | 0.99 |
+| `58b1fff` | `headline` | 698600461 | 300,401 | 40,226 | 13.1 / 10.9 / 0.8 / 2.3 | 124 / 188 / 214 | 66 / 109 | 0.85 |
+| | `flink-local/backlog` | 390873046 | 197,668 | 25,975 | Kafka 1.3 | | 790 / 1,207 | |
+| `9f84fc2` | `headline` | 149553528 | 299,885 | 48,569 | 11.2 / 8.9 / 0.5 / 2.5 | 161 / 232 / 312 | 66 / 98 | 0.97 |
+| `58b1fff` | `headline` | 19056346 | 299,877 | 39,501 | 13.3 / 11.2 / 0.8 / 2.3 | 124 / 188 / 211 | 66 / 106 | 0.95 |
+| | `flink-local/backlog` | 777949232 | Stopped | | | | | |
+| `ac77006` | `hot-card`, 3 million cards | 506265539 | Stopped | | | | | |
+| | `headline`, 500 tasks on 10 workers, 16 cores, 3 million cards, 45 s | 861368811 | 100,000 | 16,116 | 44.4 / 15.3 / 2.4 / 7.0 | 117 / 193 / 258 | 47 / 106 | 0.99 |
+
+- Flink's third run reached the timeout of the whole series after 170 s. The other two took 190 and 195 s.
+- `hot-card` reached its timeout of 120 s, which was too short, after the measured phase and before the verification ended. All 14,999,857 scores had
+  arrived, the last at 64.7 s for 60.0 s of input. So the job probably fell behind, which the first release did not. The percentiles were lost.
+- The virtual cores waited 152 s for the host during `hot-card`, 36 s during the run with 500 tasks, and at most 3.3 s in the others. So it is open whether `hot-card` has regressed.
+- **Efficiency fell by 17% from the first release**, or 4.3 us per event: 2.0 in the workers, 2.0 in the storage nodes and 0.3 in the coordinators. The cause was not
+  isolated. Candidates are the more frequent checkpoints of `checkpoint.interval=auto`, the compression of segments, and the store, which now reads 33 bytes per event
+  from the disk where it read none. A run with `--set checkpoint.interval=100ms` would test the first.
+
+## Every run of the first release
 
 Each commit had a fresh 32-core virtual machine, and the rows are in the order of the runs. All passed sampled verification, and none was repeated
 on the same commit for a better figure. Cases have 3 million cards, except those marked full and `in-flight/remote` (2 million).
