@@ -153,3 +153,10 @@ at C, and watermarks miss it.** Under `fixed:50ms`, only the peak reaches 10,000
 The watermark figures of B include the preload, and those of C are the upper bounds of histogram buckets. They include the firing of the
 watermark's timers, and reach 600 ms in most runs at a fixed rate. At A, which had a larger `worker.pending-record-buffer`, the throughput with 100 ms checkpoints was 1.59
 (`remote`) and 1.09 times (`fixed:50ms`) that with 1 s checkpoints. The target is 0.9.
+
+## What the adaptive interval costs
+
+One run each at ac77006, on another idle machine: 44,696 events per CPU-second with `auto` (p99 172 ms), and 48,354 with 100 ms (p99 215 ms).
+So the interval costs about 8%, half of the loss against the release; the rest is not isolated. `CheckpointInterval.BUDGET_NANOS` leaves 80 ms
+of the p99 unused on one machine. It was not raised, because that also lengthens the interval on separate machines, which have no margin.
+`hot-card` kept up there and verified, with a p99 of 263 ms.
