@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -50,10 +49,6 @@ public final class CheckpointTimeline {
 
     public CheckpointId getCheckpoint() {
         return Objects.requireNonNull(checkpoint);
-    }
-
-    public Set<String> getWorkerNames() {
-        return Collections.unmodifiableSet(timesByWorker.keySet());
     }
 
     /** Returns the time that one worker spent in {@code phase}. For the barrier, it excludes the wait for other workers. */

@@ -96,13 +96,6 @@ public final class PhaseMonitor {
         return finishedPhases.get(checkpoint);
     }
 
-    /** Returns the phases of the newest {@code limit} timed checkpoints, oldest first. */
-    public List<List<PhaseDuration>> listRecentPhases(int limit) {
-        return finishedPhases.values().stream()
-                .skip(Math.max(0, finishedPhases.size() - limit))
-                .toList();
-    }
-
     public void removeMeters() {
         meters.forEach(registry::remove);
         meters.clear();

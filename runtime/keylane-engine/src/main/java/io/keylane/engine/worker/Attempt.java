@@ -77,10 +77,8 @@ final class Attempt {
         int exchangeCount = TaskFactory.countExchanges(context.job().graphs().get(0));
         int taskCount = assignment.workers().get(workerIndex).tasks().length;
         groups = IntStream.range(0, context.taskLoops().size())
-                .mapToObj(threadIndex ->
-                        new TaskGroup(context, assignment, threadIndex, (int) IntStream.range(0, taskCount)
-                                .filter(index -> context.getThreadIndex(index) == threadIndex)
-                                .count()))
+                .mapToObj(threadIndex -> new TaskGroup(
+                        context, assignment, threadIndex, context.countThreadTasks(threadIndex, taskCount)))
                 .toList();
         for (int taskIndex : assignment.workers().get(workerIndex).tasks()) {
             int localIndex = tasks.size();

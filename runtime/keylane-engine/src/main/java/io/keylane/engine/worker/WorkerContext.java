@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,13 @@ record WorkerContext(
     /** Slot i runs the worker's task i with graph i of {@code job}. */
     int getThreadIndex(int slotIndex) {
         return slotIndex % taskLoops.size();
+    }
+
+    /** Returns how many of the first {@code taskCount} slots run on one thread. */
+    int countThreadTasks(int threadIndex, int taskCount) {
+        return (int) IntStream.range(0, taskCount)
+                .filter(slotIndex -> getThreadIndex(slotIndex) == threadIndex)
+                .count();
     }
 
     boolean isWarmUp() {
