@@ -23,3 +23,6 @@ and the store for real ones.
 
 **Open risks.** Progress is not stored: a node that restarts more often than a pass takes covers its shards only by chance, from a
 random start. With run copies, a wrong merge can reach two or three replicas, and then wins or goes unnoticed.
+
+Small stores are limited by the 500 ms poll per shard, not by the rate. The chaos case `flipped_bits` exceeded its four minutes with
+1,024 shards, and was changed to 96 after that failure. The right fix is to compare several small shards at once, and to restore the count.
