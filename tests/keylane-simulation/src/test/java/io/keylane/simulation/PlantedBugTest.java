@@ -40,9 +40,9 @@ class PlantedBugTest {
                                 "Math.min(releasableEpoch, timers.scanFloorEpoch)",
                                 "releasableEpoch")),
                 createCase(
-                        "run a chained stage in arrival order",
+                        "run a chained fragment in arrival order",
                         "P1",
-                        new Mutation("engine.chain.StageInput", "Collections.sort(keys);", "")),
+                        new Mutation("engine.chain.FragmentInput", "Collections.sort(keys);", "")),
                 createCase(
                         "drop the read floor",
                         "P1",

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The state caches of one task slot, one per stage, which outlive an attempt.
+ * The state caches of one task slot, one per fragment, which outlive an attempt.
  *
  * <p>A cache is reused only by the directly following attempt. That attempt's parent is a checkpoint of the cache's own
  * attempt or the parent of it, so no other writer can have changed a cached entry.
@@ -15,11 +15,11 @@ import java.util.Map;
 public final class RetainedCaches {
     private record Retained(Assignment assignment, StateCache cache) {}
 
-    private final Map<Integer, Retained> cachesByStage = new HashMap<>();
+    private final Map<Integer, Retained> cachesByFragment = new HashMap<>();
 
     /** Returns a cache that has only entries of the task's shards, as they are at the assignment's parent. */
-    public StateCache takeCache(Assignment assignment, int taskIndex, int stageIndex, long budgetBytes) {
-        Retained previous = cachesByStage.get(stageIndex);
+    public StateCache takeCache(Assignment assignment, int taskIndex, int fragmentIndex, long budgetBytes) {
+        Retained previous = cachesByFragment.get(fragmentIndex);
         StateCache cache;
         if (previous != null && isDirectSuccessor(assignment, previous.assignment())) {
             cache = previous.cache();
@@ -27,13 +27,13 @@ public final class RetainedCaches {
         } else {
             cache = new StateCache(budgetBytes, assignment.parent().epoch());
         }
-        cachesByStage.put(stageIndex, new Retained(assignment, cache));
+        cachesByFragment.put(fragmentIndex, new Retained(assignment, cache));
         return cache;
     }
 
     /** Must follow a task's failure, which may have interrupted a change of a cache. */
     public void discardCaches() {
-        cachesByStage.clear();
+        cachesByFragment.clear();
     }
 
     private static boolean isDirectSuccessor(Assignment next, Assignment previous) {

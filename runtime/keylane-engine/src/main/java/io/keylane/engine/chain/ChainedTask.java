@@ -6,7 +6,7 @@ import io.keylane.engine.client.StateClient;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.source.WatermarkEncoding;
-import io.keylane.engine.task.Stage;
+import io.keylane.engine.task.Fragment;
 import io.keylane.engine.task.Task;
 import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.engine.task.TaskInput;
@@ -28,40 +28,40 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One task of a job with chained keyed operators. Each {@link Stage} is a {@link Task} with its own cache, timers and
- * watermark. Exchange n feeds stage n + 1.
+ * One task of a job with chained keyed operators. Each {@link Fragment} is a {@link Task} with its own cache, timers and
+ * watermark. Exchange n feeds fragment n + 1.
  *
  * <pre>
- * stage 0 (sources) -> exchange 0 -> sort -> stage 1 -> exchange 1 -> sort -> stage 2
+ * fragment 0 (sources) -> exchange 0 -> sort -> fragment 1 -> exchange 1 -> sort -> fragment 2
  * </pre>
  *
- * A stage sends the records of an epoch once it has drained that epoch, and the next stage sorts them by {@link
- * SourceOrderKeys origin} once it has them from all tasks. Meanwhile, earlier stages run later epochs. When the last stage has
- * drained an epoch, the writes and output of all stages are staged together.
+ * A fragment sends the records of an epoch once it has drained that epoch, and the next fragment sorts them by {@link
+ * SourceOrderKeys origin} once it has them from all tasks. Meanwhile, earlier fragments run later epochs. When the last fragment has
+ * drained an epoch, the writes and output of all fragments are staged together.
  *
  * <p>Thread ownership: the task's loop.
  */
 final class ChainedTask implements TaskInput {
-    /** A stage runs one epoch while the next one is collected, and the window covers both. */
+    /** A fragment runs one epoch while the next one is collected, and the window covers both. */
     private static final int EPOCHS_PER_WINDOW = 2;
 
     private final StateClient client;
     private final List<? extends TaskListener> listeners;
     private final TaskFactory factory;
-    private final StageRouter router;
+    private final FragmentRouter router;
 
-    private final List<StageInput> inputs = new ArrayList<>();
+    private final List<FragmentInput> inputs = new ArrayList<>();
     private final List<Receiver> receivers = new ArrayList<>();
 
     /** Other threads read it for statistics. */
-    private final List<Task> stages = new CopyOnWriteArrayList<>();
+    private final List<Task> fragments = new CopyOnWriteArrayList<>();
 
     private final long[] creditBytes;
 
-    /** The calls before the stages exist; null afterwards. */
+    /** The calls before the fragments exist; null afterwards. */
     private @Nullable List<Runnable> earlyCalls = new ArrayList<>();
 
-    /** The checkpoints of the stages, until the last one has reported. */
+    /** The checkpoints of the fragments, until the last one has reported. */
     private final Map<Long, List<TaskCheckpoint>> checkpointsByEpoch = new HashMap<>();
 
     private long sourceCreditBytes;
@@ -73,32 +73,32 @@ final class ChainedTask implements TaskInput {
         this.client = client;
         this.listeners = listeners;
         this.factory = factory;
-        router = new StageRouter(taskIndex, assignment.keyGroupOwners(), listeners.size());
+        router = new FragmentRouter(taskIndex, assignment.keyGroupOwners(), listeners.size());
 
         creditBytes = new long[listeners.size()];
         Arrays.fill(creditBytes, factory.limits().outputCreditBytes());
         sourceCreditBytes = factory.limits().outputCreditBytes();
         for (TaskListener listener : listeners) {
             receivers.add(new Receiver(inputs.size()));
-            inputs.add(new StageInput(taskIndex, listener));
+            inputs.add(new FragmentInput(taskIndex, listener));
         }
     }
 
     @Override
     public void start() {
         int[] owners = factory.assignment().keyGroupOwners();
-        var stored = new StoredStageWatermarks();
+        var stored = new StoredFragmentWatermarks();
         stored.loadCells(
                 IntStream.range(0, owners.length)
                         .filter(shard -> owners[shard] == factory.taskIndex())
                         .toArray(),
                 client,
-                () -> runGuarded(() -> startStages(stored)));
+                () -> runGuarded(() -> startFragments(stored)));
     }
 
     @Override
     public void triggerCheckpoint(long epoch) {
-        callStages(() -> stages.forEach(stage -> stage.triggerCheckpoint(epoch)));
+        callFragments(() -> fragments.forEach(fragment -> fragment.triggerCheckpoint(epoch)));
     }
 
     @Override
@@ -108,38 +108,40 @@ final class ChainedTask implements TaskInput {
 
     @Override
     public long getRecordCount(int keyGroup) {
-        return stages.stream()
-                .mapToLong(stage -> stage.getRecordCount(keyGroup))
+        return fragments.stream()
+                .mapToLong(fragment -> fragment.getRecordCount(keyGroup))
                 .sum();
     }
 
     @Override
     public List<KeyReport> getKeyReports() {
-        return stages.stream().flatMap(stage -> stage.getKeyReports().stream()).toList();
+        return fragments.stream()
+                .flatMap(fragment -> fragment.getKeyReports().stream())
+                .toList();
     }
 
     @Override
     public void completeCheckpoint(long epoch) {
-        callStages(() -> {
-            stages.forEach(stage -> stage.completeCheckpoint(epoch));
+        callFragments(() -> {
+            fragments.forEach(fragment -> fragment.completeCheckpoint(epoch));
         });
     }
 
     @Override
     public void setPaused(boolean paused) {
-        callStages(() -> stages.forEach(stage -> stage.setPaused(paused)));
+        callFragments(() -> fragments.forEach(fragment -> fragment.setPaused(paused)));
     }
 
     @Override
     public void close() {
         if (!isClosed) {
             isClosed = true;
-            stages.forEach(TaskInput::close);
+            fragments.forEach(TaskInput::close);
             client.close();
         }
     }
 
-    private void startStages(StoredStageWatermarks stored) {
+    private void startFragments(StoredFragmentWatermarks stored) {
         ControlMessage.Assignment assignment = factory.assignment();
         var watermarks = new OperatorWatermarks(
                 factory.taskIndex(),
@@ -147,19 +149,19 @@ final class ChainedTask implements TaskInput {
                 assignment.keyGroupWatermarks(),
                 stored.raiseWatermarks(assignment.eventTime(), assignment.catalog(), assignment.keyGroupWatermarks()));
         for (int index = 0; index <= inputs.size(); index++) {
-            StageEvents events = new StageEvents(index);
-            stages.add(factory.createStage(
-                    new StageOutput(index, factory.graph(), watermarks, router),
-                    new StageClient(index > 0, factory.loop(), client),
+            FragmentEvents events = new FragmentEvents(index);
+            fragments.add(factory.createFragment(
+                    new FragmentOutput(index, factory.graph(), watermarks, router),
+                    new FragmentClient(index > 0, factory.loop(), client),
                     events));
         }
-        stages.forEach(TaskInput::start);
+        fragments.forEach(TaskInput::start);
         List<Runnable> calls = Objects.requireNonNull(earlyCalls);
         earlyCalls = null;
         calls.forEach(this::runGuarded);
     }
 
-    private void callStages(Runnable call) {
+    private void callFragments(Runnable call) {
         if (earlyCalls != null) {
             earlyCalls.add(call);
         } else {
@@ -185,13 +187,13 @@ final class ChainedTask implements TaskInput {
     }
 
     /**
-     * Whatever a stage has drained is sent, so only the sources can wait for credit. They get that of the first exchange,
+     * Whatever a fragment has drained is sent, so only the sources can wait for credit. They get that of the first exchange,
      * unless a later one is exhausted. The credit of a later exchange says nothing about their own number of bytes.
      */
     private void updateSourceCredit() {
         long lowestBytes = Arrays.stream(creditBytes).min().orElseThrow();
         long newCreditBytes = lowestBytes > 0 ? creditBytes[0] : lowestBytes;
-        stages.get(0).grantOutputCredit(newCreditBytes - sourceCreditBytes);
+        fragments.get(0).grantOutputCredit(newCreditBytes - sourceCreditBytes);
         sourceCreditBytes = newCreditBytes;
     }
 
@@ -209,23 +211,23 @@ final class ChainedTask implements TaskInput {
 
         @Override
         public void receiveWatermark(long watermark) {
-            callStages(() -> inputs.get(index).setWatermark(watermark));
+            callFragments(() -> inputs.get(index).setWatermark(watermark));
         }
 
         @Override
         public void receiveBarrier(long epoch) {
-            callStages(() -> inputs.get(index).deliverEpoch(epoch, stages.get(index + 1)));
+            callFragments(() -> inputs.get(index).deliverEpoch(epoch, fragments.get(index + 1)));
         }
 
         @Override
         public void grantOutputCredit(long byteCount) {
             creditBytes[index] += byteCount;
-            callStages(ChainedTask.this::updateSourceCredit);
+            callFragments(ChainedTask.this::updateSourceCredit);
         }
     }
 
-    /** Passes on what one stage reports. */
-    private final class StageEvents implements TaskListener {
+    /** Passes on what one fragment reports. */
+    private final class FragmentEvents implements TaskListener {
         private final int index;
 
         /** The source watermark at each barrier of an epoch that has not drained. */
@@ -234,7 +236,7 @@ final class ChainedTask implements TaskInput {
         private final long outputDelayMillis;
         private long sentWatermark = Long.MIN_VALUE;
 
-        StageEvents(int index) {
+        FragmentEvents(int index) {
             this.index = index;
             outputDelayMillis = factory.graph().getKeyedOperators(index).stream()
                     .mapToLong(node -> ((Operation.Process<?, ?, ?>) node.operation())
@@ -249,7 +251,7 @@ final class ChainedTask implements TaskInput {
                 long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, boolean closesEpoch) {
             if (index == 0 && closesEpoch) {
                 sourceWatermarks.addLast(watermark);
-                stages.get(0).receiveBarrier(epoch);
+                fragments.get(0).receiveBarrier(epoch);
             }
         }
 

@@ -6,11 +6,11 @@ import io.keylane.protocol.message.StorageMessage.Segment;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Combines what the stages of a task have drained in one epoch into one checkpoint, with one segment per shard. */
+/** Combines what the fragments of a task have drained in one epoch into one checkpoint, with one segment per shard. */
 final class SegmentMerger {
     private SegmentMerger() {}
 
-    /** {@code parts} has the checkpoint of each stage, in the order of the stages. */
+    /** {@code parts} has the checkpoint of each fragment, in the order of the fragments. */
     static TaskCheckpoint mergeCheckpoints(List<TaskCheckpoint> parts) {
         TaskCheckpoint last = parts.get(parts.size() - 1);
         List<Segment> segments = new ArrayList<>();
@@ -21,7 +21,7 @@ final class SegmentMerger {
             }
             segments.add(new Segment(lastSegment.shard(), entries.toByteArray(), lastSegment.outbox()));
         }
-        // The last stage has the lowest watermark, so storage reclaims nothing that any stage can still read.
+        // The last fragment has the lowest watermark, so storage reclaims nothing that any fragment can still read.
 
         return new TaskCheckpoint(
                 last.epoch(),

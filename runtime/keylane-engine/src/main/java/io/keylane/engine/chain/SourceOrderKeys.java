@@ -8,7 +8,7 @@ import io.keylane.api.serialization.ByteWriter;
  * <pre>
  * source record:  source, partition, offset
  * output:         origin of its input, index in its task's outbox
- * timer's output: as an output of the next record of its key in the epoch, or else: LAST_SOURCE, stage, task, index
+ * timer's output: as an output of the next record of its key in the epoch, or else: LAST_SOURCE, fragment, task, index
  * </pre>
  *
  * The order of origins is that of a synchronous execution, in which each record passes through the whole graph before

@@ -3,7 +3,7 @@ package io.keylane.engine.chain;
 import io.keylane.api.JobGraph;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.engine.client.StateClient;
-import io.keylane.engine.task.Stage;
+import io.keylane.engine.task.Fragment;
 import io.keylane.engine.task.Task;
 import io.keylane.engine.task.TaskContext;
 import io.keylane.engine.task.TaskEnvironment;
@@ -15,7 +15,7 @@ import io.keylane.protocol.runtime.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 
-/** Creates one task of an attempt: a {@link Task}, or one per stage if the job has chained keyed operators. */
+/** Creates one task of an attempt: a {@link Task}, or one per fragment if the job has chained keyed operators. */
 public record TaskFactory(
         int taskIndex,
         ControlMessage.Assignment assignment,
@@ -47,11 +47,11 @@ public record TaskFactory(
                 : new ChainedTask(this, client, listeners);
     }
 
-    /** The keyed stages share the cache budget. The source stage caches nothing. */
-    Task createStage(Stage stage, StateClient client, TaskListener listener) {
-        TaskLimits stageLimits =
+    /** The keyed fragments share the cache budget. The source fragment caches nothing. */
+    Task createFragment(Fragment fragment, StateClient client, TaskListener listener) {
+        TaskLimits fragmentLimits =
                 limits.withStateCacheBytes(Math.max(1, limits.stateCacheBytes() / countExchanges(graph)));
         return new Task(new TaskContext(
-                taskIndex, assignment, graph, stageLimits, loop, client, listener, environment, stage, registry));
+                taskIndex, assignment, graph, fragmentLimits, loop, client, listener, environment, fragment, registry));
     }
 }

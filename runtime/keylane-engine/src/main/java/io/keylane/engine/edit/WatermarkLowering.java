@@ -72,7 +72,7 @@ public final class WatermarkLowering {
             scanReplicas(unreadRanges.removeFirst());
         }
         if (!isCommitPending && openRangeCount == 0) {
-            byte[] key = StorageKeys.getStageWatermarkKey();
+            byte[] key = StorageKeys.getFragmentWatermarkKey();
             for (int shard = 0; shard < editor.getPlacement().getShardCount(); shard++) {
                 Entries.writeKey(writes.getWriter(shard), key, 0, key.length);
                 Entries.writeAbsentCell(writes.getWriter(shard));

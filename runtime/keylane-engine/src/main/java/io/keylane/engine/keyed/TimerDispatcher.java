@@ -30,7 +30,7 @@ public final class TimerDispatcher {
         operatorsById.put(operator.id, operator);
     }
 
-    /** Declares an operator of another stage of a chained job, whose timers this task ignores. */
+    /** Declares an operator of another fragment of a chained job, whose timers this task ignores. */
     public void addForeignOperator(int operatorId) {
         foreignOperatorIds.add(operatorId);
     }

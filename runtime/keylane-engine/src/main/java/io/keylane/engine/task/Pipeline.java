@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Pipeline {
     private final JobGraph graph;
     private final StateCatalog catalog;
-    private final @Nullable Stage stage;
+    private final @Nullable Fragment fragment;
     private final SourceDriver sources;
     private final RecordRouter router;
     private final OutboxTarget outboxTarget;
@@ -40,7 +40,7 @@ final class Pipeline {
     Pipeline(
             JobGraph graph,
             StateCatalog catalog,
-            @Nullable Stage stage,
+            @Nullable Fragment fragment,
             SourceDriver sources,
             RecordRouter router,
             OutboxTarget outboxTarget,
@@ -48,7 +48,7 @@ final class Pipeline {
             RecordCounter counter) {
         this.graph = graph;
         this.catalog = catalog;
-        this.stage = stage;
+        this.fragment = fragment;
         this.sources = sources;
         this.router = router;
         this.outboxTarget = outboxTarget;
@@ -56,13 +56,13 @@ final class Pipeline {
         failures = new StepFailures(graph, sources, outboxTarget, counter, this::createOutput);
     }
 
-    /** Registers the graph's sources with {@code sources} and its keyed operators with {@code router}, as far as they are in {@code stage}. */
+    /** Registers the graph's sources with {@code sources} and its keyed operators with {@code router}, as far as they are in {@code fragment}. */
     void connectGraph() {
         for (GraphNode node : graph.getNodes()) {
-            if (node.operation() instanceof Operation.Read && (stage == null || stage.getIndex() == 0)) {
+            if (node.operation() instanceof Operation.Read && (fragment == null || fragment.getIndex() == 0)) {
                 addSource(node);
-            } else if (node.operation() instanceof Operation.Process<?, ?, ?> process && stage != null) {
-                if (node.keyedDepth() == stage.getIndex()) {
+            } else if (node.operation() instanceof Operation.Process<?, ?, ?> process && fragment != null) {
+                if (node.keyedDepth() == fragment.getIndex()) {
                     addOperator(node);
                 } else {
                     router.addForeignOperator(catalog.getStateId(process.name(), ""));
@@ -75,12 +75,12 @@ final class Pipeline {
     private void addSource(GraphNode source) {
         Output<Object> output = createOutput(source);
         SourceDriver.RejectionHandler handler = failures.createHandler(source);
-        if (stage == null) {
+        if (fragment == null) {
             sources.addSource(graph, source, output, handler);
             return;
         }
         Runnable beginRecord = () ->
-                stage.beginSourceRecord(source.index(), sources.getCurrentPartition(), sources.getCurrentOffset());
+                fragment.beginSourceRecord(source.index(), sources.getCurrentPartition(), sources.getCurrentOffset());
         Consumer<Object> consumer = record -> {
             beginRecord.run();
             output.emit(record);
@@ -129,8 +129,8 @@ final class Pipeline {
     @SuppressWarnings("unchecked")
     private Consumer<Object> createConsumer(GraphNode node) {
         Operation operation = node.operation();
-        if (operation instanceof Operation.Process && stage != null) {
-            return createOutboxConsumer(node, stage.createOperatorEncoder(node, outboxTarget));
+        if (operation instanceof Operation.Process && fragment != null) {
+            return createOutboxConsumer(node, fragment.createOperatorEncoder(node, outboxTarget));
         }
         if (operation instanceof Operation.Process) {
             RecordRouter.Route route = addOperator(node);
@@ -161,7 +161,7 @@ final class Pipeline {
         }
 
         Sink<Object> sink = ((Operation.Write<Object>) operation).sink();
-        return createOutboxConsumer(node, stage == null ? sink::encodeRecord : stage.createSinkEncoder(sink));
+        return createOutboxConsumer(node, fragment == null ? sink::encodeRecord : fragment.createSinkEncoder(sink));
     }
 
     private Consumer<Object> createOutboxConsumer(GraphNode node, BiConsumer<Object, ByteWriter> encoder) {

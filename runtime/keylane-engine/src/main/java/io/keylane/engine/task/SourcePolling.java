@@ -21,14 +21,14 @@ final class SourcePolling {
     private final RecordRouter router;
     private final TaskBudgets budgets;
     private final TaskListener listener;
-    private final @Nullable Stage sourceStage;
+    private final @Nullable Fragment sourceFragment;
     private long closedEpochRoutedBytes;
     private boolean mayHaveRecords = true;
     private long nextPollNanos;
     private long creditBytes;
     private long emittedWatermark = Long.MIN_VALUE;
 
-    /** {@code sourceStage} is null unless the task is the first stage of a chained job. */
+    /** {@code sourceFragment} is null unless the task is the first fragment of a chained job. */
     SourcePolling(
             EventLoop loop,
             TaskLimits limits,
@@ -36,13 +36,13 @@ final class SourcePolling {
             RecordRouter router,
             TaskBudgets budgets,
             TaskListener listener,
-            @Nullable Stage sourceStage) {
+            @Nullable Fragment sourceFragment) {
         this.loop = loop;
         this.sources = sources;
         this.router = router;
         this.budgets = budgets;
         this.listener = listener;
-        this.sourceStage = sourceStage;
+        this.sourceFragment = sourceFragment;
         batchDelayNanos = limits.batchDelayNanos();
         creditBytes = limits.outputCreditBytes();
     }
@@ -80,8 +80,8 @@ final class SourcePolling {
     }
 
     void emitOutput(boolean closesEpoch) {
-        if (closesEpoch && sourceStage != null) {
-            closedEpochRoutedBytes = sourceStage.getRoutedBytes();
+        if (closesEpoch && sourceFragment != null) {
+            closedEpochRoutedBytes = sourceFragment.getRoutedBytes();
         }
         long watermark = sources.getWatermark();
         if (closesEpoch || router.getBufferedBytes() > 0 || watermark != emittedWatermark) {
@@ -105,8 +105,8 @@ final class SourcePolling {
     /** The sources of a chained job keep their records in the outbox until the barrier. */
     private long getFreeCreditBytes() {
         return creditBytes
-                - (sourceStage != null
-                        ? sourceStage.getRoutedBytes() - closedEpochRoutedBytes
+                - (sourceFragment != null
+                        ? sourceFragment.getRoutedBytes() - closedEpochRoutedBytes
                         : router.getBufferedBytes());
     }
 }

@@ -43,9 +43,9 @@ import java.util.stream.IntStream;
 final class TaskComponents {
 
     final int attempt;
-    final boolean isLastStage;
+    final boolean isLastFragment;
     final List<Operation.Process<?, ?, ?>> operators;
-    final boolean isSourceStage;
+    final boolean isSourceFragment;
     final TaskLimits limits;
     final EventLoop loop;
     final StateClient client;
@@ -82,14 +82,14 @@ final class TaskComponents {
         ControlMessage.Assignment assignment = context.assignment();
         JobGraph graph = context.graph();
         TaskEnvironment environment = context.environment();
-        Stage stage = context.stage();
+        Fragment fragment = context.fragment();
         limits = context.limits();
         loop = context.loop();
         client = context.client();
         listener = context.listener();
-        isSourceStage = stage != null && stage.getIndex() == 0;
-        int keyedDepth = stage == null ? 1 : stage.getIndex();
-        isLastStage = graph.getKeyedOperators(keyedDepth + 1).isEmpty();
+        isSourceFragment = fragment != null && fragment.getIndex() == 0;
+        int keyedDepth = fragment == null ? 1 : fragment.getIndex();
+        isLastFragment = graph.getKeyedOperators(keyedDepth + 1).isEmpty();
         operators = graph.getKeyedOperators(keyedDepth).stream()
                 .<Operation.Process<?, ?, ?>>map(node -> (Operation.Process<?, ?, ?>) node.operation())
                 .toList();
@@ -101,15 +101,15 @@ final class TaskComponents {
                 .filter(shard -> owners[shard] == taskIndex)
                 .toArray();
         OutboxTarget outboxTarget = new OutboxTarget();
-        watermarks = stage == null
+        watermarks = fragment == null
                 ? new OperatorWatermarks(taskIndex, owners, assignment.keyGroupWatermarks(), assignment.eventTime())
-                : stage.getWatermarks();
+                : fragment.getWatermarks();
         counter = new RecordCounter(environment.wallClockMillis());
-        meters = new TaskMeters(context.registry(), taskIndex, stage);
+        meters = new TaskMeters(context.registry(), taskIndex, fragment);
         inputCredits = new InputCredits(assignment.workers().size(), listener);
         retainedCaches = environment.caches();
         cache = retainedCaches.takeCache(
-                assignment, taskIndex, stage == null ? 0 : stage.getIndex(), limits.stateCacheBytes());
+                assignment, taskIndex, fragment == null ? 0 : fragment.getIndex(), limits.stateCacheBytes());
         timers = new TimerService(
                 client,
                 shards,
@@ -120,8 +120,8 @@ final class TaskComponents {
         TaskClock clock = new TaskClock(environment.wallClockMillis(), timers);
         epochs = new EpochQueue(
                 completedEpoch, shards, cache, timers, watermarks::getExpiryLimit, this::acknowledgeEpoch);
-        if (stage != null) {
-            epochs.setOutboxFilter(stage::splitOutbox);
+        if (fragment != null) {
+            epochs.setOutboxFilter(fragment::splitOutbox);
         }
         services = new FunctionServices(
                 new CollectionCache(cache, client, assignment.parent(), limits.stateCacheBytes() / 4),
@@ -157,7 +157,7 @@ final class TaskComponents {
                 executor,
                 client);
         TimerDispatcher timerDispatcher = new TimerDispatcher(executor, epochs, owners.length);
-        router = new RecordRouter(taskIndex, owners, timerDispatcher, window, stage != null);
+        router = new RecordRouter(taskIndex, owners, timerDispatcher, window, fragment != null);
         inputs = new ExchangeInput(epochs, executor, router, window, limits.pendingRecordBytes());
         idlePartitions = new IdlePartitions(loop);
         sources = new SourceDriver(
@@ -175,14 +175,16 @@ final class TaskComponents {
         processingTimers = new ProcessingTimers(
                 loop, shards, services.getCollections(), clock, timers, executor, timerAdmission, onProgress);
 
-        polling = new SourcePolling(loop, limits, sources, router, budgets, listener, isSourceStage ? stage : null);
-        pipeline = new Pipeline(graph, assignment.catalog(), stage, sources, router, outboxTarget, watermarks, counter);
+        polling =
+                new SourcePolling(loop, limits, sources, router, budgets, listener, isSourceFragment ? fragment : null);
+        pipeline =
+                new Pipeline(graph, assignment.catalog(), fragment, sources, router, outboxTarget, watermarks, counter);
     }
 
     private void acknowledgeEpoch(Epoch epoch, long expiryWatermark, List<Segment> segments, byte[] outbox) {
         TimerCursor cursor = epoch.getEndCursor();
         var summary = new EpochSummary(
-                watermarks.describeWatermarks(operators, cursor, isLastStage),
+                watermarks.describeWatermarks(operators, cursor, isLastFragment),
                 epoch.getHighestSourceWatermark(),
                 counter.finishEpoch(epoch));
         listener.acknowledgeEpoch(new TaskCheckpoint(

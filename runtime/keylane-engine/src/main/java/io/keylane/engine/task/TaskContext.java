@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one {@link Task} is built from.
  *
- * @param stage null unless the task runs one stage of a chained job
+ * @param fragment null unless the task runs one fragment of a chained job
  */
 public record TaskContext(
         int taskIndex,
@@ -21,5 +21,5 @@ public record TaskContext(
         StateClient client,
         TaskListener listener,
         TaskEnvironment environment,
-        @Nullable Stage stage,
+        @Nullable Fragment fragment,
         MeterRegistry registry) {}

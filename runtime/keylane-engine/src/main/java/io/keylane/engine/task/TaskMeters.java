@@ -31,10 +31,11 @@ final class TaskMeters {
 
     private final Timer watermarkLatency;
 
-    TaskMeters(MeterRegistry registry, int taskIndex, @Nullable Stage stage) {
+    TaskMeters(MeterRegistry registry, int taskIndex, @Nullable Fragment fragment) {
         this.registry = registry;
         Tags taskTags = Tags.of("task", Integer.toString(taskIndex));
-        this.tags = stage == null ? taskTags : taskTags.and("stage", Integer.toString(stage.getIndex()));
+        // The label keeps the name that queries and alert rules use.
+        this.tags = fragment == null ? taskTags : taskTags.and("stage", Integer.toString(fragment.getIndex()));
         watermarkLatency = Timer.builder("keylane.task.watermark.latency")
                 .description(
                         "The time from a watermark's arrival until its timers and all earlier records have finished")
@@ -89,7 +90,7 @@ final class TaskMeters {
                     "outcome",
                     outcome.getLabel());
         }
-        if (!parts.isSourceStage) {
+        if (!parts.isSourceFragment) {
             addGauge("keylane.task.watermark", () -> parts.timers.getCursor().watermark());
         }
     }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /**
  * The watermarks of one task's operators at the attempt's parent checkpoint, and the task's expiry limit. An operator's
- * effective watermark is the later of its restored one and the timer cursor. The stages of a task share one instance.
+ * effective watermark is the later of its restored one and the timer cursor. The fragments of a task share one instance.
  *
  * <p>Thread ownership: the task's loop.
  */
@@ -55,15 +55,15 @@ public final class OperatorWatermarks {
     /**
      * Returns what a checkpoint stores for {@code operators} if their timers are at {@code cursor}.
      *
-     * @param isLastStage whether the cursor is stored anyway, as the task's watermark
+     * @param isLastFragment whether the cursor is stored anyway, as the task's watermark
      */
     public List<EpochSummary.TaskWatermark> describeWatermarks(
-            List<Operation.Process<?, ?, ?>> operators, TimerCursor cursor, boolean isLastStage) {
+            List<Operation.Process<?, ?, ?>> operators, TimerCursor cursor, boolean isLastFragment) {
         List<EpochSummary.TaskWatermark> watermarks = new ArrayList<>();
         for (Operation.Process<?, ?, ?> operator : operators) {
             String name = operator.name();
             long restoredWatermark = lowestRestoredWatermarks.computeIfAbsent(name, this::findLowestRestoredWatermark);
-            if (!isLastStage) {
+            if (!isLastFragment) {
                 watermarks.add(new EpochSummary.TaskWatermark(
                         name,
                         EventTimeState.Kind.EFFECTIVE,

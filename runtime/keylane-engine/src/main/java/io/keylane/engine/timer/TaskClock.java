@@ -4,7 +4,7 @@ import io.keylane.api.function.Timer;
 import java.util.function.LongSupplier;
 
 /**
- * The processing time of a task or stage, and how far the end of bounded input has progressed.
+ * The processing time of a task or fragment, and how far the end of bounded input has progressed.
  *
  * <p>Thread ownership: the task's loop.
  */

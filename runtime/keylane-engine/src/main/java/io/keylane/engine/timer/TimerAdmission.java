@@ -13,7 +13,7 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
 
     /** Passes a due timer to the executor. */
     public interface Dispatcher {
-        /** Returns false if the timer belongs to another stage. */
+        /** Returns false if the timer belongs to another fragment. */
         boolean dispatchTimer(int shard, byte[] timerKey);
     }
 

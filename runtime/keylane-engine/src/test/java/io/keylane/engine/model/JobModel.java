@@ -125,7 +125,7 @@ public final class JobModel {
     /** Returns whether the last checkpoint covers all input, and all timers that the input makes due. */
     public boolean isCaughtUp() {
         long inputWatermark = getInputWatermark();
-        // The stage after a session window trails by 1 ms.
+        // The fragment after a session window trails by 1 ms.
         boolean isDelayed = program.features().hasChainedOperator()
                 && program.features().window() != null
                 && program.features().window().windows() instanceof Windows.Sessions

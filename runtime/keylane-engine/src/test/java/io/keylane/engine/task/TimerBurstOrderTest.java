@@ -47,7 +47,7 @@ class TimerBurstOrderTest {
     }
 
     @Test
-    void restoresWatermarkOfStageThatIsAheadOfLastStage() {
+    void restoresWatermarkOfFragmentThatIsAheadOfLastFragment() {
         LambdaFunction<String> last = new LambdaFunction<>(List.of(), (event, reader) -> context -> {
             context.setTimer(event.timeMillis());
             context.emit(event.text());

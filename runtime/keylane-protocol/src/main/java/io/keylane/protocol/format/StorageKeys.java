@@ -11,7 +11,7 @@ import java.util.Arrays;
  * timer: 0x00, time (8 bytes, big-endian, sign bit inverted), state id, key length, key, tag (UTF-8)
  * state: 1 + state id, key length, key, map key (empty for a value state)
  * processing-time timer: 2^31 - 1, 0x00, time, state id, key length, key, tag
- * stage watermarks: 2^31 - 1, 0x01, 0x00
+ * fragment watermarks: 2^31 - 1, 0x01, 0x00
  * </pre>
  *
  * Ids and lengths are variable-width numbers. A timer's value is empty. Event-time timers sort first, by time.
@@ -26,7 +26,7 @@ public final class StorageKeys {
     private static final int RESERVED_PREFIX = Integer.MAX_VALUE;
 
     private static final byte[] PROCESSING_TIMER_PREFIX = createReservedPrefix(new byte[0]);
-    private static final byte[] STAGE_WATERMARK_KEY = createReservedPrefix(new byte[1]);
+    private static final byte[] FRAGMENT_WATERMARK_KEY = createReservedPrefix(new byte[1]);
 
     /** A decoded key. {@code suffix} is the tag of a timer or the map key of a state; only a timer has a time. */
     public record DecodedKey(
@@ -66,13 +66,13 @@ public final class StorageKeys {
     }
 
     /** Returns the key of the entry in which the first release kept the watermarks of chained keyed operators. */
-    public static byte[] getStageWatermarkKey() {
-        return STAGE_WATERMARK_KEY.clone();
+    public static byte[] getFragmentWatermarkKey() {
+        return FRAGMENT_WATERMARK_KEY.clone();
     }
 
     /** Returns whether an entry belongs to its shard rather than to a key. {@link #decodeKey} does not accept it. */
     public static boolean isInternal(byte[] storageKey) {
-        return Arrays.equals(storageKey, STAGE_WATERMARK_KEY);
+        return Arrays.equals(storageKey, FRAGMENT_WATERMARK_KEY);
     }
 
     /** Consumes what {@link #writeStatePrefix} wrote. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Removes erased entries from the data file. The {@link StoreLock} guards the queue and {@code retryNanos}. */
 final class Purger implements BackgroundTask {
-    /** Runs are freed outside the lock, so an unfinished stage polls. */
+    /** Runs are freed outside the lock, so an unfinished step polls. */
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final StoreContext context;
@@ -24,8 +24,8 @@ final class Purger implements BackgroundTask {
     private final Compactor compactor;
     private final Committer committer;
 
-    /** Each stage is repeated until it returns true. */
-    private final ArrayDeque<BooleanSupplier> stages = new ArrayDeque<>();
+    /** Each step is repeated until it returns true. */
+    private final ArrayDeque<BooleanSupplier> steps = new ArrayDeque<>();
 
     private long retryNanos;
 
@@ -45,38 +45,38 @@ final class Purger implements BackgroundTask {
                     .filter(Objects::nonNull)
                     .toList();
             for (Shard shard : shards) {
-                addWaitingStage(() -> startFlush(shard));
-                addWaitingStage(() -> startFullMerge(shard));
+                addWaitingStep(() -> startFlush(shard));
+                addWaitingStep(() -> startFullMerge(shard));
                 // A copy that began before the merge has extents with erased entries.
-                addWaitingStage(() -> () -> shard.openCopyCount == 0);
+                addWaitingStep(() -> () -> shard.openCopyCount == 0);
             }
-            return addFinalStages(() -> shards.stream().allMatch(shard -> shard.corruption == null));
+            return addFinalSteps(() -> shards.stream().allMatch(shard -> shard.corruption == null));
         }
     }
 
     CompletableFuture<Boolean> overwriteFreeSpace() {
         try (var unused = lock.acquire()) {
-            return addFinalStages(() -> {
+            return addFinalSteps(() -> {
                 context.file().overwriteFreeSpace(lock::checkRunning);
                 return true;
             });
         }
     }
 
-    private CompletableFuture<Boolean> addFinalStages(BooleanSupplier action) {
+    private CompletableFuture<Boolean> addFinalSteps(BooleanSupplier action) {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        addWaitingStage(committer::startCommit);
-        addWaitingStage(this::watchObsoleteRuns);
-        stages.add(() -> {
+        addWaitingStep(committer::startCommit);
+        addWaitingStep(this::watchObsoleteRuns);
+        steps.add(() -> {
             result.complete(action.getAsBoolean());
             return true;
         });
         return result;
     }
 
-    /** {@code start} returns the condition that ends the stage. Both run under the lock. */
-    private void addWaitingStage(Supplier<BooleanSupplier> start) {
-        stages.add(new BooleanSupplier() {
+    /** {@code start} returns the condition that ends the step. Both run under the lock. */
+    private void addWaitingStep(Supplier<BooleanSupplier> start) {
+        steps.add(new BooleanSupplier() {
             private @Nullable BooleanSupplier condition;
 
             @Override
@@ -113,19 +113,19 @@ final class Purger implements BackgroundTask {
 
     @Override
     public long getDueNanos() {
-        return stages.isEmpty() ? NEVER : retryNanos;
+        return steps.isEmpty() ? NEVER : retryNanos;
     }
 
     @Override
     public void runStep() {
-        BooleanSupplier stage;
+        BooleanSupplier step;
         try (var unused = lock.acquire()) {
-            stage = stages.getFirst();
+            step = steps.getFirst();
         }
-        boolean isFinished = stage.getAsBoolean();
+        boolean isFinished = step.getAsBoolean();
         try (var unused = lock.acquire()) {
             if (isFinished) {
-                stages.removeFirst();
+                steps.removeFirst();
             } else {
                 retryNanos = context.runtime().getNanos() + POLL_NANOS;
             }

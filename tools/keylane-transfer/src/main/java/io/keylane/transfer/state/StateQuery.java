@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.keylane.api.JobGraph;
 import io.keylane.api.serialization.ByteReader;
-import io.keylane.engine.chain.StoredStageWatermarks;
+import io.keylane.engine.chain.StoredFragmentWatermarks;
 import io.keylane.engine.edit.ShardRange;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.PinnedCheckpoint;
@@ -75,8 +75,8 @@ final class StateQuery {
     }
 
     private EventTimeState readEventTime() throws IOException {
-        byte[] key = StorageKeys.getStageWatermarkKey();
-        var stored = new StoredStageWatermarks();
+        byte[] key = StorageKeys.getFragmentWatermarkKey();
+        var stored = new StoredFragmentWatermarks();
         scanner.scanPages(
                 IntStream.range(0, checkpoint.keyGroupWatermarks().length)
                         .mapToObj(shard -> new ShardRange(shard, key, StorageKeys.getPrefixEnd(key)))

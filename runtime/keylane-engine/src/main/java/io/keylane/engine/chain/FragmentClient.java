@@ -5,10 +5,10 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.runtime.EventLoop;
 
 /**
- * One stage's view of its task's storage client. The {@link ChainedTask} closes the
- * client. The source stage has no state, so its scans for timers are answered here.
+ * One fragment's view of its task's storage client. The {@link ChainedTask} closes the
+ * client. The source fragment has no state, so its scans for timers are answered here.
  */
-record StageClient(boolean hasState, EventLoop loop, StateClient client) implements StateClient {
+record FragmentClient(boolean hasState, EventLoop loop, StateClient client) implements StateClient {
 
     @Override
     public void readEntry(Read read) {

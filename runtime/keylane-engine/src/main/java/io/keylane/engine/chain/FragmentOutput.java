@@ -9,35 +9,35 @@ import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.engine.routing.ChunkRecordEncoder;
-import io.keylane.engine.task.Stage;
+import io.keylane.engine.task.Fragment;
 import io.keylane.engine.timer.OperatorWatermarks;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the outputs of one stage to its outbox, so that they share the atomicity, the epoch and the byte budget of
- * their record's other effects. {@link StageRouter} reads them.
+ * Writes the outputs of one fragment to its outbox, so that they share the atomicity, the epoch and the byte budget of
+ * their record's other effects. {@link FragmentRouter} reads them.
  *
  * <pre>
  * for a sink:     0, the sink's bytes
- * for a stage:    stage, origin of the cause (sized; empty for a timer), operator id and key of the cause (sized),
+ * for a fragment:    fragment, origin of the cause (sized; empty for a timer), operator id and key of the cause (sized),
  *                 record in the format of chunks (sized), key hash (4)
  * </pre>
  */
-final class StageOutput implements Stage {
+final class FragmentOutput implements Fragment {
     static final int SINK_TAG = 0;
 
     private final int index;
     private final JobGraph graph;
     private final OperatorWatermarks watermarks;
-    private final StageRouter router;
+    private final FragmentRouter router;
     private final ByteWriter sourceOrigin = new ByteWriter();
     private final ChunkRecordEncoder encoder = new ChunkRecordEncoder();
     private int sourcePartition;
     private long sourceOffset;
     private long routedBytes;
 
-    StageOutput(int index, JobGraph graph, OperatorWatermarks watermarks, StageRouter router) {
+    FragmentOutput(int index, JobGraph graph, OperatorWatermarks watermarks, FragmentRouter router) {
         this.index = index;
         this.graph = graph;
         this.watermarks = watermarks;

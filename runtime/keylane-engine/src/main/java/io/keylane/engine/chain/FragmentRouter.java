@@ -13,14 +13,14 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Splits the outboxes that {@link StageOutput} wrote into sink output and chunks for later stages. A record that skips
- * a stage waits here until the stage before its own has drained the epoch.
+ * Splits the outboxes that {@link FragmentOutput} wrote into sink output and chunks for later fragments. A record that skips
+ * a fragment waits here until the fragment before its own has drained the epoch.
  *
  * <pre>
  * chunk: repeated (origin (sized), record in the format of a plain task's chunks (sized))
  * </pre>
  */
-final class StageRouter {
+final class FragmentRouter {
     /** A chunk ends with the first record that reaches this size. */
     static final int MAX_CHUNK_BYTES = 128 << 10;
 
@@ -33,14 +33,14 @@ final class StageRouter {
     }
 
     private static final class RoutedRecord {
-        final int stage;
+        final int fragment;
         Slice causeOrigin;
         final Slice causeKey;
         final Slice record;
         final int keyHash;
 
-        RoutedRecord(int stage, ByteReader reader) {
-            this.stage = stage;
+        RoutedRecord(int fragment, ByteReader reader) {
+            this.fragment = fragment;
             causeOrigin = Slice.readSized(reader);
             causeKey = Slice.readSized(reader);
             record = Slice.readSized(reader);
@@ -51,62 +51,62 @@ final class StageRouter {
     /** The output of one epoch until now. */
     private static final class EpochOutput {
         final ByteWriter sinkOutput = new ByteWriter(0);
-        final List<Map<Integer, ByteWriter>> chunksByStage = new ArrayList<>();
+        final List<Map<Integer, ByteWriter>> chunksByFragment = new ArrayList<>();
 
-        EpochOutput(int stageCount) {
-            for (int stage = 0; stage < stageCount; stage++) {
-                chunksByStage.add(new TreeMap<>());
+        EpochOutput(int fragmentCount) {
+            for (int fragment = 0; fragment < fragmentCount; fragment++) {
+                chunksByFragment.add(new TreeMap<>());
             }
         }
     }
 
     private final int taskIndex;
     private final int[] keyGroupOwners;
-    private final int lastStage;
+    private final int lastFragment;
 
-    /** For each stage, the epochs that the stage before it has drained and it has not. */
+    /** For each fragment, the epochs that the fragment before it has drained and it has not. */
     private final List<ArrayDeque<EpochOutput>> waitingEpochs = new ArrayList<>();
 
-    StageRouter(int taskIndex, int[] keyGroupOwners, int lastStage) {
+    FragmentRouter(int taskIndex, int[] keyGroupOwners, int lastFragment) {
         this.taskIndex = taskIndex;
         this.keyGroupOwners = keyGroupOwners;
-        this.lastStage = lastStage;
-        for (int stage = 0; stage <= lastStage; stage++) {
+        this.lastFragment = lastFragment;
+        for (int fragment = 0; fragment <= lastFragment; fragment++) {
             waitingEpochs.add(new ArrayDeque<>());
         }
     }
 
-    /** Returns the sink output of all stages if {@code stage} is the last, and otherwise nothing. */
-    byte[] splitOutbox(int stage, byte[] outbox) {
-        EpochOutput output = stage == 0
-                ? new EpochOutput(lastStage + 1)
-                : waitingEpochs.get(stage).removeFirst();
+    /** Returns the sink output of all fragments if {@code fragment} is the last, and otherwise nothing. */
+    byte[] splitOutbox(int fragment, byte[] outbox) {
+        EpochOutput output = fragment == 0
+                ? new EpochOutput(lastFragment + 1)
+                : waitingEpochs.get(fragment).removeFirst();
         List<RoutedRecord> records = new ArrayList<>();
         for (ByteReader reader = new ByteReader(outbox); reader.getRemainingBytes() > 0; ) {
             int endOffset = reader.readVarInt() + reader.getPosition();
             int tag = reader.readVarInt();
-            if (tag == StageOutput.SINK_TAG) {
+            if (tag == FragmentOutput.SINK_TAG) {
                 int length = endOffset - reader.getPosition();
                 output.sinkOutput.writeSizedBytes(outbox, reader.skipBytes(length), length);
             } else {
                 records.add(new RoutedRecord(tag, reader));
             }
         }
-        if (stage == lastStage) {
+        if (fragment == lastFragment) {
             return output.sinkOutput.toByteArray();
         }
         assignTimerOrigins(outbox, records);
         for (int index = 0; index < records.size(); index++) {
-            writeRecord(stage, outbox, records.get(index), index, output);
+            writeRecord(fragment, outbox, records.get(index), index, output);
         }
-        waitingEpochs.get(stage + 1).addLast(output);
+        waitingEpochs.get(fragment + 1).addLast(output);
         return new byte[0];
     }
 
-    /** Returns the chunks for {@code stage} of the epoch that the stage before it has just drained. */
-    List<ExchangeMessage.RecordChunk> takeChunks(int stage, long epoch) {
+    /** Returns the chunks for {@code fragment} of the epoch that the fragment before it has just drained. */
+    List<ExchangeMessage.RecordChunk> takeChunks(int fragment, long epoch) {
         Map<Integer, ByteWriter> writers =
-                waitingEpochs.get(stage).getLast().chunksByStage.get(stage);
+                waitingEpochs.get(fragment).getLast().chunksByFragment.get(fragment);
         List<ExchangeMessage.RecordChunk> chunks = new ArrayList<>();
         writers.forEach((task, writer) -> chunks.addAll(splitChunk(task, epoch, writer)));
         writers.clear();
@@ -154,13 +154,13 @@ final class StageRouter {
         }
     }
 
-    private void writeRecord(int stage, byte[] outbox, RoutedRecord record, int index, EpochOutput output) {
-        ByteWriter chunk = output.chunksByStage
-                .get(record.stage)
+    private void writeRecord(int fragment, byte[] outbox, RoutedRecord record, int index, EpochOutput output) {
+        ByteWriter chunk = output.chunksByFragment
+                .get(record.fragment)
                 .computeIfAbsent(keyGroupOwners[record.keyHash % keyGroupOwners.length], unused -> new ByteWriter());
         int start = chunk.beginSized();
         if (record.causeOrigin.length() == 0) {
-            SourceOrderKeys.writePath(chunk, SourceOrderKeys.LAST_SOURCE, stage, taskIndex);
+            SourceOrderKeys.writePath(chunk, SourceOrderKeys.LAST_SOURCE, fragment, taskIndex);
         } else {
             chunk.writeBytes(outbox, record.causeOrigin.offset(), record.causeOrigin.length());
         }

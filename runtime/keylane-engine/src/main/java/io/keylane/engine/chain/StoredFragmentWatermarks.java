@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * value: format version, repeated (operator id, watermark (signed))
  * </pre>
  */
-public final class StoredStageWatermarks {
+public final class StoredFragmentWatermarks {
     private static final int FORMAT_VERSION = 1;
 
     private final Map<Integer, ByteReader> cellsByShard = new TreeMap<>();
@@ -34,7 +34,7 @@ public final class StoredStageWatermarks {
 
                 @Override
                 public byte[] getKey() {
-                    return StorageKeys.getStageWatermarkKey();
+                    return StorageKeys.getFragmentWatermarkKey();
                 }
 
                 @Override
@@ -88,7 +88,7 @@ public final class StoredStageWatermarks {
                 .readByte();
         if (version != FORMAT_VERSION) {
             throw new MalformedBytesException(
-                    "The stage watermarks have version=%d, expected %d".formatted(version, FORMAT_VERSION));
+                    "The fragment watermarks have version=%d, expected %d".formatted(version, FORMAT_VERSION));
         }
         return reader;
     }

@@ -18,10 +18,10 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Collects the records of each epoch for one stage, and delivers them in the order of their origins, followed by the
- * epoch's watermark. A sender gets its credit back when the stage has finished the whole epoch.
+ * Collects the records of each epoch for one fragment, and delivers them in the order of their origins, followed by the
+ * epoch's watermark. A sender gets its credit back when the fragment has finished the whole epoch.
  */
-final class StageInput {
+final class FragmentInput {
     private record ReceivedChunk(int senderIndex, byte[] records, long pendingBytes) {}
 
     /** The origin of a record within {@code chunk}. The record follows it. */
@@ -32,7 +32,7 @@ final class StageInput {
         }
     }
 
-    /** The credit that is due once the stage has finished {@code deliveredBytes} in total. */
+    /** The credit that is due once the fragment has finished {@code deliveredBytes} in total. */
     private record EpochCredit(long deliveredBytes, Map<Integer, Long> bytesBySender) {}
 
     private final int taskIndex;
@@ -44,7 +44,7 @@ final class StageInput {
     private long finishedBytes;
     private boolean isEnded;
 
-    StageInput(int taskIndex, TaskListener listener) {
+    FragmentInput(int taskIndex, TaskListener listener) {
         this.taskIndex = taskIndex;
         this.listener = listener;
     }
@@ -59,22 +59,22 @@ final class StageInput {
         watermark = newWatermark;
     }
 
-    /** Returns whether the stage has received the watermark that ends bounded input. */
+    /** Returns whether the fragment has received the watermark that ends bounded input. */
     boolean isEnded() {
         return isEnded;
     }
 
-    void deliverEpoch(long epoch, ExchangeReceiver stage) {
+    void deliverEpoch(long epoch, ExchangeReceiver fragment) {
         List<ReceivedChunk> chunks = chunksByEpoch.remove(epoch);
         if (chunks != null) {
-            deliverRecords(epoch, sortRecords(chunks), stage);
+            deliverRecords(epoch, sortRecords(chunks), fragment);
             Map<Integer, Long> bytesBySender = new TreeMap<>();
             chunks.forEach(chunk -> bytesBySender.merge(chunk.senderIndex(), chunk.pendingBytes(), Long::sum));
             credits.addLast(new EpochCredit(deliveredBytes, bytesBySender));
         }
         isEnded |= WatermarkEncoding.decodeWatermark(watermark) == Timer.END_OF_INPUT_MILLIS;
-        stage.receiveWatermark(watermark);
-        stage.receiveBarrier(epoch);
+        fragment.receiveWatermark(watermark);
+        fragment.receiveBarrier(epoch);
     }
 
     void addFinishedBytes(long byteCount) {
@@ -98,7 +98,7 @@ final class StageInput {
     }
 
     /** Writes each record followed by its origin. */
-    private void deliverRecords(long epoch, List<SortKey> keys, ExchangeReceiver stage) {
+    private void deliverRecords(long epoch, List<SortKey> keys, ExchangeReceiver fragment) {
         ByteWriter writer = new ByteWriter();
         ByteReader reader = new ByteReader(new byte[0]);
         int firstIndex = 0;
@@ -108,12 +108,12 @@ final class StageInput {
                     .readVarInt();
             writer.writeBytes(key.chunk(), reader.getPosition(), recordLength);
             writer.writeSizedBytes(key.chunk(), key.fromOffset(), key.toOffset() - key.fromOffset());
-            if (writer.getSize() >= StageRouter.MAX_CHUNK_BYTES || index == keys.size() - 1) {
+            if (writer.getSize() >= FragmentRouter.MAX_CHUNK_BYTES || index == keys.size() - 1) {
                 var chunk =
                         new ExchangeMessage.RecordChunk(taskIndex, epoch, writer.toByteArray(), index + 1 - firstIndex);
                 firstIndex = index + 1;
                 deliveredBytes += PendingBytes.countChunk(chunk);
-                stage.receiveChunk(0, chunk);
+                fragment.receiveChunk(0, chunk);
                 writer.truncate(0);
             }
         }
