@@ -6,6 +6,8 @@ import fraudchecker.watch.WatchReport;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.Polling;
 import io.keylane.benchmark.process.ChildProcess;
+import io.keylane.benchmark.process.ThreadCpuMeter;
+import io.keylane.benchmark.report.CpuSamples;
 import io.keylane.benchmark.report.Figures;
 import io.keylane.benchmark.report.LatencyPlot;
 import io.keylane.benchmark.report.Metric;
@@ -16,6 +18,7 @@ import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,14 +40,13 @@ final class MeasuredPhase {
         void injectFault(Case.Fault fault) throws InterruptedException;
     }
 
-    private record CpuSample(long epochMs, double cpuSeconds) {}
-
     private final RunPlan plan;
     private final CheckerCommands checker;
     private final MeasuredSystem system;
     private final Map<String, List<Long>> processIds;
     private final Map<Metric, Double> figures;
-    private final List<CpuSample> cpuSamples = new ArrayList<>();
+    private final ThreadCpuMeter threadMeter;
+    private final List<CpuSamples.Sample> cpuSamples = new ArrayList<>();
 
     /** The results are added to {@code figures}. */
     MeasuredPhase(RunPlan plan, CheckerCommands checker, MeasuredSystem system, Map<Metric, Double> figures) {
@@ -53,6 +55,7 @@ final class MeasuredPhase {
         this.system = system;
         this.processIds = system.getProcessIds();
         this.figures = figures;
+        this.threadMeter = new ThreadCpuMeter(Path.of("/proc"), processIds);
     }
 
     WatchReport measurePhase(FaultInjector injector) throws Exception {
@@ -139,7 +142,7 @@ final class MeasuredPhase {
                             .stream())
                     .mapToLong(Duration::toMillis)
                     .sum();
-            cpuSamples.add(new CpuSample(System.currentTimeMillis(), cpuMs / 1000.0));
+            cpuSamples.add(new CpuSamples.Sample(System.currentTimeMillis(), cpuMs / 1000.0, threadMeter.readTimes()));
             try {
                 monitor.takeSample();
             } catch (ClusterUnavailableException exception) {
@@ -156,6 +159,12 @@ final class MeasuredPhase {
         figures.put(
                 Metric.OVERALL_EVENTS_PER_SECOND,
                 report.eventCount() * 1000.0 / Math.max(1, endEpochMs - startEpochMs));
+        CpuSamples samples = new CpuSamples(
+                cpuSamples.stream()
+                        .filter(sample -> sample.epochMs() < endEpochMs)
+                        .toList(),
+                timeline);
+        Files.write(plan.outputDirectory().resolve("threads.csv"), samples.formatThreadCsv());
         if (plan.load().rate() == 0) {
             return;
         }
@@ -168,26 +177,15 @@ final class MeasuredPhase {
                                         plan.load().rate()),
                         timeline));
         LatencyWindow disturbance = plan.findDisturbance();
-        List<CpuSample> samples = cpuSamples.stream()
-                .filter(sample -> sample.epochMs() < endEpochMs)
-                .toList();
         if (disturbance != null) {
             figures.put(Metric.RECOVERY_SECONDS, (double)
                     timeline.computeRecoverySeconds((int) disturbance.startSeconds()));
-        } else if (samples.size() > 10) {
-            double trend = computeEfficiency(timeline, samples, 4) / computeEfficiency(timeline, samples, 1);
+        } else {
+            double trend = samples.computeEfficiencyTrend();
             if (Double.isFinite(trend)) {
                 figures.put(Metric.EFFICIENCY_TREND, trend);
             }
         }
-    }
-
-    /** Returns the events per CPU-second in one fifth of the samples. */
-    private static double computeEfficiency(Timeline timeline, List<CpuSample> samples, int fifthIndex) {
-        CpuSample first = samples.get((samples.size() - 1) * fifthIndex / 5);
-        CpuSample last = samples.get((samples.size() - 1) * (fifthIndex + 1) / 5);
-        return (timeline.countEventsUntil(last.epochMs()) - timeline.countEventsUntil(first.epochMs()))
-                / (last.cpuSeconds() - first.cpuSeconds());
     }
 
     private List<Long> listProcessIds() {
