@@ -80,12 +80,13 @@ These changed a value without an error, and are now refused. The CPU cost of the
 |---|---|
 | A repeated field in a polymorphic JSON class that has its type id as a property | The last value. Now only the type id may repeat. |
 | `2026-02-31` in a `Date` | 2026-03-03 |
-| Microseconds in a `java.sql.Timestamp` or `Calendar`; a number in a `Timestamp` | Truncated; read as milliseconds |
+| Microseconds in a `Calendar`; a number in a `Timestamp` | Truncated; read as milliseconds |
 | A `String` with an unpaired surrogate in Avro | `?` |
+| `{"1":"a","01":"b"}` in a `Map<Long, String>`; a `Double` or `Byte` key that its type cannot hold | A lost entry; a changed key |
+| A time of day in a `java.sql.Date`; `25:61:00` in a `Time` | Dropped; 02:01:00 |
+| Base64 in a `UUID`; `""` in a `UUID`, `Currency` or `ZoneId`; a number in a `URI` | Another text; null; text |
 
-Open risks, all reproduced:
+These are now kept: a `Calendar`'s offset, a `Timestamp`'s nanoseconds, a `Time`'s milliseconds, and the day of a `java.sql.Date` in a JVM whose zone is
+behind UTC. Values that lost nothing keep their text, so stored keys with them are unchanged. `JobHarness` now copies a mutable record when it is emitted.
 
-- JSON map keys are not checked. `{"1":"a","01":"b"}` in a `Map<Long, String>` loses an entry, and a `Double` key is rounded.
-- A `Calendar` loses its offset, and a `java.sql.Date` its time of day. A `Timestamp` that the job creates is written in milliseconds.
-- A `UUID` field accepts 24 characters of Base64, and a `Set` drops repeated elements.
-- `JobHarness.getOutput` shows a change that a function makes to a record after `emit`. A real sink does not.
+A `Set` still reads a repeated element once. That is what its type declares, and a refusal would reject ordinary input.

@@ -5,24 +5,30 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
+import com.fasterxml.jackson.databind.DatabindContext;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.deser.BeanDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
 import com.fasterxml.jackson.databind.deser.std.NumberDeserializers;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.ArrayType;
 import com.fasterxml.jackson.databind.type.LogicalType;
+import com.fasterxml.jackson.databind.type.MapType;
 import com.fasterxml.jackson.databind.util.StdDateFormat;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.sql.Time;
 import org.jspecify.annotations.Nullable;
 
 /** Configures Jackson so that a value is either bound unchanged or refused. */
@@ -32,6 +38,7 @@ final class ExactBinding extends BeanDeserializerModifier {
     static JsonMapper.Builder configureMapper(JsonMapper.Builder builder) {
         return builder.addModule(new SimpleModule(ExactBinding.class.getName())
                         .setDeserializerModifier(new ExactBinding())
+                        .setSerializerModifier(new LegacyTimes())
                         .addDeserializer(Number.class, new UntypedNumberDeserializer()))
                 .addHandler(new FieldNameCheck.Collector())
                 // A lenient format reads 2026-02-31 as 2026-03-03.
@@ -52,23 +59,47 @@ final class ExactBinding extends BeanDeserializerModifier {
     }
 
     /** Returns what annotations and the mapper's overrides declare. {@code property} is null at the root. */
-    static Value findFormat(DeserializationContext context, @Nullable BeanProperty property, Class<?> type) {
+    static Value findFormat(DatabindContext context, @Nullable BeanProperty property, Class<?> type) {
         return property == null
                 ? context.getDefaultPropertyFormat(type)
                 : property.findPropertyFormat(context.getConfig(), type);
+    }
+
+    /** Returns whether {@code converter}, a serializer or deserializer, is not the application's own. */
+    static boolean isFromJackson(Object converter) {
+        return converter.getClass().getName().startsWith("com.fasterxml.jackson.");
+    }
+
+    @Override
+    public KeyDeserializer modifyKeyDeserializer(
+            DeserializationConfig config, JavaType type, KeyDeserializer deserializer) {
+        return isFromJackson(deserializer) && !type.isTypeOrSuperTypeOf(String.class)
+                ? new MapKeyCheck.ExactKeyDeserializer(deserializer, type.getRawClass())
+                : deserializer;
+    }
+
+    @Override
+    public JsonDeserializer<?> modifyMapDeserializer(
+            DeserializationConfig config, MapType type, BeanDescription description, JsonDeserializer<?> deserializer) {
+        return isFromJackson(deserializer) && !type.getKeyType().isTypeOrSuperTypeOf(String.class)
+                ? new MapKeyCheck(deserializer)
+                : deserializer;
     }
 
     @Override
     public JsonDeserializer<?> modifyDeserializer(
             DeserializationConfig config, BeanDescription description, JsonDeserializer<?> deserializer) {
         Class<?> type = description.getBeanClass();
-        if (deserializer instanceof BeanDeserializer) {
+        if (deserializer instanceof BeanDeserializer && type != Time.class) {
             return FieldNameCheck.wrapDeserializer(deserializer, description);
-        } else if (!deserializer.getClass().getName().startsWith("com.fasterxml.jackson.")) {
+        } else if (!isFromJackson(deserializer)) {
             // The application's own deserializer decides what it accepts.
             return deserializer;
         } else if (TimeDeserializer.isTimeClass(type)) {
             return new TimeDeserializer(deserializer, type);
+        } else if (deserializer instanceof FromStringDeserializer
+                || type.getPackageName().equals("java.time")) {
+            return new TextDeserializer(deserializer);
         }
         return ScalarDeserializer.isScalar(type) ? new ScalarDeserializer(deserializer, type) : deserializer;
     }

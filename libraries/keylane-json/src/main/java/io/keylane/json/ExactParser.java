@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.Locale;
 
 /** Refuses a number that the requested type cannot hold, and an array element that is not of the array's type. */
 final class ExactParser extends JsonParserDelegate {
@@ -39,7 +40,7 @@ final class ExactParser extends JsonParserDelegate {
     public double getDoubleValue() throws IOException {
         double value = delegate.getDoubleValue();
         if (getTextLength() > DOUBLE_DIGIT_COUNT || Math.abs(value) < Double.MIN_NORMAL || Double.isInfinite(value)) {
-            checkDigits(value);
+            checkDigits(this, getText(), value);
         }
         return value;
     }
@@ -48,22 +49,28 @@ final class ExactParser extends JsonParserDelegate {
     public float getFloatValue() throws IOException {
         float value = delegate.getFloatValue();
         if (getTextLength() > FLOAT_DIGIT_COUNT || Math.abs(value) < Float.MIN_NORMAL || Float.isInfinite(value)) {
-            checkDigits(value);
+            checkDigits(this, getText(), value);
         }
         return value;
     }
 
     /** Accepts any correctly rounded print of {@code value}, such as 0.10000000000000001 for 0.1. */
-    private void checkDigits(Number value) throws IOException {
-        BigDecimal input = new BigDecimal(getText());
+    static void checkDigits(JsonParser parser, String text, Number value) throws IOException {
+        BigDecimal input;
+        try {
+            input = new BigDecimal(text);
+        } catch (NumberFormatException quotesValue) {
+            throw new RefusedValueException(parser, "the value is not a decimal number");
+        }
         if (Double.isInfinite(value.doubleValue())
                 || (input.compareTo(new BigDecimal(value.toString())) != 0
                         && input.compareTo(
                                         new BigDecimal(value.doubleValue()).round(new MathContext(input.precision())))
                                 != 0)) {
             throw new RefusedValueException(
-                    this,
-                    "a %s cannot hold the number's digits; use BigDecimal".formatted(scalarClass.getSimpleName()));
+                    parser,
+                    "a %s cannot hold the number's digits; use BigDecimal"
+                            .formatted(value.getClass().getSimpleName().toLowerCase(Locale.ROOT)));
         }
     }
 }

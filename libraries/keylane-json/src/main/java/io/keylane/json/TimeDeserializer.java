@@ -11,8 +11,9 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.util.StdDateFormat;
 import java.io.IOException;
-import java.sql.Timestamp;
+import java.sql.Time;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -20,6 +21,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Calendar;
 import java.util.Date;
 import java.util.GregorianCalendar;
@@ -53,7 +55,7 @@ final class TimeDeserializer extends DelegatingDeserializer {
             LocalTime.class, Pattern.compile("T"),
             LocalDateTime.class, Pattern.compile("Z"),
             Date.class, SUBMILLISECOND_DIGITS,
-            Timestamp.class, SUBMILLISECOND_DIGITS,
+            Time.class, SUBMILLISECOND_DIGITS,
             Calendar.class, SUBMILLISECOND_DIGITS,
             GregorianCalendar.class, SUBMILLISECOND_DIGITS);
 
@@ -85,23 +87,54 @@ final class TimeDeserializer extends DelegatingDeserializer {
                         && (format.getShape() != Shape.NUMBER_INT
                                 || timeClass == LocalDate.class
                                 || Date.class.isAssignableFrom(timeClass)));
-        return format.hasPattern() || declaresUnit ? contextual.getDelegatee() : contextual;
+        // With a shape or zone, Jackson writes a java.sql.Date with its time of day.
+        boolean declaresTimeOfDay =
+                timeClass == java.sql.Date.class && (format.getShape() == Shape.STRING || format.hasTimeZone());
+        return format.hasPattern() || declaresUnit || declaresTimeOfDay ? contextual.getDelegatee() : contextual;
     }
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-        boolean isNumber = parser.currentToken().isNumeric();
-        if (parser.hasToken(JsonToken.VALUE_STRING)) {
-            String text = parser.getText();
-            Pattern droppedPart = DROPPED_PARTS.get(timeClass);
-            if (text.isBlank()
-                    || (droppedPart != null && droppedPart.matcher(text).find())) {
-                throw new RefusedValueException(parser, "the value is not a valid " + timeClass.getSimpleName());
-            }
-            isNumber = NUMBER.matcher(text).matches();
+        JsonParser input = new SeparatorParser(parser);
+        if (parser.currentToken().isNumeric()) {
+            checkUnit(timeClass, parser, context);
         }
-        if (isNumber
-                && !Objects.equals(context.getAttribute(HAS_NUMERIC_TIMES), true)
+        Object time = parser.hasToken(JsonToken.VALUE_STRING)
+                ? checkAndParseText(input.getText(), timeClass, parser, context)
+                : null;
+        try {
+            return time == null ? _delegatee.deserialize(input, context) : time;
+        } catch (MismatchedInputException quotesValue) {
+            throw createRefusal(timeClass, parser);
+        }
+    }
+
+    /** Returns null if {@code text} is left to Jackson, which reads it without a loss. */
+    static @Nullable Object checkAndParseText(
+            String text, Class<?> timeClass, JsonParser parser, DeserializationContext context) throws IOException {
+        Pattern droppedPart = DROPPED_PARTS.get(timeClass);
+        if (text.isBlank() || (droppedPart != null && droppedPart.matcher(text).find())) {
+            throw new RefusedValueException(parser, "the value is not a valid " + timeClass.getSimpleName());
+        } else if (NUMBER.matcher(text).matches()) {
+            checkUnit(timeClass, parser, context);
+            return null;
+        }
+        try {
+            return context.getConfig().getDateFormat() instanceof StdDateFormat
+                    ? LegacyTimes.parseTime(timeClass, text.strip(), context.getTimeZone())
+                    : null;
+        } catch (DateTimeParseException quotesValue) {
+            if (context.getAttribute(StoredJsonDecoder.class) == null) {
+                throw createRefusal(timeClass, parser);
+            }
+            // Stored state has whatever text the mapper wrote.
+            return null;
+        }
+    }
+
+    private static void checkUnit(Class<?> timeClass, JsonParser parser, DeserializationContext context)
+            throws IOException {
+        if (!Objects.equals(context.getAttribute(HAS_NUMERIC_TIMES), true)
                 && context.getAttribute(StoredJsonDecoder.class) == null) {
             throw new RefusedValueException(
                     parser,
@@ -109,12 +142,11 @@ final class TimeDeserializer extends DelegatingDeserializer {
                                     + " for milliseconds, disable READ_DATE_TIMESTAMPS_AS_NANOSECONDS")
                             .formatted(timeClass.getSimpleName()));
         }
-        try {
-            return _delegatee.deserialize(new SeparatorParser(parser), context);
-        } catch (MismatchedInputException quotesValue) {
-            throw new RefusedValueException(
-                    parser, "the value is not a valid %s: expected ISO 8601 text".formatted(timeClass.getSimpleName()));
-        }
+    }
+
+    private static RefusedValueException createRefusal(Class<?> timeClass, JsonParser parser) {
+        return new RefusedValueException(
+                parser, "the value is not a valid %s: expected ISO 8601 text".formatted(timeClass.getSimpleName()));
     }
 
     /** RFC 3339 allows a space between the date and the time, and databases export that. */

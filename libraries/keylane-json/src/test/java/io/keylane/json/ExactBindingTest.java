@@ -12,18 +12,27 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.Serializer;
 import java.math.BigDecimal;
+import java.net.URI;
+import java.sql.Time;
 import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Calendar;
+import java.util.Currency;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.TimeZone;
+import java.util.TreeMap;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.api.parallel.Resources;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +47,18 @@ class ExactBindingTest {
             Date date,
             Timestamp timestamp,
             Calendar calendar,
+            java.sql.Date sqlDate,
+            Time sqlTime,
+            UUID id,
+            Currency currency,
+            ZoneId zone,
+            URI link,
+            Map<Long, String> byId,
+            Map<Double, String> byRatio,
+            Map<Byte, String> bySmall,
+            Map<Date, String> byDate,
+            Map<Calendar, String> byCalendar,
+            TreeMap<BigDecimal, String> byAmount,
             Object untyped,
             Map<String, Object> extras,
             JsonNode tree,
@@ -67,6 +88,17 @@ class ExactBindingTest {
             "tree":{"a":[1.000000000000000001,19.90]}
             "number":1.000000000000000001
             "amount":19.90
+            "timestamp":"2026-06-30T21:15:00.123456789Z"
+            "calendar":"2026-06-30T21:15:00.123-04:00"
+            "sqlDate":"2026-06-30"
+            "sqlTime":"21:15:00"
+            "sqlTime":"21:15:00.120"
+            "id":"123e4567-e89b-12d3-a456-426614174000"
+            "zone":"America/New_York"
+            "link":""
+            "byId":{"1":"a","2":null}
+            "byRatio":{"0.1":"a","NaN":"b"}
+            "byCalendar":{"2026-06-30T21:15:00.123-04:00":"a"}
             "date":"2028-02-29T21:15:00.123+00:00"
             "timestamp":"2026-06-30T21:15:00.123+00:00"
             "calendar":"2026-06-30T21:15:00.123+00:00"
@@ -93,7 +125,21 @@ class ExactBindingTest {
             "day":"2026-06-30T21:15:00"      | not a valid LocalDate
             "date":"2026-02-31T00:00:00Z"    | not a valid Date
             "timestamp":1800000000           | a number has no unit
-            "timestamp":"2026-06-30T21:15:00.123456Z" | not a valid Timestamp
+            "timestamp":"2026-02-31T21:15:00Z"        | not a valid Timestamp
+            "sqlDate":"2026-06-30T21:15:00Z"          | not a valid Date
+            "sqlTime":"25:61:00"                      | not a valid Time
+            "sqlTime":"21:15:00.123456"               | not a valid Time
+            "id":"Ej5FZ+ibEtOkVkJmFBdAAA=="           | not a valid UUID
+            "id":""                                   | not a valid UUID
+            "currency":""                             | not a valid Currency
+            "zone":""                                 | not a valid ZoneId
+            "link":4111                               | not a valid URI
+            "byId":{"4111":"a","04111":"b"}           | the same key
+            "byAmount":{"1.0":"a","1.00":"b"}         | the same key
+            "byRatio":{"1.000000000000000001":"a"}    | cannot hold
+            "byRatio":{"4111d":"a"}                   | not a decimal number
+            "bySmall":{"200":"a"}                     | cannot hold
+            "byDate":{"1800000000":"a"}               | a number has no unit
             "calendar":"2026-06-30T21:15:00.123456Z"  | not a valid Calendar
             "count":1,"count":2              | duplicate field
             "extras":{"4111":1,"4111":2}     | duplicate field
@@ -120,6 +166,18 @@ class ExactBindingTest {
                 .isInstanceOf(MalformedBytesException.class)
                 .hasMessageContaining(expectedCause)
                 .hasMessageNotContaining("4111");
+    }
+
+    @Test
+    @ResourceLock(Resources.TIME_ZONE)
+    void keepsSqlDateInZoneBehindUtc() {
+        TimeZone original = TimeZone.getDefault();
+        TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
+        try {
+            keepsValueThroughInputStateAndOutput("\"sqlDate\":\"2026-06-30\"");
+        } finally {
+            TimeZone.setDefault(original);
+        }
     }
 
     @Test

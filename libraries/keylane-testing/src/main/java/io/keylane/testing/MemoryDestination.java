@@ -5,6 +5,7 @@ import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.ObjectCopier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +37,7 @@ final class MemoryDestination implements Destination {
             @Override
             public void encodeRecord(T record, ByteWriter writer) {
                 writer.writeVarLong(emittedRecords.size());
-                emittedRecords.add(new SinkRecord(sinkIndex, record));
+                emittedRecords.add(new SinkRecord(sinkIndex, ObjectCopier.copyIfMutable(record)));
             }
         };
     }

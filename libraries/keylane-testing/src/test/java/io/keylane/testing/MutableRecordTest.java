@@ -70,6 +70,20 @@ class MutableRecordTest {
     }
 
     @Test
+    void collectsOutputAsItWasWhenEmitted() {
+        Job job = new GraphJob(graph -> graph.readFrom("input", Placeholders.createSource(Tagged.class))
+                .<Tagged>flatMap((record, output) -> {
+                    output.emit(record);
+                    output.emit(record.addTag("b"));
+                })
+                .writeTo(Placeholders.createSink()));
+        JobHarness harness = JobHarness.builder(job).start();
+        harness.addRecords("input", new Tagged(new ArrayList<>()).addTag("a"));
+
+        assertThat(harness.getOutput(Tagged.class)).map(Tagged::tags).containsExactly(List.of("a"), List.of("a", "b"));
+    }
+
+    @Test
     void isolatesOverlappingWindows() {
         assertThat(runJob(input -> assignKey(input)
                         .window(Windows.createSliding(Duration.ofMillis(20), Duration.ofMillis(10)), record -> 0)
