@@ -36,12 +36,23 @@ fields, captured variables or I/O.
 
 Watermarks per operator introduced a bug, which simulation seed 810 found within the same release. After a rescale, an
 operator's watermark can be above the start of its shard's timer scan. A record then set a late timer, which waits in its
-key's queue; a scan page loaded it from the uncommitted changes meanwhile, and the cursor fired it again. The dispatcher now
-ignores loaded timers at or below the operator's restored watermark. The seed passes with only this change; the case has no
-test of its own. The first version of the change also ignored processing-time timers, and failed 3% of the seeds.
+key's queue; a scan page loaded it from the uncommitted changes meanwhile, and the cursor fired it again. Ignoring loaded timers at or
+below the operator's restored watermark fixed it. The first version of that change also ignored processing-time timers, and failed 3% of the seeds.
 
-Seed 225008426 had the same root: an operator ahead of its task's cursor. A timer callback at the final watermark could set a
-processing-time timer only because the cursor was not there yet. The callback's own watermark now decides.
+The cause is general: a task's cursor restarts at the lowest position of its operators and shards, and code asked the task where it should
+have asked the operator. Reading every use of the cursor and of the task's end-of-input flag found five cases:
+
+| The decision used | Wrong result | Found by |
+|---|---|---|
+| The start of the shard's scan | A late timer fired twice. | Seed 810 |
+| The task's cursor | A timer at the final watermark set another processing-time timer. | Seed 225008426 |
+| The task's end-of-input flag | After a recovery, `isEndOfInput` was false for a late timer beyond the last event. | Reading |
+| The same flag | Such a timer removed entries that only it sees as expired from the cached collection, so a later timer missed them. | Reading |
+| The key group's watermark | An import accepted a timer below its operator's watermark. It never fired, and was never deleted. | Reading |
+
+Now `KeyedOperator.getCursor` is the only position that an invocation or a timer is compared with, and `TaskClock`, which callbacks can reach, no
+longer knows the cursor or the flag. Holding input until the cursor has caught up would remove the difference itself, but an added operator
+needs that input to catch up. `OperatorCursorTest` has the first four cases, and each fails without its fix; `ExportRoundTripTest` has the last.
 
 ## Open risk: the checker and future-dated records
 

@@ -49,6 +49,11 @@ public record EventTimeState(List<OperatorEntry> operators, long expiryLimit) {
         return Long.MIN_VALUE;
     }
 
+    /** Returns the watermark of {@code operator} in one key group of a checkpoint that has {@code keyGroupWatermarks}. */
+    public long getEffectiveWatermark(String operator, int keyGroup, long[] keyGroupWatermarks) {
+        return Math.max(getWatermark(operator, Kind.EFFECTIVE, keyGroup), keyGroupWatermarks[keyGroup]);
+    }
+
     /** Returns this state with the watermarks of one operator at least as high as {@code raised}. */
     public EventTimeState raiseWatermarks(OperatorEntry raised) {
         long[] watermarks = raised.keyGroupWatermarks.clone();

@@ -69,7 +69,7 @@ public class TrackerBenchmark extends EngineBenchmark {
     private final FunctionServices services = new FunctionServices(
             new CollectionCache(cache, client, CheckpointId.INITIAL, 0),
             new CallScheduler(new SimulatedCluster(0).startNode("task").getMainLoop(), false),
-            new TaskClock(System::currentTimeMillis, timers),
+            new TaskClock(System::currentTimeMillis),
             operatorWatermarks,
             new RecordCounter(System::currentTimeMillis),
             false);

@@ -152,7 +152,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     @Override
     public boolean isEndOfInput() {
         Invocation invocation = getInvocation();
-        if (!services.clock.isInputEnded() || (invocation.timerKey == null && !invocation.isProcessingTimer)) {
+        if (invocation.timerKey == null && !invocation.isProcessingTimer) {
             return false;
         }
         long reachedMillis = invocation.isProcessingTimer

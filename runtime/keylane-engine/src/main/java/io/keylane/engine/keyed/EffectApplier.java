@@ -82,9 +82,7 @@ final class EffectApplier {
 
     private void applyTimerChange(KeyQueue queue, Invocation cause, byte[] timerKey, boolean isSet) {
         TimerChanges changes = cause.epoch.getTimerChanges();
-        long timeMillis = StorageKeys.getTimerTime(timerKey);
-        boolean isLate = timeMillis <= cause.watermark;
-        if (!isLate && !timers.getCursor().isDue(timerKey)) {
+        if (!queue.key.operator.getCursor(queue.key.shard, timers.getCursor()).isDue(timerKey)) {
             timersSetByRecords += isSet && cause.timerKey == null ? 1 : 0;
             timers.changeTimer(changes, queue.key.shard, timerKey, isSet);
             return;
@@ -94,6 +92,8 @@ final class EffectApplier {
         if (dueTimer != null) {
             dueTimer.isCancelled = !isSet;
         } else if (isSet) {
+            long timeMillis = StorageKeys.getTimerTime(timerKey);
+            boolean isLate = timeMillis <= cause.watermark;
             Epoch epoch = isLate ? cause.epoch : cause.epoch.findFiringEpoch(timerKey);
             dueTimersSet += cause.timerKey == null ? 0 : 1;
             dueTimers.enqueueTimer(cause, timerKey, epoch, isLate ? cause.watermark : timeMillis - 1);

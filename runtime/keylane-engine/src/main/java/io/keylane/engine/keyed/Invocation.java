@@ -176,7 +176,7 @@ public final class Invocation {
 
     /** Returns whether {@code dueTimerKey} precedes this record in the order of its key. */
     boolean followsTimer(byte[] dueTimerKey) {
-        return Objects.requireNonNull(cursor).isDue(dueTimerKey) || StorageKeys.getTimerTime(dueTimerKey) <= watermark;
+        return Objects.requireNonNull(cursor).isDue(dueTimerKey);
     }
 
     public Epoch getEpoch() {

@@ -3,6 +3,7 @@ package io.keylane.engine.keyed;
 import io.keylane.api.function.Timer;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
+import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.flow.EffectBudget;
@@ -28,7 +29,7 @@ import java.util.Objects;
  * <p>Invariants:
  *
  * <ul>
- *   <li>A record carries the timer cursor of the moment when it joined its key's queue. Timers below that cursor run
+ *   <li>A record carries its operator's cursor of the moment when it joined its key's queue. Timers below that cursor run
  *       before it, even those that an earlier record sets afterwards.
  *   <li>The epochs of a key's invocations never decrease.
  *   <li>An invocation counts as pending in its epoch until all its reads have returned.
@@ -54,6 +55,7 @@ public final class KeyedExecutor implements TimerExecutor {
 
     private final TimerService timers;
     private final OperatorWatermarks watermarks;
+    private final CollectionCache collections;
     private final KeyMonitor monitor;
     private final Listener listener;
     private final StateLoader loader;
@@ -90,6 +92,7 @@ public final class KeyedExecutor implements TimerExecutor {
         this.epochs = epochs;
         this.timers = timers;
         this.watermarks = services.watermarks;
+        this.collections = services.collections;
         this.listener = listener;
         loader = new StateLoader(cache, client, this::handleReadsComplete, listener::handleProgress);
         runner = new FunctionRunner(loader, services, outboxTarget);
@@ -215,12 +218,18 @@ public final class KeyedExecutor implements TimerExecutor {
         return effects.getTimersSetByRecords();
     }
 
-    /** Queues a due timer. A processing-time timer is ordered like a record. Any other sees the watermark just below its time. */
-    void submitTimer(Invocation timer) {
-        if (timer.isProcessingTimer) {
+    /**
+     * Queues a due timer. A processing-time timer is ordered like a record. Any other sees the watermark just below its time.
+     * Returns false if the timer was already due for its operator: a scan has then loaded it while its key's queue had it.
+     */
+    boolean submitTimer(Invocation timer) {
+        if (timer.timerKey == null) {
             startTimer(timer);
             submitRecord(timer);
-            return;
+            return true;
+        }
+        if (timer.key.operator.getCursor(timer.key.shard, timers.getCursor()).isDue(timer.timerKey)) {
+            return false;
         }
         KeyQueue queue = queues.get(timer.key);
         if (queue == null) {
@@ -230,6 +239,7 @@ public final class KeyedExecutor implements TimerExecutor {
         timer.setWatermark(((Timer) timer.input).timeMillis() - 1, watermarks.getExpiryLimit());
         enqueueTimer(queue, timer, watermarkEpochs.getEpoch(timer.watermark));
         admittedTimers.add(timer);
+        return true;
     }
 
     int getQueueLength(OperatorKey key) {
@@ -260,18 +270,16 @@ public final class KeyedExecutor implements TimerExecutor {
             heldRecords.add(record);
             return;
         }
-        TimerCursor cursor = timers.getCursor();
+        TimerCursor cursor = record.key.operator.getCursor(record.key.shard, timers.getCursor());
         record.cursor = cursor;
-        // After a restore, an operator can be ahead of the task's cursor.
-        long restoredWatermark = record.key.operator.restoredWatermarks[record.key.shard];
-        record.setWatermark(Math.max(cursor.watermark(), restoredWatermark), watermarks.getExpiryLimit());
+        record.setWatermark(cursor.watermark(), watermarks.getExpiryLimit());
         loader.awaitReads(record);
         KeyQueue queue = queues.get(record.key);
         if (queue == null) {
             queue = new KeyQueue(record.key);
         }
         monitor.countRecord(record.key);
-        record.joinWatermarkEpoch(watermarkEpochs.getEpoch(cursor.watermark()));
+        record.joinWatermarkEpoch(watermarkEpochs.getEpoch(timers.getCursor().watermark()));
         record.queue = queue;
         queue.addRecord(record);
         if (queue.isRegistered) {
@@ -301,6 +309,9 @@ public final class KeyedExecutor implements TimerExecutor {
     }
 
     private void enqueueTimer(KeyQueue queue, Invocation timer, WatermarkEpochs.WatermarkEpoch watermarkEpoch) {
+        if (timer.expiryWatermark > watermarks.getExpiryLimit()) {
+            collections.keepExpiredEntries();
+        }
         timer.queue = queue;
         timer.joinWatermarkEpoch(watermarkEpoch);
         startTimer(timer);

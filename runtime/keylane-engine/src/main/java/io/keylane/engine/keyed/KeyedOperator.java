@@ -5,6 +5,7 @@ import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.State;
 import io.keylane.engine.timer.OperatorWatermarks;
+import io.keylane.engine.timer.TimerCursor;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateCatalog;
 import java.util.Arrays;
@@ -19,7 +20,7 @@ public final class KeyedOperator {
     final int id;
 
     // By key group, at the attempt's parent checkpoint.
-    final long[] restoredWatermarks;
+    private final long[] restoredWatermarks;
     final long[] restoredCleanupWatermarks;
 
     private final List<String> sourceNames;
@@ -58,6 +59,15 @@ public final class KeyedOperator {
 
     public RecordLocation locateRecord(int encodedPartition, long offset) {
         return RecordLocation.decodeLocation(sourceNames, encodedPartition, offset);
+    }
+
+    /**
+     * Returns this operator's position in event time in {@code shard}. A task's cursor restarts at the lowest position of
+     * all its operators and shards, so it can be behind. Only the result determines the watermark of an invocation and
+     * the owner of a timer: its key's queue if the timer is due, and otherwise the {@code TimerService}.
+     */
+    TimerCursor getCursor(int shard, TimerCursor taskCursor) {
+        return taskCursor.raiseTo(restoredWatermarks[shard]);
     }
 
     int getStateId(State<?> state) {

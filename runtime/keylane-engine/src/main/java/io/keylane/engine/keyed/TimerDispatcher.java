@@ -46,14 +46,8 @@ public final class TimerDispatcher {
             epochs.getOpenEpoch().getTimerChanges().recordChange(shard, timerKey, false);
             return true;
         }
-        if (!decoded.isProcessingTimer() && decoded.timeMillis() <= operator.restoredWatermarks[shard]) {
-            // The timer was late when it was set, so its key's queue fires it. A scan has loaded it while it waited
-            // there.
-            return false;
-        }
         int keyHash = KeyGroups.hashKey(decoded.key(), 0, decoded.key().length);
         OperatorKey key = new OperatorKey(operator, decoded.key(), keyHash, keyGroupCount);
-        executor.submitTimer(Invocation.createTimer(key, epochs.getOpenEpoch(), timerKey, decoded));
-        return true;
+        return executor.submitTimer(Invocation.createTimer(key, epochs.getOpenEpoch(), timerKey, decoded));
     }
 }

@@ -2,7 +2,6 @@ package io.keylane.engine.source;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.PartitionOffset;
-import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.Output;
 import io.keylane.api.function.RecordOutcome;
@@ -11,7 +10,6 @@ import io.keylane.api.graph.Operation;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.exchange.Exchange;
-import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.engine.timer.TaskClock;
@@ -21,9 +19,7 @@ import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Polls the source partitions of one task, and tracks their offsets and watermarks. */
@@ -34,140 +30,16 @@ public final class SourceDriver {
         boolean handleFailure(Object input, RuntimeException failure);
     }
 
-    private final class Input implements SourceOutput<Object> {
-        final Operation.Read<Object> operation;
-
-        /** In a job without event time, all sources do, so that the end of its input fires its timers. */
-        final boolean determinesWatermark;
-
-        final boolean feedsKeyedOperator;
-        final Output<Object> output;
-        final RejectionHandler rejectionHandler;
-        final Map<Integer, SourcePartition> partitions = new TreeMap<>();
-
-        /** Over all tasks. */
-        int assignedPartitionCount;
-
-        volatile @Nullable SourceReader<Object> reader;
-
-        Input(
-                Operation.Read<Object> operation,
-                boolean determinesWatermark,
-                boolean feedsKeyedOperator,
-                Output<Object> output,
-                RejectionHandler rejectionHandler) {
-            this.operation = operation;
-            this.determinesWatermark = determinesWatermark;
-            this.feedsKeyedOperator = feedsKeyedOperator;
-            this.output = output;
-            this.rejectionHandler = rejectionHandler;
-        }
-
-        @Override
-        public void emitRecord(int partition, long offset, Object record) {
-            SourcePartition state = selectPartition(partition);
-            if (state.isSkipped(offset)) {
-                skipRecord(partition, offset);
-                return;
-            }
-            state.offset = offset;
-            try {
-                output.emit(record);
-            } catch (OperatorException exception) {
-                throw exception;
-            } catch (Throwable exception) {
-                throw new OperatorException(operation.name(), getCurrentLocation(), exception);
-            }
-            state.offset = offset + 1;
-        }
-
-        @Override
-        public void advanceOffset(int partition, long nextOffset) {
-            SourcePartition state = selectPartition(partition);
-            state.offset = Math.max(state.offset, nextOffset);
-        }
-
-        @Override
-        public void skipRecord(int partition, long offset) {
-            advanceOffset(partition, offset);
-            countRecord(RecordOutcome.SKIPPED);
-            advanceOffset(partition, offset + 1);
-        }
-
-        @Override
-        public void rejectRecord(int partition, long offset, Object input, RuntimeException failure) {
-            advanceOffset(partition, offset);
-            if (isSkipped(partition, offset)) {
-                countRecord(RecordOutcome.SKIPPED);
-            } else {
-                try {
-                    if (!rejectionHandler.handleFailure(input, failure)) {
-                        throw failure;
-                    }
-                } catch (RuntimeException exception) {
-                    throw new OperatorException(operation.name(), getCurrentLocation(), exception);
-                }
-            }
-            advanceOffset(partition, offset + 1);
-        }
-
-        @Override
-        public boolean isSkipped(int partition, long offset) {
-            return selectPartition(partition).isSkipped(offset);
-        }
-
-        @Override
-        public void advanceWatermark(int partition, long watermarkMillis) {
-            selectPartition(partition).raiseWatermark(watermarkMillis);
-        }
-
-        @Override
-        public void endPartition(int partition) {
-            selectPartition(partition).hasEnded = true;
-        }
-
-        @Override
-        public void reportPartitionCount(int count) {
-            if (count > assignedPartitionCount) {
-                partitions.values().forEach(state -> state.isWatermarkHeld = true);
-            }
-        }
-
-        IdlePartitions.Activity trackActivity(SourcePartition state, Duration idleTimeout) {
-            int partition = state.start.partition();
-            return idlePartitions.addPartition(
-                    () -> state.offset,
-                    () -> state.hasEnded ? -1 : getReader().getResponseCount(partition),
-                    () -> !state.hasEnded
-                            && (getReader().hasUnreadInput(partition)
-                                    || getReader().getEndOffset(partition) > state.offset),
-                    idleTimeout);
-        }
-
-        private SourceReader<Object> getReader() {
-            return Objects.requireNonNull(reader);
-        }
-
-        private SourcePartition selectPartition(int partition) {
-            SourcePartition state = currentPartition;
-            if (state == null || state.start.partition() != partition) {
-                state = Objects.requireNonNull(partitions.get(partition), "The source emitted an unassigned partition");
-                currentPartition = state;
-            }
-            return state;
-        }
-    }
-
     private final int taskIndex;
     private final ControlMessage.Assignment assignment;
     private final IdlePartitions idlePartitions;
     private final OutboxTarget outboxTarget;
     private final TaskClock clock;
     private final RecordCounter counter;
-    private final List<Input> inputs = new ArrayList<>();
+    private final List<SourceInput> inputs = new ArrayList<>();
     private Epoch epoch;
 
-    private @Nullable SourcePartition currentPartition;
+    private @Nullable SourceInput currentInput;
     private int nextInputIndex;
     private long recordCount;
     private long maxLeadMillis;
@@ -199,7 +71,7 @@ public final class SourceDriver {
         Operation.EventTime<?> eventTime = graph.findEventTime(source.index());
         Duration idleTimeout = eventTime == null ? null : eventTime.idleTimeout();
         maxLeadMillis = graph.getMaxEventTimeLeadMillis();
-        Input input = new Input(
+        SourceInput input = new SourceInput(
                 operation,
                 eventTime != null
                         || graph.getOperations(Operation.EventTime.class).isEmpty(),
@@ -207,7 +79,8 @@ public final class SourceDriver {
                         .anyMatch(node -> node.operation() instanceof Operation.Process
                                 && node.findSourceIndexes().contains(source.index())),
                 output,
-                rejectionHandler);
+                rejectionHandler,
+                () -> countRecord(RecordOutcome.SKIPPED));
         for (AssignedPartition assigned : assignment.partitions()) {
             SourcePosition position = assigned.position();
             if (position.source().equals(operation.name())) {
@@ -218,7 +91,8 @@ public final class SourceDriver {
                             RecordLocation.encodePartition(
                                     sourceNames.indexOf(operation.name()), sourceNames.size(), position.partition()),
                             assignment.skippedRecords());
-                    partition.activity = idleTimeout == null ? null : input.trackActivity(partition, idleTimeout);
+                    partition.activity =
+                            idleTimeout == null ? null : input.trackActivity(idlePartitions, partition, idleTimeout);
                     input.partitions.put(position.partition(), partition);
                 }
             }
@@ -229,7 +103,7 @@ public final class SourceDriver {
     }
 
     public void openReaders(Runnable wakeUp) {
-        for (Input input : inputs) {
+        for (SourceInput input : inputs) {
             List<PartitionOffset> offsets = input.partitions.values().stream()
                     .filter(state -> !state.start.hasEnded())
                     .map(state -> new PartitionOffset(
@@ -246,11 +120,11 @@ public final class SourceDriver {
     public boolean pollRecords(int maxRecordCount) {
         outboxTarget.setWriter(epoch.getOutbox());
         for (int pollCount = 0; pollCount < inputs.size(); pollCount++) {
-            Input input = inputs.get(nextInputIndex);
+            SourceInput input = inputs.get(nextInputIndex);
             nextInputIndex = (nextInputIndex + 1) % inputs.size();
 
-            currentPartition = null;
-            int polledCount = Objects.requireNonNull(input.reader).pollRecords(input, maxRecordCount);
+            currentInput = input;
+            int polledCount = input.getReader().pollRecords(input, maxRecordCount);
             if (polledCount > 0) {
                 recordCount += polledCount;
                 return true;
@@ -260,7 +134,7 @@ public final class SourceDriver {
     }
 
     public void observeEventTime(long eventTimeMillis, long maxOutOfOrdernessMillis) {
-        SourcePartition state = Objects.requireNonNull(currentPartition);
+        SourcePartition state = getCurrentInput().getCurrentPartition();
         if (isFutureDated(eventTimeMillis)) {
             countRecord(RecordOutcome.FUTURE_DATED);
         } else if (eventTimeMillis > Long.MIN_VALUE + maxOutOfOrdernessMillis) {
@@ -277,7 +151,7 @@ public final class SourceDriver {
     /** Returns the minimum over the task's partitions, in the {@link WatermarkEncoding}. */
     public long getWatermark() {
         long watermark = Exchange.NO_WATERMARK_INPUT;
-        for (Input input : inputs) {
+        for (SourceInput input : inputs) {
             for (SourcePartition state : input.partitions.values()) {
                 if (input.determinesWatermark) {
                     watermark = Math.min(watermark, state.encodeWatermark());
@@ -314,23 +188,22 @@ public final class SourceDriver {
     }
 
     public RecordLocation getCurrentLocation() {
-        SourcePartition state = Objects.requireNonNull(currentPartition);
-        return new RecordLocation(state.start.source(), state.start.partition(), state.offset);
+        return getCurrentInput().getCurrentLocation();
     }
 
     /** Returns the result of {@link RecordLocation#encodePartition}. */
     public int getCurrentPartition() {
-        return Objects.requireNonNull(currentPartition).encodedPartition;
+        return getCurrentInput().getCurrentPartition().encodedPartition;
     }
 
     public long getCurrentOffset() {
-        return Objects.requireNonNull(currentPartition).offset;
+        return getCurrentInput().getCurrentPartition().offset;
     }
 
     /** Returns the unread offsets of the task's partitions, or -1 if no end is known. Any thread may call it. */
     public long computeLag() {
         long lag = -1;
-        for (Input input : inputs) {
+        for (SourceInput input : inputs) {
             SourceReader<Object> reader = input.reader;
             for (SourcePartition state : input.partitions.values()) {
                 long endOffset = reader == null ? -1 : reader.getEndOffset(state.start.partition());
@@ -347,11 +220,15 @@ public final class SourceDriver {
     }
 
     public void closeReaders() {
-        for (Input input : inputs) {
+        for (SourceInput input : inputs) {
             if (input.reader != null) {
                 input.reader.close();
             }
         }
+    }
+
+    private SourceInput getCurrentInput() {
+        return Objects.requireNonNull(currentInput);
     }
 
     private boolean isFutureDated(long eventTimeMillis) {

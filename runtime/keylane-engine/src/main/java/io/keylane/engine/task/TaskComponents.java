@@ -117,7 +117,7 @@ final class TaskComponents {
                 assignment.parent(),
                 limits.stateCacheBytes() / 4,
                 onProgress);
-        TaskClock clock = new TaskClock(environment.wallClockMillis(), timers);
+        TaskClock clock = new TaskClock(environment.wallClockMillis());
         epochs = new EpochQueue(
                 completedEpoch, shards, cache, timers, watermarks::getExpiryLimit, this::acknowledgeEpoch);
         if (fragment != null) {

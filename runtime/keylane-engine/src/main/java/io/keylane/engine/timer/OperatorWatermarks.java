@@ -37,9 +37,9 @@ public final class OperatorWatermarks {
         long[] watermarks = new long[keyGroupWatermarks.length];
         Arrays.setAll(
                 watermarks,
-                keyGroup -> Math.max(
-                        restored.getWatermark(operator, kind, keyGroup),
-                        kind == EventTimeState.Kind.EFFECTIVE ? keyGroupWatermarks[keyGroup] : Long.MIN_VALUE));
+                keyGroup -> kind == EventTimeState.Kind.EFFECTIVE
+                        ? restored.getEffectiveWatermark(operator, keyGroup, keyGroupWatermarks)
+                        : restored.getWatermark(operator, kind, keyGroup));
         return watermarks;
     }
 

@@ -36,6 +36,7 @@ public final class ProcessingTimers {
     private long nextTimeMillis = Long.MAX_VALUE;
 
     private boolean hasChanged;
+    private boolean isInputEnded;
     private boolean isFinished;
     private long wakeUpTimeMillis = Long.MAX_VALUE;
     private EventLoop.@Nullable ScheduledAction wakeUp;
@@ -86,8 +87,7 @@ public final class ProcessingTimers {
      */
     public void raiseInputWatermark(long watermark) {
         if (watermark >= Timer.END_OF_INPUT_MILLIS) {
-            clock.endInput();
-            collections.keepExpiredEntries();
+            isInputEnded = true;
             admission.getQuota().removeLimit();
         }
         eventTimers.raiseInputWatermark(Math.min(watermark, TaskClock.FINAL_WATERMARK));
@@ -128,8 +128,9 @@ public final class ProcessingTimers {
         }
     }
 
+    /** A restored task may have the final watermark before its sources report their end again. */
     private boolean isFiringEarly() {
-        return clock.isInputEnded() && clock.hasFinalWatermark();
+        return isInputEnded && eventTimers.getCursor().watermark() >= TaskClock.FINAL_WATERMARK;
     }
 
     /** Returns the time of the first loaded timer that remains. */

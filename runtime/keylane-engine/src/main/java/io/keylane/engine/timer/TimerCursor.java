@@ -16,6 +16,11 @@ public record TimerCursor(byte[] bound, long watermark) {
                 bound, Arrays.equals(bound, END_BOUND) ? Long.MAX_VALUE : StorageKeys.getTimerTime(bound) - 1);
     }
 
+    /** Returns the later of this position and the one after all timers of {@code minWatermark}. */
+    public TimerCursor raiseTo(long minWatermark) {
+        return watermark >= minWatermark ? this : createAt(StorageKeys.getTimerUpperBound(minWatermark));
+    }
+
     public boolean isDue(byte[] timerKey) {
         return Arrays.compareUnsigned(timerKey, bound) < 0;
     }

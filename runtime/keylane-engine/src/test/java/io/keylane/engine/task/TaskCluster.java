@@ -114,6 +114,14 @@ final class TaskCluster {
         triggerPeriodically();
     }
 
+    /** Starts one task whose cursor is at the lowest watermark, while {@code operator} is at {@code operatorWatermark}. */
+    void startAttemptBehindOperator(String operator, long operatorWatermark) {
+        Arrays.fill(keyGroupWatermarks, operatorWatermark);
+        eventTime = eventTime.keepWatermarks(List.of(operator), keyGroupWatermarks);
+        Arrays.fill(keyGroupWatermarks, Long.MIN_VALUE);
+        startAttempt(1);
+    }
+
     List<TaskHost> getHosts() {
         return hosts;
     }

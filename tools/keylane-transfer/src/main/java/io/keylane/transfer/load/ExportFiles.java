@@ -50,6 +50,7 @@ public final class ExportFiles implements ImportSource {
     private final ArrayDeque<Future<ParsedChunk>> pendingChunks = new ArrayDeque<>();
     private LineChunks chunks;
     private long[] watermarks = {};
+    private EventTimeState eventTime = EventTimeState.INITIAL;
     private long entryCount;
     private long skippedCount;
 
@@ -114,6 +115,7 @@ public final class ExportFiles implements ImportSource {
         chunks.close();
         chunks = new LineChunks(files);
         watermarks = getWatermarks(keyGroupCount);
+        eventTime = EventTimeState.resolveState(getEventTime(), watermarks);
         String prefix = getProgressPrefix();
         return progress.isEmpty()
                 || (progress.startsWith(prefix) && chunks.seekPosition(progress.substring(prefix.length())));
@@ -155,13 +157,14 @@ public final class ExportFiles implements ImportSource {
     /** Returns whether any chunk is pending. */
     private boolean submitChunks() throws IOException {
         long[] chunkWatermarks = watermarks;
+        EventTimeState chunkEventTime = eventTime;
         while (pendingChunks.size() < 2 * THREAD_COUNT) {
             LineChunks.Chunk chunk = chunks.readChunk();
             if (chunk == null) {
                 break;
             }
-            pendingChunks.addLast(parsers.submit(
-                    () -> parseChunk(chunk, new EntryParser(formats, chunkWatermarks, header.checkpoint() != null))));
+            pendingChunks.addLast(parsers.submit(() -> parseChunk(
+                    chunk, new EntryParser(formats, chunkWatermarks, chunkEventTime, header.checkpoint() != null))));
         }
         return !pendingChunks.isEmpty();
     }

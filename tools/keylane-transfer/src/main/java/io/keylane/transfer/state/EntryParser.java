@@ -5,6 +5,7 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
 import io.keylane.engine.edit.ShardEntries;
+import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.format.KeyGroups;
@@ -23,12 +24,15 @@ public final class EntryParser {
 
     private final Map<String, Map<String, StateFormat>> formatsByOperator = new LinkedHashMap<>();
     private final long[] keyGroupWatermarks;
+    private final EventTimeState eventTime;
     private final boolean isExported;
     private final ByteWriter keyWriter = new ByteWriter();
     private final ByteWriter valueWriter = new ByteWriter();
 
     /** If {@code isExported}, each expiry came from the TTL of the exported job, so the declared TTL replaces it. */
-    public EntryParser(List<StateFormat> formats, long[] keyGroupWatermarks, boolean isExported) {
+    public EntryParser(
+            List<StateFormat> formats, long[] keyGroupWatermarks, EventTimeState eventTime, boolean isExported) {
+        this.eventTime = eventTime;
         this.isExported = isExported;
         this.keyGroupWatermarks = keyGroupWatermarks;
         formats.forEach(format -> formatsByOperator
@@ -53,7 +57,11 @@ public final class EntryParser {
         valueWriter.truncate(0);
         long expiry = State.NO_EXPIRY;
         if (isTimer) {
-            writeTimerKey(line, format, key, keyGroupWatermarks[shard]);
+            writeTimerKey(
+                    line,
+                    format,
+                    key,
+                    eventTime.getEffectiveWatermark(format.schema().operator(), shard, keyGroupWatermarks));
         } else {
             writeStateKey(line, format, key);
             expiry = writeValue(line, format.value(), Objects.requireNonNull(format.state()));

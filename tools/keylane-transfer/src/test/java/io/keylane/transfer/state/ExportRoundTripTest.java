@@ -246,6 +246,15 @@ class ExportRoundTripTest {
     }
 
     @Test
+    void refusesTimerAtWatermarkOfOperatorThatIsAhead() throws IOException {
+        writeFile(
+                "a",
+                HEADER.replace(":100}", ":100,'key_group_count':1,'operators':[{'name':'op','watermarks':[200]}]}")
+                        + "\n{'operator':'op','key':{'id':1},'timer':200}");
+        assertThatThrownBy(this::importAndRender).hasMessageContaining("timer=200 would never fire");
+    }
+
+    @Test
     void continuesAfterCorrectionOfLaterLineButNotOfEarlierOne() throws IOException {
         String largeLine = LINES.get(2).replace("line", "x".repeat(3 << 20)) + "\n";
         writeFile("a", HEADER + "\n" + largeLine.repeat(7) + "malformed");

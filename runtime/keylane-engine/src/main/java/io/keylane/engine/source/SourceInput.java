@@ -1,0 +1,154 @@
+package io.keylane.engine.source;
+
+import io.keylane.api.connector.SourceOutput;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.Output;
+import io.keylane.api.graph.Operation;
+import io.keylane.engine.keyed.OperatorException;
+import io.keylane.engine.keyed.RecordLocation;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One source of a task: its partitions, and the output of its reader. Thread ownership: the task's loop, except for {@code reader}. */
+final class SourceInput implements SourceOutput<Object> {
+    final Operation.Read<Object> operation;
+
+    /** In a job without event time, all sources do, so that the end of its input fires its timers. */
+    final boolean determinesWatermark;
+
+    final boolean feedsKeyedOperator;
+
+    final Map<Integer, SourcePartition> partitions = new TreeMap<>();
+
+    /** Over all tasks. */
+    int assignedPartitionCount;
+
+    volatile @Nullable SourceReader<Object> reader;
+
+    private final Output<Object> output;
+    private final SourceDriver.RejectionHandler rejectionHandler;
+    private final Runnable onSkippedRecord;
+    private @Nullable SourcePartition currentPartition;
+
+    SourceInput(
+            Operation.Read<Object> operation,
+            boolean determinesWatermark,
+            boolean feedsKeyedOperator,
+            Output<Object> output,
+            SourceDriver.RejectionHandler rejectionHandler,
+            Runnable onSkippedRecord) {
+        this.operation = operation;
+        this.determinesWatermark = determinesWatermark;
+        this.feedsKeyedOperator = feedsKeyedOperator;
+        this.output = output;
+        this.rejectionHandler = rejectionHandler;
+        this.onSkippedRecord = onSkippedRecord;
+    }
+
+    @Override
+    public void emitRecord(int partition, long offset, Object record) {
+        SourcePartition state = selectPartition(partition);
+        if (state.isSkipped(offset)) {
+            skipRecord(partition, offset);
+            return;
+        }
+        state.offset = offset;
+        try {
+            output.emit(record);
+        } catch (OperatorException exception) {
+            throw exception;
+        } catch (Throwable exception) {
+            throw new OperatorException(operation.name(), getCurrentLocation(), exception);
+        }
+        state.offset = offset + 1;
+    }
+
+    @Override
+    public void advanceOffset(int partition, long nextOffset) {
+        SourcePartition state = selectPartition(partition);
+        state.offset = Math.max(state.offset, nextOffset);
+    }
+
+    @Override
+    public void skipRecord(int partition, long offset) {
+        advanceOffset(partition, offset);
+        onSkippedRecord.run();
+        advanceOffset(partition, offset + 1);
+    }
+
+    @Override
+    public void rejectRecord(int partition, long offset, Object input, RuntimeException failure) {
+        advanceOffset(partition, offset);
+        if (isSkipped(partition, offset)) {
+            onSkippedRecord.run();
+        } else {
+            try {
+                if (!rejectionHandler.handleFailure(input, failure)) {
+                    throw failure;
+                }
+            } catch (RuntimeException exception) {
+                throw new OperatorException(operation.name(), getCurrentLocation(), exception);
+            }
+        }
+        advanceOffset(partition, offset + 1);
+    }
+
+    @Override
+    public boolean isSkipped(int partition, long offset) {
+        return selectPartition(partition).isSkipped(offset);
+    }
+
+    @Override
+    public void advanceWatermark(int partition, long watermarkMillis) {
+        selectPartition(partition).raiseWatermark(watermarkMillis);
+    }
+
+    @Override
+    public void endPartition(int partition) {
+        selectPartition(partition).hasEnded = true;
+    }
+
+    @Override
+    public void reportPartitionCount(int count) {
+        if (count > assignedPartitionCount) {
+            partitions.values().forEach(state -> state.isWatermarkHeld = true);
+        }
+    }
+
+    IdlePartitions.Activity trackActivity(IdlePartitions idlePartitions, SourcePartition state, Duration idleTimeout) {
+        int partition = state.start.partition();
+        return idlePartitions.addPartition(
+                () -> state.offset,
+                () -> state.hasEnded ? -1 : getReader().getResponseCount(partition),
+                () -> !state.hasEnded
+                        && (getReader().hasUnreadInput(partition)
+                                || getReader().getEndOffset(partition) > state.offset),
+                idleTimeout);
+    }
+
+    /** Returns the partition of the record that is being emitted. */
+    SourcePartition getCurrentPartition() {
+        return Objects.requireNonNull(currentPartition);
+    }
+
+    RecordLocation getCurrentLocation() {
+        SourcePartition state = getCurrentPartition();
+        return new RecordLocation(state.start.source(), state.start.partition(), state.offset);
+    }
+
+    SourceReader<Object> getReader() {
+        return Objects.requireNonNull(reader);
+    }
+
+    private SourcePartition selectPartition(int partition) {
+        SourcePartition state = currentPartition;
+        if (state == null || state.start.partition() != partition) {
+            state = Objects.requireNonNull(partitions.get(partition), "The source emitted an unassigned partition");
+            currentPartition = state;
+        }
+        return state;
+    }
+}
