@@ -9,16 +9,17 @@ import fraudchecker.workload.Workload;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the digest of one output record. */
-public record RecordDigester(EventBlocks blocks, KeySample sample, long windowMs) {
+public record RecordDigester(EventBlocks blocks, KeySample sample, long windowMs, long timerBucketMs) {
     public RecordDigester(Workload workload, double sampleShare) {
         this(
                 new EventBlocks(workload),
                 new KeySample(sampleShare, workload.seed()),
-                workload.job().windowMs());
+                workload.job().windowMs(),
+                EventBlocks.getDurationMs(workload));
     }
 
-    public static long getTimerBucket(long eventTime) {
-        return Math.floorDiv(eventTime, 1000);
+    public long getTimerBucket(long eventTime) {
+        return Math.floorDiv(eventTime, timerBucketMs);
     }
 
     /** For a card outside the sample, whose values the model does not compute. */

@@ -1,5 +1,6 @@
 package fraudchecker.distributed.load;
 
+import fraudchecker.distributed.digest.EventBlocks;
 import fraudchecker.distributed.log.Stage;
 import fraudchecker.kafka.Clients;
 import fraudchecker.kafka.Topics;
@@ -47,10 +48,11 @@ public final class StageTopic implements AutoCloseable {
         if (rate < 1) {
             throw new IllegalArgumentException("--rate " + rate + " is not positive");
         }
-        if (eventCount < 0 || eventCount % workload.eventTimeRate() != 0) {
+        long blockSize = new EventBlocks(workload).blockSize();
+        if (eventCount < 0 || eventCount % blockSize != 0) {
             throw new IllegalArgumentException(
-                    "--stage-events %d must be 0 or a positive multiple of event_time_rate=%d"
-                            .formatted(eventCount, workload.eventTimeRate()));
+                    "--stage-events %d must be 0 or a positive multiple of %d, the block size for event_time_rate=%d"
+                            .formatted(eventCount, blockSize, workload.eventTimeRate()));
         }
         long endOffset =
                 Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));

@@ -20,9 +20,6 @@ import java.util.stream.IntStream;
 
 /** Compares the sum of the watchers' digests with the sum of the models', for all events of the announced stages. */
 public final class DigestComparison {
-    /** A partition's last valid event may precede the end of the last stage by this much event time. */
-    private static final long PARTITION_SILENCE_MS = 1000;
-
     /**
      * @param topics the counts are those of {@link Digest}; a defect is a bucket that differs, or a defective record
      * @param messages examples of the defects, and reasons why the logs are incomplete
@@ -46,9 +43,11 @@ public final class DigestComparison {
         long highestWatermark = new EventGenerator(workload).getNominalTime(endIndex)
                 - workload.job().maxOutOfOrdernessMs()
                 - 1;
+        RecordDigester digester = new RecordDigester(workload, 1);
+        // A partition's last valid event may precede the end of the last stage by one bucket.
         this.firstOptionalBucket =
-                RecordDigester.getTimerBucket(highestWatermark - workload.disorderMs() - PARTITION_SILENCE_MS);
-        this.firstPrematureBucket = RecordDigester.getTimerBucket(highestWatermark) + 1;
+                digester.getTimerBucket(highestWatermark - workload.disorderMs() - digester.timerBucketMs());
+        this.firstPrematureBucket = digester.getTimerBucket(highestWatermark) + 1;
     }
 
     public Result compareLogs(List<ModelEntry> modelEntries, List<WatchEntry> watchEntries) {

@@ -7,6 +7,7 @@ import fraudchecker.workload.EventGenerator;
 import fraudchecker.workload.Workload;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -53,6 +54,7 @@ public final class IntervalTable {
                 "worker bytes/event to nodes",
                 new CounterRates(metrics, "worker").sumRates("keylane_transport_sent_bytes_total")
                         / summary.eventsPerSecond());
+        addStorageCells(summary, metrics);
         summary.hosts().forEach((role, usage) -> {
             addCell(role + " hosts: cores", usage.sum().getOrDefault("busy_cpu_ms", 0L) / 1e3);
             addCell(role + " hosts: max stolen cores", usage.max().getOrDefault("stolen_cpu_ms", 0L) / 1e3);
@@ -76,6 +78,22 @@ public final class IntervalTable {
             }
         });
         return text.toString();
+    }
+
+    private void addStorageCells(IntervalSummary summary, List<MetricsEntry> metrics) {
+        IntervalSummary.HostUsage usage = summary.hosts().get("storage");
+        if (usage == null) {
+            return;
+        }
+        double eventRate = summary.eventsPerSecond();
+        CounterRates rates = new CounterRates(metrics, "storage");
+        addCell("store block reads/event", rates.sumRates("keylane_store_disk_reads_total") / eventRate);
+        addCell("storage device reads/event", usage.sum().getOrDefault("disk_reads", 0L) / eventRate);
+        addCell("store write stall ms/s", 1000 * rates.sumRates("keylane_store_write_stall_seconds_total"));
+        Map<String, Double> fileBytesByHost = new HashMap<>();
+        metrics.forEach(entry ->
+                fileBytesByHost.put(entry.host(), entry.values().getOrDefault("keylane_store_disk_file_bytes", 0.0)));
+        addCell("store files GB", fileBytesByHost.values().stream().reduce(0.0, Double::sum) / 1e9);
     }
 
     private void addWindowLatencies(RunLogs.Interval interval) {
