@@ -71,6 +71,20 @@ final class CheckpointTest {
     }
 
     @Test
+    void completesEverySecondEpochWhenEachDrainExceedsTimeout() {
+        ScriptedWorker worker = workers.get(1);
+        worker.drainedEpoch = worker.triggeredEpoch;
+
+        for (int drainCount = 0; drainCount < 10; drainCount++) {
+            worker.drainedEpoch++;
+            cluster.runForMillis(12_000);
+
+            assertThat(cluster.getJob().getCompleted().epoch()).isGreaterThanOrEqualTo(worker.drainedEpoch - 1);
+            assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.STALLED);
+        }
+    }
+
+    @Test
     void completesNothingBeforeTakeover() {
         workers.forEach(worker -> worker.isPublishing = false);
         cluster.runForMillis(1000);

@@ -147,6 +147,20 @@ final class RescaleTest {
     }
 
     @Test
+    void rebalancesWithoutDiscardingEpochsThatDrainSlowly() {
+        runWithLoad(25, 0.95, second -> 5);
+        workers.get(0).drainedEpoch = workers.get(0).triggeredEpoch;
+        runWithLoad(60, 0.95, second -> 5);
+        long triggeredEpoch = workers.get(0).triggeredEpoch;
+        assertThat(getAttempt()).isEqualTo(1);
+
+        workers.get(0).drainedEpoch = Long.MAX_VALUE;
+        cluster.runUntilState(JobState.RUNNING, 2);
+
+        assertThat(workers.get(0).assignment.parent().epoch()).isGreaterThanOrEqualTo(triggeredEpoch);
+    }
+
+    @Test
     void keepsAssignmentBelowSaturation() {
         runWithLoad(300, 0.7, second -> 5);
         assertThat(getAttempt()).isEqualTo(1);

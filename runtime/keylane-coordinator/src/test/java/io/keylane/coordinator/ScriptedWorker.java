@@ -47,6 +47,7 @@ final class ScriptedWorker implements MessageHandler {
     List<SourcePosition> endPositions = List.of();
     Map<String, Integer> sinkPartitionCounts = Map.of("output", 2);
 
+    long drainedEpoch = Long.MAX_VALUE;
     boolean isAcknowledging = true;
     boolean isTakeoverComplete = true;
     boolean isPublishing = true;
@@ -174,7 +175,7 @@ final class ScriptedWorker implements MessageHandler {
     }
 
     private WorkerReport createReport() {
-        while (isAcknowledging && acknowledgedEpoch < triggeredEpoch) {
+        while (isAcknowledging && acknowledgedEpoch < Math.min(triggeredEpoch, drainedEpoch)) {
             acknowledgments.add(createAcknowledgment(++acknowledgedEpoch));
         }
         acknowledgments.removeIf(acknowledgment -> acknowledgment.epoch() <= completedEpoch);
@@ -196,7 +197,8 @@ final class ScriptedWorker implements MessageHandler {
                 failure,
                 publishedEpoch,
                 new StreamPosition(publishedEpoch, acknowledgedEpoch),
-                "");
+                "",
+                drainedEpoch < triggeredEpoch);
     }
 
     private EpochAcknowledgment createAcknowledgment(long epoch) {

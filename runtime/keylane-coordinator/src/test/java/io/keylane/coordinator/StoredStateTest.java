@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.state.ImportNames;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
@@ -102,6 +104,31 @@ final class StoredStateTest {
 
         assertThat(cluster.getLeader().deleteJob("imported", true)).isNotCompletedExceptionally();
         cluster.runUntil(() -> worker.assignment != null, 30_000);
+    }
+
+    @Test
+    void placesNoImportOnNodeThatFailedJustBefore() {
+        var unused =
+                new ScriptedStorageNode(cluster.simulation.startNode("storage-3"), ScriptedCluster.COORDINATOR_NAMES);
+        cluster.runForMillis(1000);
+        cluster.simulation.findRunningNode("storage-0").crashSilently();
+        cluster.runForMillis(10);
+        Transport tool = cluster.simulation.startNode("tool").getTransport();
+        tool.setHandler((senderName, message) -> {});
+        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, false, null);
+
+        for (int requestCount = 0; requestCount < 30; requestCount++) {
+            tool.sendMessage(cluster.log.getLeaderName(), new EditRequest("imported", 1, plan, 0, 0, null, null));
+            cluster.runForMillis(100);
+        }
+
+        assertThat(cluster.log
+                        .getCommittedState()
+                        .findJob(ImportNames.toImportName("imported"))
+                        .placement()
+                        .nodes())
+                .extracting(NodeEndpoint::name)
+                .containsExactly("storage-1", "storage-2", "storage-3");
     }
 
     @Test

@@ -131,7 +131,7 @@ final class AttemptScheduler {
             handoverAttempt = 0;
             return null;
         }
-        if (restartCause == null && job.hasAttemptCompletedCheckpoint() && !advanceHandover(job, tracker, cause)) {
+        if (restartCause == null && !advanceHandover(job, tracker, cause)) {
             return null;
         }
         List<WorkerRegistration> registrations = getRegistrations(rescaling.selectWorkers(job));
@@ -168,8 +168,15 @@ final class AttemptScheduler {
         return backoff.compareTo(context.timeouts.maxBackoff()) < 0 ? backoff : context.timeouts.maxBackoff();
     }
 
-    /** Returns whether the handover has finished or timed out. In the second case, the new attempt replays input. */
+    /**
+     * Returns whether the handover has finished, timed out or is unnecessary. After a timeout, the new attempt replays
+     * input. A rebalance has no timeout: its cause recurs, so it could discard the same epochs for ever.
+     */
     private boolean advanceHandover(JobRecord job, CheckpointTracker tracker, String cause) {
+        boolean isRebalance = cause.equals(rescaling.load.findRebalanceCause(job));
+        if (!isRebalance && !job.hasAttemptCompletedCheckpoint()) {
+            return true;
+        }
         if (findHandoverCause(job) == null) {
             LOG.info(
                     "Ending attempt={} of job='{}' at the next checkpoint: {}",
@@ -181,8 +188,10 @@ final class AttemptScheduler {
             handoverCause = cause;
         }
         return tracker.isStopPublished(job)
-                || context.clock.hasElapsed(
-                        handoverStartNanos, context.settings.checkpoints().timeout());
+                || (!isRebalance
+                        && context.clock.hasElapsed(
+                                handoverStartNanos,
+                                context.settings.checkpoints().timeout()));
     }
 
     /** Returns why a new attempt must start without a handover, or null. */

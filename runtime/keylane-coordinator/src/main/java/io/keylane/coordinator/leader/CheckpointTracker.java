@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  *       before each worker has reported.
  *   <li>The newest triggered epoch is never declined for a timeout, so however slow storage is, some checkpoint can
  *       complete.
+ *   <li>While a worker still drains an epoch, no two consecutive epochs are declined. Epochs drain one after another, so
+ *       each decline postpones the next commit by one drain.
  * </ul>
  */
 final class CheckpointTracker {
@@ -197,7 +199,10 @@ final class CheckpointTracker {
     /** Returns the outcomes of the checkpoints that have timed out. */
     List<CheckpointSummary> declineTimedOut(JobRecord job) {
         List<CheckpointSummary> declined = new ArrayList<>();
-        for (long epoch = job.decidedEpoch() + 1; epoch < triggeredEpoch && hasTimedOut(epoch); epoch++) {
+        long endEpoch = workers.stream().anyMatch(worker -> worker.isDraining)
+                ? Math.min(triggeredEpoch, job.getCompleted().epoch() + 2)
+                : triggeredEpoch;
+        for (long epoch = job.decidedEpoch() + 1; epoch < endEpoch && hasTimedOut(epoch); epoch++) {
             String reason =
                     "Not complete within %d ms: %s".formatted(settings.timeout().toMillis(), describeDelay(epoch));
             declined.add(createDecline(epoch, reason));

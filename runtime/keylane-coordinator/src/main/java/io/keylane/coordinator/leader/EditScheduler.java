@@ -149,7 +149,7 @@ final class EditScheduler {
     CreateJob planCreation() {
         Editor current = findEditor();
         ImportPlan plan = current == null ? null : current.request.importPlan();
-        if (current == null || plan == null) {
+        if (current == null || plan == null || !storage.haveLiveNodesReportedSince(current.arrivalNanos)) {
             return null;
         }
         int keyGroupCount =

@@ -21,6 +21,7 @@ import io.keylane.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class JobController {
     CompletableFuture<Boolean> deletion;
 
     private final LeaderContext context;
+    private final BooleanSupplier isImportRequested;
     private final StorageRegistry storage;
     private final WorkerMessenger messenger;
     private final PlacementScheduler placements;
@@ -61,7 +63,9 @@ final class JobController {
     /** Changes only at a trigger, so that the next one is due when {@code intervalAction} runs. */
     private long scheduledIntervalNanos;
 
-    JobController(LeaderContext context, StorageRegistry storage, String jobName) {
+    /** {@code isImportRequested} also covers an import whose job is not yet created. */
+    JobController(LeaderContext context, StorageRegistry storage, String jobName, BooleanSupplier isImportRequested) {
+        this.isImportRequested = isImportRequested;
         this.context = context;
         this.storage = storage;
         this.jobName = jobName;
@@ -228,7 +232,7 @@ final class JobController {
         if (ImportNames.isImportName(jobName)) {
             return edits.planCreation();
         }
-        return hasImport() ? null : scheduler.planCreation();
+        return hasImport() || isImportRequested.getAsBoolean() ? null : scheduler.planCreation();
     }
 
     /** Rare changes come first, so that a steady supply of checkpoints cannot starve them. */

@@ -61,7 +61,13 @@ final class JobControllers {
     }
 
     JobController getController(String jobName) {
-        return controllers.computeIfAbsent(jobName, name -> new JobController(context, storage, name));
+        return controllers.computeIfAbsent(
+                jobName, name -> new JobController(context, storage, name, () -> hasImportEditor(name)));
+    }
+
+    private boolean hasImportEditor(String jobName) {
+        JobController controller = controllers.get(ImportNames.toImportName(jobName));
+        return controller != null && controller.edits.hasEditor();
     }
 
     /** Returns the only job, or null without one, if {@code jobName} is null. */

@@ -13,6 +13,7 @@ import io.keylane.coordinator.monitoring.WorkerObservation;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.ControlMessage.PhaseReport;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,14 +57,19 @@ final class JobMonitors {
     }
 
     PhaseMonitor getPhases(String jobName) {
-        return phaseMonitors.computeIfAbsent(jobName, name -> {
-            var phases = new PhaseMonitor(
-                    name,
-                    context.environment.getEndpoint().name(),
-                    context.environment.getMainLoop()::getNanos,
-                    registry);
-            phases.addListener(getMonitor(name)::handleTimeline);
-            return phases;
+        return phaseMonitors.computeIfAbsent(
+                jobName,
+                name -> new PhaseMonitor(
+                        name,
+                        context.environment.getEndpoint().name(),
+                        context.environment.getMainLoop()::getNanos,
+                        registry));
+    }
+
+    void handlePhaseReport(JobController controller, String workerName, PhaseReport report) {
+        getPhases(report.jobName()).handleReport(workerName, report, phases -> {
+            controller.interval.recordCheckpoint(phases);
+            getMonitor(report.jobName()).handlePhases(phases);
         });
     }
 

@@ -92,9 +92,7 @@ public final class Leader implements MessageHandler {
             controller.handleReport(senderName, report);
             monitors.updateProgress(controller);
         } else if (message instanceof PhaseReport report && controllers.hasController(report.jobName())) {
-            monitors.getPhases(report.jobName())
-                    .handleReport(
-                            senderName, report, controllers.getController(report.jobName()).interval::recordCheckpoint);
+            monitors.handlePhaseReport(controllers.getController(report.jobName()), senderName, report);
         } else if (message instanceof WorkerStatistics statistics && controllers.hasController(statistics.jobName())) {
             monitors.getMonitor(statistics.jobName()).handleStatistics(senderName, statistics);
         } else if (message instanceof WorkerRegistration registration) {

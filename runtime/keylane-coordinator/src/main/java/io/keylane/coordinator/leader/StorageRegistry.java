@@ -174,6 +174,12 @@ final class StorageRegistry {
                 && node.detector.isResponsive();
     }
 
+    /** Returns false if a node that counts as alive may have failed before {@code nanos}. */
+    boolean haveLiveNodesReportedSince(long nanos) {
+        return nodes.values().stream()
+                .allMatch(node -> !node.detector.isAlive() || node.detector.getLastMessageNanos() >= nanos);
+    }
+
     boolean isAlive(NodeEndpoint endpoint) {
         return getNode(endpoint).detector.isAlive();
     }

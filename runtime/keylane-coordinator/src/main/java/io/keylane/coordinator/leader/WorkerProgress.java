@@ -16,6 +16,7 @@ final class WorkerProgress {
     final NavigableMap<Long, EpochAcknowledgment> acknowledgments = new TreeMap<>();
     boolean hasReported;
     boolean isTakeoverComplete;
+    boolean isDraining;
     long acknowledgedEpoch;
     long publishedEpoch;
     long visibleEpoch;
@@ -49,6 +50,7 @@ final class WorkerProgress {
         stream = stream.mergePosition(report.stream());
         checkpointRequestEpoch = report.needsCheckpoint() ? report.triggeredEpoch() : -1;
         waitReason = report.waitReason();
+        isDraining = report.isDraining();
         if (report.failure() != null && (failure == null || report.failure().isFatal())) {
             failure = report.failure();
         }

@@ -6,6 +6,7 @@ import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.JobSample;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.KeyStatus;
+import io.keylane.coordinator.admin.PhaseDuration;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.coordinator.state.ClusterState;
@@ -78,9 +79,8 @@ public final class JobMonitor {
         taskLoads.handleReport(workerName, report);
     }
 
-    public void handleTimeline(CheckpointTimeline timeline) {
-        recentPhases.addCheckpoint(
-                timeline.computePhases(environment.getEndpoint().name()), getNanos());
+    public void handlePhases(List<PhaseDuration> phases) {
+        recentPhases.addCheckpoint(phases, getNanos());
     }
 
     public void handleCompletion(CompleteCheckpoint completion) {

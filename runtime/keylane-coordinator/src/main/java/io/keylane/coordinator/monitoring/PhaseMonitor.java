@@ -11,7 +11,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,18 +43,12 @@ public final class PhaseMonitor {
     private final Set<Meter> meters = new HashSet<>();
     private final Map<CheckpointId, CheckpointTimeline> pendingTimelines = new LinkedHashMap<>();
     private final Map<CheckpointId, List<PhaseDuration>> finishedPhases = new LinkedHashMap<>();
-    private final List<Consumer<CheckpointTimeline>> listeners = new ArrayList<>();
 
     public PhaseMonitor(String jobName, String leaderName, LongSupplier clockNanos, MeterRegistry registry) {
         this.jobName = jobName;
         this.leaderName = leaderName;
         this.clockNanos = clockNanos;
         this.registry = registry;
-    }
-
-    /** {@code listener} receives each checkpoint once all workers have reported its output as visible. */
-    public void addListener(Consumer<CheckpointTimeline> listener) {
-        listeners.add(listener);
     }
 
     public void handleAcknowledgments(String workerName, int attempt, List<EpochAcknowledgment> acknowledgments) {
@@ -87,7 +80,6 @@ public final class PhaseMonitor {
                 removeOldest(finishedPhases, MAX_FINISHED_COUNT);
                 phases.forEach(this::updateMeters);
                 onFinished.accept(phases);
-                listeners.forEach(listener -> listener.accept(timeline));
             }
         }
     }

@@ -65,6 +65,11 @@ final class NodeHealth {
         }
     }
 
+    /** Starts a new probe interval. Otherwise a timeout above that interval makes each request of a sequence a probe. */
+    void postponeProbe(long nowNanos) {
+        nextProbeNanos = nowNanos + probeIntervalNanos;
+    }
+
     void avoidNode(long nowNanos) {
         if (!isAvoided) {
             isAvoided = true;
@@ -72,13 +77,13 @@ final class NodeHealth {
         }
     }
 
-    /** Halves both counts once per elapsed {@code halfLifeNanos}. */
+    /** Halves both counts once per elapsed {@code halfLifeNanos}. Misses without hits add up at any request rate. */
     private void decayCounts(long nowNanos, long halfLifeNanos) {
         long elapsedNanos = nowNanos - decayNanos;
         if (elapsedNanos >= halfLifeNanos) {
             int shift = (int) Math.min(Integer.SIZE - 1, elapsedNanos / halfLifeNanos);
+            missCount >>= hitCount > 0 ? shift : 0;
             hitCount >>= shift;
-            missCount >>= shift;
             decayNanos = nowNanos;
         }
     }

@@ -228,6 +228,9 @@ final class RequestTable<T> {
         if (slot.timeoutCount == 0) {
             previousNode.recordMiss(nowNanos, policy.getHedgeDelayNanos());
         }
+        if (slot.transmission == 0) {
+            previousNode.postponeProbe(nowNanos);
+        }
         // A retry also visits avoided nodes, because one of them may be the only replica that can answer.
         boolean isRetry = nowNanos - slot.startNanos >= policy.getRetryTimeoutNanos();
         int nodeId = selector.selectNextNode(slot.shard, slot.lastNodeId, !isRetry || slot.transmission == 0);

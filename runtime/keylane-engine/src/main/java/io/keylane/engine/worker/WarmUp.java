@@ -52,7 +52,7 @@ final class WarmUp {
 
     void handleStorageResponse(String nodeName, StorageMessage response) {
         if (!isClosed) {
-            attempt.handleStorageResponse(nodeName, response);
+            attempt.router.handleStorageResponse(nodeName, response);
         }
     }
 
@@ -67,7 +67,7 @@ final class WarmUp {
             return;
         }
         EventLoop loop = context.environment().getMainLoop();
-        ControlMessage.WorkerReport report = attempt.createReport("", 0, ControlMessage.WorkerPhase.COLD);
+        ControlMessage.WorkerReport report = attempt.reporter.createReport("", 0, ControlMessage.WorkerPhase.COLD);
         // The state is newer than the input, which a job need not tolerate. So a failure only ends the warm-up.
         if (report.failure() != null
                 || loop.getNanos() - startNanos

@@ -151,7 +151,7 @@ public final class Worker implements MessageHandler {
             return;
         }
         if (message instanceof StorageMessage response && attempt != null) {
-            attempt.handleStorageResponse(senderName, response);
+            attempt.router.handleStorageResponse(senderName, response);
         } else if (message instanceof StorageMessage.ReadResponse response && warmUp != null) {
             // A warm-up sends only reads. Other responses are for an earlier process that had the same client id.
             warmUp.handleStorageResponse(senderName, response);
@@ -167,7 +167,7 @@ public final class Worker implements MessageHandler {
                 && dismissal.incarnation() == registration.incarnation()) {
             membership.finishLeaving();
         } else if (message instanceof ControlMessage.PlacementUpdate update && attempt != null) {
-            attempt.updatePlacement(update.jobId(), update.placement());
+            attempt.router.updatePlacement(update.jobId(), update.placement());
         } else if (message instanceof HealthMessage healthMessage) {
             health.handleMessage(healthMessage);
         } else if (message instanceof ControlMessage.RegistrationRequest) {
@@ -185,14 +185,14 @@ public final class Worker implements MessageHandler {
             // The whole cluster may be shutting down.
             membership.finishLeaving();
         } else if (attempt != null) {
-            attempt.handleDisconnect(nodeName);
+            attempt.router.handleDisconnect(nodeName);
         }
     }
 
     @Override
     public void handleSessionReset(String nodeName, TrafficClass trafficClass) {
         if (attempt != null) {
-            attempt.handleSessionReset(nodeName, trafficClass);
+            attempt.router.handleSessionReset(nodeName, trafficClass);
         }
     }
 
@@ -200,7 +200,7 @@ public final class Worker implements MessageHandler {
         if (message.sender().attempt() > lastAssignedAttempt) {
             earlyFrames.addLast(message);
         } else if (attempt != null) {
-            attempt.handleExchangeMessage(message);
+            attempt.router.handleExchangeMessage(message);
         }
     }
 
@@ -329,7 +329,7 @@ public final class Worker implements MessageHandler {
     private ControlMessage.WorkerReport createReport() {
         String jobName = registration.jobName();
         return attempt != null
-                ? attempt.createReport(jobName, registration.incarnation(), membership.getPhase())
+                ? attempt.reporter.createReport(jobName, registration.incarnation(), membership.getPhase())
                 : new ControlMessage.WorkerReport(
                         jobName,
                         registration.incarnation(),
@@ -345,6 +345,7 @@ public final class Worker implements MessageHandler {
                         null,
                         0,
                         StreamPosition.NONE,
-                        context.job().describeOutage());
+                        context.job().describeOutage(),
+                        false);
     }
 }

@@ -48,8 +48,8 @@ final class WorkerTelemetry {
 
     void updateGauges() {
         Attempt attempt = currentAttempt.get();
-        unpublishedBytesGauge.set(attempt == null ? 0 : attempt.getUnpublishedBytes());
-        backpressureGauge.set(attempt != null && attempt.isBackpressured() ? 1 : 0);
+        unpublishedBytesGauge.set(attempt == null ? 0 : attempt.reporter.getUnpublishedBytes());
+        backpressureGauge.set(attempt != null && attempt.reporter.isBackpressured() ? 1 : 0);
     }
 
     private void sendLoadReport() {
@@ -66,7 +66,7 @@ final class WorkerTelemetry {
                     attempt.getNumber(),
                     context.environment().getMainLoop().getNanos(),
                     busyNanos,
-                    attempt.getRecordCounts()));
+                    attempt.reporter.getRecordCounts()));
         }
     }
 
@@ -83,7 +83,7 @@ final class WorkerTelemetry {
 
     private void sendStatistics(StatisticsSampler sampler) {
         Attempt attempt = currentAttempt.get();
-        Message statistics = sampler.takeSample(attempt == null ? List.of() : attempt.getKeyReports());
+        Message statistics = sampler.takeSample(attempt == null ? List.of() : attempt.reporter.getKeyReports());
         if (attempt != null) {
             link.sendToLeader(statistics);
         }

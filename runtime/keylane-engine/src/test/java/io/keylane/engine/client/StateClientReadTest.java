@@ -181,6 +181,21 @@ class StateClientReadTest {
     }
 
     @Test
+    void avoidsFaultyNodeAtLowRequestRate() {
+        FakeStorageNode storage = fixture.nodes.get(0);
+        storage.status = Status.UNAVAILABLE;
+
+        for (int index = 0; index < 300; index++) {
+            fixture.issueReads(1);
+            fixture.cluster.runFor(Duration.ofMillis(10));
+        }
+
+        assertThat(storage.readCount)
+                .as("of the 100 reads that prefer the node")
+                .isLessThan(35);
+    }
+
+    @Test
     void avoidsNodeAtOnceAfterDisconnect() {
         fixture.reader.handleDisconnect("storage-0");
         fixture.issueReads(600);

@@ -138,6 +138,7 @@ public sealed interface ControlMessage extends Message {
      * @param waitReason what the oldest unacknowledged epoch waits for, for display
      * @param visibleEpoch the epoch through which its output is visible
      * @param connectorOutage what its sources or its destination cannot reach, also without an attempt; otherwise empty
+     * @param isDraining whether the oldest unacknowledged epoch is triggered, but not yet staged
      */
     record WorkerReport(
             String jobName,
@@ -154,7 +155,8 @@ public sealed interface ControlMessage extends Message {
             @Nullable Failure failure,
             long visibleEpoch,
             StreamPosition stream,
-            String connectorOutage)
+            String connectorOutage,
+            boolean isDraining)
             implements ControlMessage {}
 
     /** Sent to the leader each second, for display only. */

@@ -1,0 +1,132 @@
+package io.keylane.engine.worker;
+
+import io.keylane.engine.chain.TaskFactory;
+import io.keylane.engine.client.ClientContext;
+import io.keylane.engine.client.PageReader;
+import io.keylane.engine.client.ReplicaReader;
+import io.keylane.engine.exchange.Exchange;
+import io.keylane.engine.exchange.ExchangeReceiver;
+import io.keylane.engine.output.Publisher;
+import io.keylane.engine.staging.EpochStager;
+import io.keylane.engine.task.TaskCheckpoint;
+import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.message.StorageMessage;
+import io.keylane.protocol.runtime.Environment;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Creates, connects and closes the parts of one {@link Attempt}. Thread ownership: the main loop. */
+final class AttemptComponents {
+    static final int MAIN_LOOP_CLIENT_INDEX = -1;
+
+    /** Creates the listener of one task and exchange. */
+    interface RelayFactory {
+        TaskEventRelay createRelay(TaskGroup group, int localIndex, int exchangeIndex);
+    }
+
+    final ControlMessage.Assignment assignment;
+    final List<TaskGroup> groups;
+    final List<TaskHandle> tasks = new ArrayList<>();
+
+    /** One, unless the job has chained keyed operators. */
+    final List<Exchange> exchanges = new ArrayList<>();
+
+    final PageReader outboxReader;
+    final Publisher publisher;
+    final EpochStager stager;
+    final EpochCollector collector;
+    final PhaseRecorder phases;
+    private final Map<Integer, TaskHandle> tasksByIndex = new LinkedHashMap<>();
+
+    AttemptComponents(
+            WorkerContext context,
+            ControlMessage.Assignment assignment,
+            int workerIndex,
+            RelayFactory relays,
+            Publisher.Listener publisherListener,
+            Consumer<List<TaskCheckpoint>> onDurableEpoch) {
+        this.assignment = assignment;
+        Environment environment = context.environment();
+        phases = new PhaseRecorder(environment.getMainLoop()::getNanos);
+        WorkerSettings settings = context.settings();
+        int exchangeCount = TaskFactory.countExchanges(context.job().graphs().get(0));
+        int taskCount = assignment.workers().get(workerIndex).tasks().length;
+        groups = IntStream.range(0, context.taskLoops().size())
+                .mapToObj(threadIndex -> new TaskGroup(
+                        context, assignment, threadIndex, context.countThreadTasks(threadIndex, taskCount)))
+                .toList();
+        for (int taskIndex : assignment.workers().get(workerIndex).tasks()) {
+            int localIndex = tasks.size();
+            TaskGroup group = groups.get(context.getThreadIndex(localIndex));
+            List<TaskEventRelay> listeners = IntStream.range(0, exchangeCount)
+                    .mapToObj(exchangeIndex -> relays.createRelay(group, localIndex, exchangeIndex))
+                    .toList();
+            var task = new TaskHandle(context, group, assignment, localIndex, taskIndex, listeners, phases);
+            tasks.add(task);
+            tasksByIndex.put(taskIndex, task);
+        }
+        long outputCreditBytes = settings.taskLimits().outputCreditBytes();
+        while (exchanges.size() < exchangeCount) {
+            int exchangeIndex = exchanges.size();
+            List<ExchangeReceiver> receivers = tasks.stream()
+                    .map(task -> task.createReceiver(exchangeIndex))
+                    .toList();
+            exchanges.add(new Exchange(
+                    environment,
+                    assignment,
+                    workerIndex,
+                    exchangeIndex,
+                    receivers,
+                    settings.exchange(),
+                    outputCreditBytes));
+        }
+        var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), MAIN_LOOP_CLIENT_INDEX);
+        var clientContext =
+                new ClientContext(environment.getMainLoop(), environment.getTransport(), client, settings.client());
+        outboxReader = new PageReader(clientContext, assignment.placement());
+        stager = new EpochStager(
+                clientContext,
+                listKeyGroups().toArray(),
+                assignment.parent(),
+                assignment.placement(),
+                context.registry());
+        publisher = new Publisher(
+                environment,
+                assignment,
+                workerIndex,
+                context.destination(),
+                outboxReader,
+                settings.publisher(),
+                publisherListener);
+
+        collector = new EpochCollector(tasks.size(), assignment.parent().epoch() + 1, stager, onDurableEpoch);
+    }
+
+    /** Returns the worker's key groups, in order. */
+    IntStream listKeyGroups() {
+        int[] owners = assignment.keyGroupOwners();
+        return IntStream.range(0, owners.length).filter(keyGroup -> tasksByIndex.containsKey(owners[keyGroup]));
+    }
+
+    TaskHandle getOwner(int keyGroup) {
+        return Objects.requireNonNull(tasksByIndex.get(assignment.keyGroupOwners()[keyGroup]));
+    }
+
+    void callReaders(Consumer<ReplicaReader> call) {
+        groups.forEach(group -> group.callReader(call));
+    }
+
+    /** {@code onTaskClosed} runs later, once per task. */
+    void close(Runnable onTaskClosed) {
+        callReaders(ReplicaReader::close);
+        stager.close();
+        tasks.forEach(task -> task.close(onTaskClosed));
+        exchanges.forEach(Exchange::close);
+        publisher.close();
+    }
+}
