@@ -101,7 +101,6 @@ These follow from the code, and were not run.
 | Repeated output | The coordinators and their backups lose commits whose output is visible but after the stored progress. `requireNoLaterOutput` misses that in each partition to which the takeover sends nothing. Only the storage nodes then detect the loss. | Apply the lookup of `StreamRecovery` to the confirmed counts. |
 | The job stops | A stream starts with a stale partition count, so an added partition gets `searchOffset=0`. If retention has removed offset 0 before the stream's first record for it, the scan reports missing offsets although nothing was sent. | Store a high watermark before the first batch. |
 | A damaged savepoint | `savepoint create --base` checks only the sizes of the base's files, so damage passes to each successor until a merge replaces the run. Only `savepoint verify` or a restore finds it. | Verify linked files, which reads the whole base. |
-| A stopped job after a log loss | Backup holders are at different revisions. The older one answers first, which ends the leader's wait. If the leader then starts an attempt whose number the newer backup has used, it refuses that backup. | Wait for the highest reported position. |
 
 ### Suspected, and found correct
 

@@ -26,13 +26,24 @@ knows, and all state was unusable.
 | Put offsets into each task's segment | Durable with no window, but attempts, placement and the catalog would need the same, and recovery would read all shards. |
 | Send the encoded commands to three storage nodes | Chosen: three more messages per commit, no added latency, and no knowledge of the fields. |
 
-A holder writes its backup only once it has stopped changing, so a running job pays no fsync.
+## When a backup reaches the disk
 
-Open risks: if the three holders lose power together with both coordinators, their backups are stale, and the job stops as
-before. Checkpoint history and decommissioning marks are not backed up. If all three logs are lost, a job is restored only
+At first a holder wrote its backup only once it had stopped changing. With the second half of the last complete entry zeroed on all three
+coordinators, the job then stayed `FAILED` if all nodes had been killed together.
+
+| Option | Verdict |
+|---|---|
+| Write when idle for 500 ms | Free, but loses each race with a simultaneous kill. |
+| Put the entries into the segment log | Shares an fsync only if the entry waits for the next segments, and the log is trimmed independently of the backup's base. |
+| Announce a commit after a holder has synced it | No window, but one more fsync in each checkpoint's latency, for disks that lose synced writes. |
+| Append and sync each entry on a separate thread | Chosen: one small fsync per commit on three nodes, which nothing waits for. |
+
+The leader used to restore the first backup that arrived. It now waits until each reported position has arrived, and up to 30 s for a holder that
+has not reported at all.
+
+On a local cluster at 1,500 events/s, all eight nodes were killed together five times, and the last entry was halved on all coordinators each time.
+The checker verified all output. With the backups deleted too, the job failed, and the command in its message restored it from a savepoint.
+
+Open risks: the job still stops if all three holders lose power during the one fsync after a commit that all logs then lose, and another node has already
+stored or published its effects. Checkpoint history and decommissioning marks are not backed up. If all three logs are lost, a job is restored only
 if it gets its former id again, which holds for a cluster with one job.
-
-The first risk was reproduced on a local cluster, by zeroing the second half of the last complete entry on all three coordinators.
-The job recovered if the storage nodes kept running, or were killed 2 s after the coordinators. If all nodes were killed together, it
-stayed `FAILED` with "lost committed log entries", and `state export` was refused. A power loss has this effect only on disks that
-lose synced writes. Half an entry after the last complete one was truncated, also with all nodes killed together.

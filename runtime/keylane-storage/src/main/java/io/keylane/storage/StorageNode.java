@@ -189,7 +189,6 @@ public final class StorageNode implements MessageHandler {
                 newContext.getLogLoop(), () -> recoverDisk(newContext, quarantinesStore), recovered -> {
                     List<JobReplica> jobs = recovered.jobs();
                     backups = recovered.backups();
-                    backups.saveIdleBackups();
                     measureDiskUsage(newContext);
                     LOGGER.info("Opened the store and the logs of {} jobs", jobs.size());
                     storeFailure = "";

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.BackupMessage.Backup;
+import io.keylane.protocol.message.BackupMessage.BackupEntry;
 import io.keylane.protocol.message.BackupMessage.BackupPosition;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.storage.runtime.StorageContext;
@@ -15,33 +16,56 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorBackupsTest {
-    @Test
-    void keepsSavedBackupUntilItsSuccessorIsDurable() throws IOException {
-        var simulation = new SimulatedCluster(1);
-        var disk = new SimulatedDisk();
-        var context = new StorageContext(
-                simulation.startNode("a"),
-                StorageSettings.DEFAULT,
-                new StorageMetrics(new SimpleMeterRegistry()),
-                disk,
-                failure -> {
-                    throw failure;
-                });
-        var backups = new CoordinatorBackups(context);
-        backups.saveIdleBackups();
+    private final SimulatedCluster simulation = new SimulatedCluster(1);
+    private final SimulatedDisk disk = new SimulatedDisk();
+    private final StorageContext context = new StorageContext(
+            simulation.startNode("a"),
+            StorageSettings.DEFAULT,
+            new StorageMetrics(new SimpleMeterRegistry()),
+            disk,
+            failure -> {
+                throw failure;
+            });
 
+    @ParameterizedTest(name = "sendsEntries={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsSavedBackupUntilItsSuccessorIsDurable(boolean sendsEntries) throws IOException {
+        var backups = new CoordinatorBackups(context);
         BackupPosition savedPosition = null;
         for (int epoch = 1; epoch <= 6; epoch++) {
             boolean isDiskFull = epoch == 3 || epoch == 4;
-            var position = new BackupPosition(1, epoch, 1, new CheckpointId(1, epoch), 1);
             disk.setFull(isDiskFull);
-            backups.handleMessage("leader", new Backup(1, position, List.of(new byte[10])));
-            simulation.runFor(Duration.ofSeconds(2));
+            BackupPosition position = sendCommit(backups, epoch, sendsEntries && epoch > 1);
             savedPosition = isDiskFull ? savedPosition : position;
+            disk.simulatePowerLoss(simulation.createRandom());
 
             assertThat(new CoordinatorBackups(context).listPositions()).containsExactly(savedPosition);
         }
+    }
+
+    @Test
+    void savesEntriesAfterRestartWithPartialRecord() throws IOException {
+        var backups = new CoordinatorBackups(context);
+        sendCommit(backups, 1, false);
+        disk.setFull(true);
+        sendCommit(backups, 2, true);
+        disk.setFull(false);
+
+        BackupPosition position = sendCommit(new CoordinatorBackups(context), 2, true);
+
+        assertThat(new CoordinatorBackups(context).listPositions()).containsExactly(position);
+    }
+
+    private BackupPosition sendCommit(CoordinatorBackups backups, int epoch, boolean isEntry) {
+        var position = new BackupPosition(1, epoch, 1, new CheckpointId(1, epoch), 1);
+        byte[] command = new byte[10];
+        backups.handleMessage(
+                "leader", isEntry ? new BackupEntry(1, position, command) : new Backup(1, position, List.of(command)));
+        simulation.runFor(Duration.ofMillis(5));
+        return position;
     }
 }

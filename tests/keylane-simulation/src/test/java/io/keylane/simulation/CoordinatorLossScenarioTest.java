@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.protocol.message.BackupMessage;
+import io.keylane.protocol.testing.SimulatedNetwork.Interceptor;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.runtime.StorageSettings;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinators that had the last commits are lost for good. */
 final class CoordinatorLossScenarioTest {
@@ -32,6 +35,57 @@ final class CoordinatorLossScenarioTest {
             cluster.startWorker("worker-0", WORKER);
         }
         cluster.startCoordinators();
+        assertJobContinues();
+    }
+
+    @ParameterizedTest(name = "lostEntryCount={0} millisAfterCommit={1}")
+    @CsvSource({"1,0", "1,1", "1,3", "1,20", "1,60", "2,0", "30,3"})
+    void continuesAfterPowerLossOfAllNodesThatDestroysCommittedEntries(int lostEntryCount, int millisAfterCommit) {
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        IntStream.range(0, 20).forEach(index -> cluster.input.appendRecord(0, new Event("key", 0, "")));
+        cluster.commitInput();
+        cluster.simulation.runFor(Duration.ofMillis(millisAfterCommit));
+
+        cluster.loseCoordinatorEntries(lostEntryCount);
+        cluster.restartStorageAfterPowerLoss();
+        cluster.startWorker("worker-0", WORKER);
+        cluster.startCoordinators();
+        assertJobContinues();
+    }
+
+    @ParameterizedTest(name = "isHolderReporting={0}")
+    @ValueSource(booleans = {true, false})
+    void waitsForNewestBackupWhenOlderOnesArriveFirst(boolean isHolderReporting) {
+        var network = cluster.simulation.getNetwork();
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        long survivingRevision = cluster.getJobRecord().revision() - 5;
+        Interceptor staleHolders = (sender, receiver, message) ->
+                !(message instanceof BackupMessage) || receiver.equals("storage-2") ? message : null;
+        network.addInterceptor(staleHolders);
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        cluster.loseCoordinatorEntries((int) (cluster.getJobRecord().revision() - survivingRevision));
+        var survivingCheckpoint = cluster.getJobRecord().getCompleted();
+        network.removeInterceptor(staleHolders);
+
+        Interceptor slowHolder = (sender, receiver, message) ->
+                !sender.equals("storage-2") || (isHolderReporting && !(message instanceof BackupMessage))
+                        ? message
+                        : null;
+        network.addInterceptor(slowHolder);
+        cluster.startCoordinators();
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.getJobRecord().getCompleted()).isEqualTo(survivingCheckpoint);
+        assertThat(cluster.getJobRecord().lifecycle().failure()).isNull();
+
+        network.removeInterceptor(slowHolder);
+        assertJobContinues();
+    }
+
+    /** Requires 40 earlier input records. */
+    private void assertJobContinues() {
         appendRecords();
         cluster.simulation.runFor(Duration.ofSeconds(5));
 

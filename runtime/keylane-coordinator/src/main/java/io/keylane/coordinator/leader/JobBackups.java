@@ -12,10 +12,12 @@ import io.keylane.protocol.message.BackupMessage.BackupEntry;
 import io.keylane.protocol.message.BackupMessage.BackupPosition;
 import io.keylane.protocol.message.BackupMessage.BackupRequest;
 import io.keylane.protocol.message.ControlMessage.StorageReport;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,16 +34,25 @@ final class JobBackups {
     /** The commands after which a backup is replaced by the job's whole state. */
     private static final int MAX_ENTRY_COUNT = 256;
 
+    /** How long a restoration waits for a holder that has not reported, and may have a newer backup. */
+    private static final Duration HOLDER_TIMEOUT = Duration.ofSeconds(30);
+
     private final LeaderContext context;
+    private final StorageRegistry storage;
 
     /** The job's revision when each node last reported. A node that is still below it has missed an entry. */
     private final Map<String, Long> expectedRevisions = new HashMap<>();
 
     private final Set<BackupPosition> receivedPositions = new HashSet<>();
-    private @Nullable JobRecord restoredJob;
-    private long requestDeadlineNanos;
 
-    JobBackups(LeaderContext context) {
+    /** For each reported backup that is ahead of the log and has not arrived, when its holder counts as silent. */
+    private final Map<BackupPosition, Long> requestDeadlinesNanos = new HashMap<>();
+
+    private @Nullable JobRecord restoredJob;
+    private long restoredJobNanos;
+
+    JobBackups(LeaderContext context, StorageRegistry storage) {
+        this.storage = storage;
         this.context = context;
     }
 
@@ -64,8 +75,9 @@ final class JobBackups {
                 .orElse(null);
         if (position != null && position.isAfter(getPosition(job))) {
             if (!receivedPositions.contains(position)) {
-                requestDeadlineNanos =
-                        context.clock.getNanos() + context.timeouts.silence().toNanos();
+                requestDeadlinesNanos.put(
+                        position,
+                        context.clock.getNanos() + context.timeouts.silence().toNanos());
                 context.sendMessage(nodeName, new BackupRequest(job.jobId()));
             }
         } else if (listHolders(job).contains(nodeName)
@@ -80,7 +92,7 @@ final class JobBackups {
 
     void handleBackup(String nodeName, Backup backup, JobRecord job) {
         receivedPositions.add(backup.position());
-        requestDeadlineNanos = 0;
+        requestDeadlinesNanos.keySet().removeIf(backup.position()::includes);
         JobRecord candidate = JobRestoration.replayCommands(
                 backup.entries().stream().map(Command::fromBytes).toList());
         if (!backup.position().isAfter(getPosition(restoredJob == null ? job : restoredJob))) {
@@ -88,6 +100,7 @@ final class JobBackups {
         }
         if (JobRestoration.isSuccessor(candidate, job)) {
             restoredJob = candidate;
+            restoredJobNanos = context.clock.getNanos();
         } else {
             LOG.error(
                     "The backup of job='{}' on '{}' does not continue the log: {}",
@@ -97,9 +110,15 @@ final class JobBackups {
         }
     }
 
-    /** Returns whether a newer backup has been requested, so that the job must not change. */
-    boolean isRequestPending() {
-        return context.clock.getNanos() < requestDeadlineNanos;
+    /** Returns whether a newer backup may still arrive. {@code job} must not change meanwhile, or it could refuse that one. */
+    boolean isAwaitingBackup(JobRecord job) {
+        requestDeadlinesNanos.values().removeIf(deadlineNanos -> context.clock.getNanos() >= deadlineNanos);
+        return !requestDeadlinesNanos.isEmpty()
+                || (planRestoration(job) instanceof Change.RestoreJob restoration
+                        && !context.clock.hasElapsed(restoredJobNanos, HOLDER_TIMEOUT)
+                        && listHolders(restoration.job()).stream()
+                                .map(storage::findReport)
+                                .anyMatch(Objects::isNull));
     }
 
     /** A backup may be ahead only because a later leader exists. The command's expected revision is then stale. */

@@ -74,7 +74,7 @@ final class JobController {
         this.pins = new PinLeases(context);
         this.interval = new CheckpointInterval(context.settings.checkpoints());
         this.scheduledIntervalNanos = interval.getNanos();
-        this.backups = new JobBackups(context);
+        this.backups = new JobBackups(context, storage);
         this.shards = new ShardMonitor(context, storage);
         this.incidents = new IncidentRecorder(context);
         this.messenger = new WorkerMessenger(context, workers);
@@ -237,8 +237,11 @@ final class JobController {
 
     /** Rare changes come first, so that a steady supply of checkpoints cannot starve them. */
     private @Nullable Change planChange(JobRecord job) {
+        if (backups.isAwaitingBackup(job)) {
+            return null;
+        }
         Change restoration = backups.planRestoration(job);
-        if (restoration != null || backups.isRequestPending() || job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
+        if (restoration != null || job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
             return restoration;
         }
         // A new leader first waits for the storage reports that may name a backup.

@@ -39,8 +39,8 @@ final class LogLossDetector {
             return null;
         }
         String message = ("The coordinators have lost committed log entries: %s, but the log ends at attempt=%d,"
-                        + " checkpoint=%s, placementVersion=%d. Start all storage nodes, which hold backups, or restore the newest"
-                        + " data directories of the coordinators")
+                        + " checkpoint=%s, placementVersion=%d. Start all storage nodes, which hold backups."
+                        + " If the job stays FAILED, run 'keylane savepoint restore --replace --repeat-output'")
                 .formatted(
                         evidence,
                         job.attempt().number(),

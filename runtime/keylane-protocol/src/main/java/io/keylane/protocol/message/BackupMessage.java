@@ -2,6 +2,7 @@ package io.keylane.protocol.message;
 
 import io.keylane.protocol.CheckpointId;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Messages with which three storage nodes keep a backup of each job's replicated state. A commit needs only two
@@ -32,7 +33,14 @@ public sealed interface BackupMessage extends Message {
      *
      * @param entries the job's state at some revision, and then each later command, up to {@code position}
      */
-    record Backup(long term, BackupPosition position, List<byte[]> entries) implements BackupMessage {}
+    record Backup(long term, BackupPosition position, List<byte[]> entries) implements BackupMessage {
+        public Backup withEntry(BackupEntry next) {
+            return new Backup(
+                    term,
+                    next.position,
+                    Stream.concat(entries.stream(), Stream.of(next.entry)).toList());
+        }
+    }
 
     /** A committed command. It extends only a backup of the same term that ends at the previous revision. */
     record BackupEntry(long term, BackupPosition position, byte[] entry) implements BackupMessage {}

@@ -18,6 +18,15 @@ public interface Disk {
     /** Appends the first {@code length} bytes, and creates the file if necessary. A failure may leave a part. */
     void appendBytes(String name, byte[] bytes, int length) throws IOException;
 
+    /**
+     * Appends {@code bytes} and syncs the file. A second thread may call this, {@link #deleteFile} and {@link
+     * #syncDirectory} for files of its own.
+     */
+    default void appendAndSync(String name, byte[] bytes) throws IOException {
+        appendBytes(name, bytes, bytes.length);
+        syncFile(name);
+    }
+
     /** Returns the unit in which appends are cheapest. */
     default int getBlockBytes() {
         return 1;

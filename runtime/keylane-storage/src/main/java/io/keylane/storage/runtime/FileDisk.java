@@ -25,7 +25,7 @@ public final class FileDisk implements Disk, Closeable {
 
     private final Path directory;
     private final DirectWriter directWriter = new DirectWriter();
-    private String openName = "";
+    private volatile String openName = "";
     private @Nullable FileChannel openChannel;
 
     /** Creates {@code directory} if necessary. */
@@ -82,6 +82,14 @@ public final class FileDisk implements Disk, Closeable {
             }
         }
         appendRange(channel, bytes, position, length);
+    }
+
+    @Override
+    public void appendAndSync(String name, byte[] bytes) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory.resolve(name), CREATE, APPEND)) {
+            appendRange(channel, bytes, 0, bytes.length);
+            channel.force(false);
+        }
     }
 
     @Override
