@@ -192,7 +192,7 @@ Mistakes on the way:
 - The normal p99 included the worker's return from the previous case, which made "normal" too easy. There are now 10 s between them.
 - `Process.onExit` of a command that had ended minutes before waited for another process with its pid, so a run never ended.
 - Four runs with the defaults of `--cases`, on 8 cores each, used 28 of the 32 cores and gave no result within their time limit.
-- A scrub pass over 1,024 shards took over the 4 minutes that `flipped_bits` allows, on an overloaded machine. The case now has 96.
+- A scrub pass over 1,024 shards took over the 4 minutes that `flipped_bits` allows, on an overloaded machine. The scrub now compares small shards in batches.
 
 ### Measurements
 

@@ -65,9 +65,25 @@ unnecessary. A real `tmpfs`, shrunk to its contents, showed two more causes that
 
 With 382 MB of unflushed log at 30,000 events/s, the node was ready 8 s after the disk had filled, and stayed so.
 
+## A source with damaged runs
+
+A source did not learn that the receiver had refused a part, so it stayed damaged until its scrub arrived, up to a week later.
+Verifying the parts at the source and discarding its shard would be worse: during a rebuild, two sources with damage in different
+parts would both give up, although together they have the whole run. The receiver now starts a comparison of that shard, which waits
+until all three replicas are in service.
+
+## Deleting log files
+
+Simulation seed 82007306 had a replica that never acknowledged again. Each deletion took a turn of the log thread with a directory
+fsync, so a burst of them delayed group commits by seconds. The replica fell behind its peers' logs, copied snapshots, and so made more
+files deletable. Deletions now run on the copy thread. Seed 83008676 had another cause: a lost replica may go to a decommissioned node
+that still holds shards, but only those of the same job counted.
+
 ## Open risks
+
+None of these loses data.
 
 - A merge that starts in the second before an absence is noticed can still cross the boundary. The barrier also ends after an hour.
 - A copy resumes from another peer only for the runs that both peers have. With `storage.copy-runs=false`, that is none.
-- A source does not learn that the receiver has refused a part. Its scrub finds the damage.
-- If two replicas' disks are filled from outside while their logs are unflushed, neither can trim.
+- If two replicas' disks are filled from outside while their logs are unflushed, neither trims, because one copy would remain.
+  The job continues when space is freed.

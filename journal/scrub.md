@@ -24,5 +24,7 @@ and the store for real ones.
 **Open risks.** Progress is not stored: a node that restarts more often than a pass takes covers its shards only by chance, from a
 random start. With run copies, a wrong merge can reach two or three replicas, and then wins or goes unnoticed.
 
-Small stores are limited by the 500 ms poll per shard, not by the rate. The chaos case `flipped_bits` exceeded its four minutes with
-1,024 shards, and was changed to 96 after that failure. The right fix is to compare several small shards at once, and to restore the count.
+**Small shards.** One shard per poll of 500 ms limited a pass, whatever the rate. The chaos case `flipped_bits` exceeded its four
+minutes with 1,024 shards, and was wrongly cut to 96; it has the default count again. A shorter poll would not do, because each
+comparison also waits for an epoch 200 ms ahead. So a batch of shards shares that wait. Its size doubles while batches take at most 4 s,
+which keeps one snapshot open for large shards and needs no size estimate. In `ScrubTest`, 1,023 shards take under 15 s instead of 170 s or more.

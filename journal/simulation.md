@@ -117,7 +117,7 @@ At 2fffe0f, 5 of 46,186 failed, all on P5, none with a wrong result. **These and
 | 226012988 | 67a419c | A restore into a stopped cluster does not end after the loss of storage nodes. The stopped job's shard moves are pending; cause not confirmed. |
 | 82002124, 82004122 | 2fffe0f | One epoch still scans when the limit ends. |
 | 82006300 | 2fffe0f | Like the first row, by its status; not traced. |
-| 82007306, 83008676 | 2fffe0f | Two jobs, an fsync of up to 20 ms, a 25 ms interval and tiny staging budgets: one replica never acknowledges again. Not traced. |
+| 82007306, 83008676 | 2fffe0f | Two jobs, an fsync of up to 20 ms, a 25 ms interval and tiny staging budgets: one replica never acknowledges again. Fixed; see [run-repair.md](run-repair.md#deleting-log-files). |
 
 The changes to existing tests were read by someone other than their author, as a diff of removed assertions and limits. Three lose coverage:
 the simulated network no longer duplicates or reorders messages, because channels exclude that; `ReleasedDataIT` ignores the times of session timers; and

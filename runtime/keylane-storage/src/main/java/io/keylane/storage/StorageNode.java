@@ -135,8 +135,10 @@ public final class StorageNode implements MessageHandler {
             reports.recordDirective(senderName);
         }
         if (message instanceof StorageMessage request) {
-            if (Refusals.isRequest(request) && (service == null || !service.tryHandleRequest(senderName, request))) {
-                environment.getTransport().sendMessage(senderName, Refusals.createRefusal(request, Status.UNAVAILABLE));
+            boolean isHandled = service != null && service.tryHandleRequest(senderName, request);
+            StorageMessage refusal = isHandled ? null : Refusals.refuseIfRequest(request, Status.UNAVAILABLE);
+            if (refusal != null) {
+                environment.getTransport().sendMessage(senderName, refusal);
             }
         } else if (service != null && message instanceof RepairMessage repair) {
             service.handleRepairMessage(senderName, repair);

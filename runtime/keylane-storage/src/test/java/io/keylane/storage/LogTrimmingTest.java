@@ -98,6 +98,37 @@ final class LogTrimmingTest {
         assertThat(largeLogs.disks.get("a").listFiles()).hasSizeLessThanOrEqualTo(MAX_TRIMMED_FILE_COUNT);
     }
 
+    @Test
+    void keepsLogsOfTwoFullDisksAndRecoversWhenSpaceIsFreed() {
+        List<SimulatedDisk> fullDisks = List.of(disk, cluster.disks.get("b"));
+        fullDisks.forEach(fullDisk -> fullDisk.getStore().setFlushSuspended(true));
+        job.runEpochs(100);
+        fullDisks.forEach(fullDisk -> fullDisk.setFull(true));
+        List.of("a", "b").forEach(cluster::restartNode);
+        cluster.runFor(5000);
+        cluster.replaceDisk("c", new SimulatedDisk());
+
+        fullDisks.forEach(fullDisk -> fullDisk.setFull(false));
+        cluster.waitUntilHealthy();
+        job.runEpochs(5);
+        StorageCluster.REPLICAS.forEach(job::verifyNode);
+    }
+
+    @Test
+    void acknowledgesSegmentsWhileManyFilesAreDeleted() {
+        job.isPublishing = false;
+        job.runEpochs(300);
+        int fileCount = disk.listFiles().size();
+        cluster.simulation.findRunningNode("a").setLoopDelay(loop -> loop.equals("storage-log") ? 20_000_000 : 0);
+        job.state.publishedEpoch = job.state.completed.epoch();
+        cluster.waitUntil(() -> disk.listFiles().size() < fileCount);
+        cluster.cutPower("c");
+
+        long startNanos = cluster.simulation.getNanos();
+        job.runEpochs(1);
+        assertThat(cluster.simulation.getNanos() - startNanos).isLessThan(200_000_000);
+    }
+
     private void restartWithFullDisk() {
         disk.setFull(true);
         cluster.restartNode("a");

@@ -102,6 +102,24 @@ final class RunRepairTest {
     }
 
     @Test
+    void repairsSourceThatHasSentDamagedPart() {
+        loadState(10);
+        // The next scrub pass is ten minutes after the first.
+        cluster.runFor(40_000);
+        var sourceDisk = cluster.disks.get("a").getStoreDisk();
+        for (long address = 0; address < sourceDisk.getDataBytes(); address += 16 << 10) {
+            sourceDisk.flipBit(address, 0);
+        }
+        cluster.replaceDisk("c", new SimulatedDisk());
+        cluster.runFor(60_000);
+
+        StorageCluster.REPLICAS.forEach(
+                name -> assertThat(cluster.isHealthy(name)).isTrue());
+        assertThat(cluster.reports.get("a").scrub().repairedShardCount()).isPositive();
+        job.verifyNode("c");
+    }
+
+    @Test
     void resumesCopyAfterEitherSideRestarts() {
         loadState(60);
         cluster.replaceDisk("c", new SimulatedDisk());

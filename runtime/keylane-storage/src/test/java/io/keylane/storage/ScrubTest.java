@@ -76,6 +76,21 @@ final class ScrubTest {
         verifyOnlyRepairedNode("none");
     }
 
+    @Test
+    void comparesSmallShardsInBatchesAndRepairsOnlyDivergentOne() {
+        int shardCount = 1023;
+        cluster = new StorageCluster(7, StorageSettings.DEFAULT);
+        job = new ModelJob(cluster, 1, shardCount);
+        job.runEpochs(3);
+        cluster.runFor(200);
+        plantEntry("b", "key", "value", false);
+        // The pass starts after 30 s. With one shard per poll, it would take 170 s or more.
+        cluster.runFor(45_000);
+
+        assertThat(getReports()).allMatch(report -> report.comparedShardCount() == shardCount / 3);
+        verifyOnlyRepairedNode("b");
+    }
+
     @ParameterizedTest
     @CsvSource({"a, changed", "b, changed", "c, changed", "b,"})
     void repairsChangedOrLostEntryOfStoppedJob(String nodeName, String value) {

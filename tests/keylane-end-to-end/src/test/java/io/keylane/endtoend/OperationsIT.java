@@ -8,6 +8,7 @@ import io.keylane.launcher.local.LocalCluster;
 import io.keylane.launcher.local.LocalNode;
 import io.keylane.launcher.process.Installation;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,16 +42,31 @@ class OperationsIT extends FraudClusterFixture {
         assertThat(listPids()).doesNotContainAnyElementsOf(pids);
         Keylane.runCommand("savepoint", "create", getTarget(), "--stop", "--base", running, stopped)
                 .requireSuccess();
+        Path successor = directory.resolveSibling("based on a damaged savepoint");
+        damageRunFile(stopped);
+        Keylane.runCommand("savepoint", "verify", stopped).requireFailure("is damaged");
+        Keylane.runCommand("savepoint", "create", getTarget(), "--base", stopped, successor)
+                .requireSuccess();
+        Keylane.runCommand("savepoint", "verify", successor).requireSuccess();
         stopCluster();
 
         directory = directory.resolveSibling("cluster 2");
         cluster = new LocalCluster(Installation.getCurrent(), directory);
         startCluster(workload, "--restore", running.toString())
                 .requireFailure("after the savepoint", "--repeat-output");
-        startCluster(workload, "--restore", stopped.toString()).requireSuccess();
+        startCluster(workload, "--restore", successor.toString()).requireSuccess();
         producer.waitForReport();
         verifyOutput(workload);
         stopCluster();
+    }
+
+    private static void damageRunFile(Path savepoint) throws IOException {
+        try (var files = Files.newDirectoryStream(savepoint, "*.run")) {
+            Path file = files.iterator().next();
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[bytes.length / 2]++;
+            Files.write(file, bytes);
+        }
     }
 
     @Test

@@ -166,6 +166,12 @@ final class StorageRegistry {
         return node == null ? null : node.report;
     }
 
+    private boolean holdsReplica(String nodeName) {
+        return context.state.getJobs().stream().map(JobRecord::placement).anyMatch(placement -> Arrays.stream(
+                        placement.replicas())
+                .anyMatch(node -> placement.nodes().get(node).name().equals(nodeName)));
+    }
+
     boolean isResponsive(String nodeName) {
         Node node = nodes.get(nodeName);
         return node != null
@@ -228,11 +234,13 @@ final class StorageRegistry {
 
     private StorageNodeView createView(Node node, @Nullable JobRecord job) {
         StorageJobReport jobReport = job == null ? null : findJobReport(node.report, job);
+        boolean isDecommissioned = context.state.getStorageMembership().isDecommissioned(node.endpoint.name());
         return new StorageNodeView(
                 node.endpoint,
                 node.report == null ? "" : node.report.zone(),
                 node.getHealth(),
-                context.state.getStorageMembership().isDecommissioned(node.endpoint.name()),
+                isDecommissioned,
+                isDecommissioned && holdsReplica(node.endpoint.name()),
                 jobReport == null ? 0 : jobReport.placementVersion(),
                 jobReport == null
                         ? Set.of()

@@ -72,13 +72,16 @@ final class ReplicaDistribution {
 
     /**
      * As {@link #selectNode}, but a lost replica that no other node can take goes to a decommissioned one. That node must
-     * still hold shards, since the operator may be deleting an empty one.
+     * still hold shards of some job, since the operator may be deleting an empty one.
      */
     int selectReplacementNode(int[] shardNodes, int lostNode) {
         int bestNode = selectNode(shardNodes, lostNode);
         return bestNode >= 0
                 ? bestNode
-                : selectNode(shardNodes, lostNode, node -> nodes.get(node).isAvailable() && shardCounts[node] > 0);
+                : selectNode(
+                        shardNodes,
+                        lostNode,
+                        node -> nodes.get(node).isAvailable() && nodes.get(node).isDraining());
     }
 
     private int selectNode(int[] shardNodes, int fromNode, IntPredicate isEligible) {

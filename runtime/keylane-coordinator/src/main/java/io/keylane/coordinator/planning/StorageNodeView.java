@@ -7,6 +7,7 @@ import java.util.Set;
 /**
  * What the leader knows about a storage node, for one job.
  *
+ * @param isDraining whether the node is decommissioned, and still holds a replica of any job
  * @param laggingShards the shards that cannot acknowledge segments under {@code placementVersion}
  */
 public record StorageNodeView(
@@ -14,6 +15,7 @@ public record StorageNodeView(
         String zone,
         Health health,
         boolean isDecommissioned,
+        boolean isDraining,
         int placementVersion,
         Set<Integer> laggingShards,
         DiskUsage diskUsage) {

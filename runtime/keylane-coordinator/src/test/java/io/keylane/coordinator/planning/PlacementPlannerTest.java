@@ -25,6 +25,7 @@ final class PlacementPlannerTest {
     private static final int MAX_MOVES_PER_NODE = 32;
 
     private final Map<Integer, Health> healthByNode = new HashMap<>();
+    private final Set<Integer> drainingNodes = new HashSet<>();
     private final Set<Integer> decommissionedNodes = new HashSet<>();
     private int nodeCount;
     private int zoneCount = 1;
@@ -99,6 +100,19 @@ final class PlacementPlannerTest {
         diskUsage = new DiskUsage(512_000, 10_000 + 522_000 / 4);
         healthByNode.putAll(Map.of(0, Health.LOST, 3, Health.LOST));
         assertThat(advancePlacement().moves()).hasSize(4 * 10);
+    }
+
+    @Test
+    void replacesLostReplicaOnDecommissionedNodeOnlyWhileItHoldsShardsOfAnyJob() {
+        createPlacement(4, 3);
+        decommissionedNodes.add(3);
+        finishMoves(MAX_MOVES_PER_NODE);
+        healthByNode.put(0, Health.LOST);
+        assertThat(finishMoves(SHARD_COUNT)).isZero();
+
+        drainingNodes.add(3);
+        assertThat(finishMoves(SHARD_COUNT)).isEqualTo(SHARD_COUNT);
+        assertThat(countShards(0)).isZero();
     }
 
     @Test
@@ -181,6 +195,7 @@ final class PlacementPlannerTest {
                         "zone-" + node % zoneCount,
                         healthByNode.getOrDefault(node, Health.AVAILABLE),
                         decommissionedNodes.contains(node),
+                        drainingNodes.contains(node),
                         version,
                         Set.of(),
                         diskUsage))

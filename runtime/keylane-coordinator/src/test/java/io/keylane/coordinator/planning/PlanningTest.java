@@ -59,6 +59,7 @@ final class PlanningTest {
                         "zone-" + index % zoneCount,
                         StorageNodeView.Health.AVAILABLE,
                         false,
+                        false,
                         0,
                         Set.of(),
                         DiskUsage.UNKNOWN))

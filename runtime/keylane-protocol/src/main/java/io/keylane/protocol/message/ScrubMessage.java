@@ -4,17 +4,18 @@ package io.keylane.protocol.message;
 public sealed interface ScrubMessage extends Message {
     /**
      * Asks for the digest of {@code shard} at the committed checkpoint with {@code epoch}. The initiator repeats it
-     * until the comparison ends; a replica abandons a {@code comparisonId} that is no longer requested.
+     * until the comparison ends; a replica abandons a comparison that is no longer requested.
      *
+     * @param batchId shared by the shards that the initiator compares at once; a new one ends their comparisons
      * @param attempt that of the checkpoint, or else the request is refused: a shard's watermark can fall between attempts
      * @param expiryLimit at least each watermark of the earlier attempts
      */
-    record DigestRequest(long comparisonId, int jobId, int shard, long epoch, int attempt, long expiryLimit)
+    record DigestRequest(long batchId, int jobId, int shard, long epoch, int attempt, long expiryLimit)
             implements ScrubMessage {}
 
     /** {@code digest} is empty while it is being computed, and if the request {@code isRefused}. */
-    record DigestResponse(long comparisonId, boolean isRefused, String digest) implements ScrubMessage {}
+    record DigestResponse(long batchId, boolean isRefused, String digest, int shard) implements ScrubMessage {}
 
     /** The other two replicas agree on a digest that differs from the receiver's, so it replaces its replica. */
-    record DivergenceNotice(long comparisonId) implements ScrubMessage {}
+    record DivergenceNotice(long batchId, int shard) implements ScrubMessage {}
 }

@@ -134,17 +134,16 @@ public final class SegmentLog {
     public void deleteOldestFile() {
         LogFile file = files.remove(0);
         diskBytes -= file.getEntries().stream().mapToLong(LogEntry::getLength).sum();
-        // The copy loop first finishes the reads that it was given.
-        context.runTask(
-                context.getCopyLoop(),
-                () -> context.runTask(context.getLogLoop(), () -> {
-                    try {
-                        context.getDisk().deleteFile(file.getName());
-                        context.getDisk().syncDirectory();
-                    } catch (IOException exception) {
-                        throw new UncheckedIOException("Cannot delete log file " + file.getName(), exception);
-                    }
-                }));
+        // The copy loop first finishes the reads that it was given. On the log loop, deletions would delay group
+        // commits.
+        context.runTask(context.getCopyLoop(), () -> {
+            try {
+                context.getDisk().deleteFile(file.getName());
+                context.getDisk().syncDirectory();
+            } catch (IOException exception) {
+                throw new UncheckedIOException("Cannot delete log file " + file.getName(), exception);
+            }
+        });
     }
 
     /** A group commit ends with its file, so a file takes records at least until its first fsync. */

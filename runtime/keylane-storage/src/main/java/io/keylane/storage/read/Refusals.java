@@ -12,34 +12,34 @@ import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
 import io.keylane.protocol.message.StorageMessage.Status;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the responses that refuse whole requests. */
 public final class Refusals {
     private Refusals() {}
 
-    public static boolean isRequest(StorageMessage message) {
-        return message instanceof ReadRequest
-                || message instanceof StageRequest
-                || message instanceof StageQuery
-                || message instanceof ScanRequest
-                || message instanceof OutboxRequest;
-    }
-
-    /** Requires {@link #isRequest}. */
-    public static StorageMessage createRefusal(StorageMessage request, Status status) {
-        if (request instanceof ReadRequest read) {
+    /** Returns null if {@code message} is no request. */
+    public static @Nullable StorageMessage refuseIfRequest(StorageMessage message, Status status) {
+        if (message instanceof ReadRequest read) {
             return new ReadResponse(
                     read.client(),
                     status,
                     KeyReads.parseReads(read.reads()).encodeReadIds(0).toByteArray());
-        } else if (request instanceof StageRequest stage) {
+        } else if (message instanceof StageRequest stage) {
             return new StageResponse(stage.client(), stage.requestId(), stage.checkpoint(), status, new int[0]);
-        } else if (request instanceof StageQuery query) {
+        } else if (message instanceof StageQuery query) {
             return new StageResponse(query.client(), query.requestId(), query.checkpoint(), status, new int[0]);
-        } else if (request instanceof ScanRequest scan) {
-            return new ScanResponse(scan.client(), scan.requestId(), status, new byte[0], false);
+        } else if (message instanceof ScanRequest scan) {
+            return createRefusal(scan, status);
         }
-        OutboxRequest outbox = (OutboxRequest) request;
-        return new OutboxResponse(outbox.client(), outbox.requestId(), status, outbox.afterEpoch(), List.of());
+        return message instanceof OutboxRequest outbox ? createRefusal(outbox, status) : null;
+    }
+
+    static ScanResponse createRefusal(ScanRequest request, Status status) {
+        return new ScanResponse(request.client(), request.requestId(), status, new byte[0], false);
+    }
+
+    static OutboxResponse createRefusal(OutboxRequest request, Status status) {
+        return new OutboxResponse(request.client(), request.requestId(), status, request.afterEpoch(), List.of());
     }
 }

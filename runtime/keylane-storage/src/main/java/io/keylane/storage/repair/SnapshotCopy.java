@@ -198,6 +198,7 @@ final class SnapshotCopy {
                     ShardReplica.getIndex(query.shard()),
                     peer,
                     exception.getMessage());
+            context.runOnMainLoop(() -> job.suspectShard(ShardReplica.getIndex(query.shard())));
             return false;
         }
     }

@@ -59,10 +59,8 @@ public final class JobPurges {
             return "the trimming of its log";
         } else if (!purge.isAwaitingDeletions) {
             purge.isAwaitingDeletions = true;
-            // Deletions pass through these two loops.
-            context.runTask(
-                    context.getCopyLoop(),
-                    () -> context.runTask(context.getLogLoop(), () -> {}, () -> purge.areFilesDeleted = true));
+            // Deletions run on the copy loop.
+            context.runTask(context.getCopyLoop(), () -> {}, () -> purge.areFilesDeleted = true);
         }
         return purge.areFilesDeleted ? "" : "the deletion of log files";
     }

@@ -14,6 +14,7 @@ import io.keylane.storage.runtime.StorageContext;
 import io.keylane.store.ShardPosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,7 @@ public final class JobReplica {
     private final int jobId;
     private final KnownProgress progress = new KnownProgress();
     private final List<ShardReplica> shards = new ArrayList<>();
+    private final BitSet suspectedShards = new BitSet();
     private final SegmentLog log;
     private final PinnedSnapshots pins;
     private final SegmentApplier applier;
@@ -196,6 +198,18 @@ public final class JobReplica {
     public void appendOutboxes(List<OutboxRange> ranges) {
         LogEntry entry = log.appendRecord(new LogRecord.Outboxes(ranges));
         ranges.forEach(range -> shards.get(range.shard()).getHistory().prependOutboxes(range, entry));
+    }
+
+    /** Asks the scrub to compare the shard {@code index} next, because a peer has sent damaged data of it. */
+    public void suspectShard(int index) {
+        suspectedShards.set(index);
+    }
+
+    public List<ShardReplica> drainSuspectedShards() {
+        List<ShardReplica> suspected =
+                suspectedShards.stream().mapToObj(shards::get).toList();
+        suspectedShards.clear();
+        return suspected;
     }
 
     /** Has all of the shard's stored entries replaced. They stay on disk until a peer offers a snapshot. */

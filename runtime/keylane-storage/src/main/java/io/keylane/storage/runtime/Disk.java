@@ -5,7 +5,8 @@ import java.util.List;
 
 /**
  * The directory of the segment logs. File contents survive a power loss only after {@link #syncFile}, and the creation
- * or deletion of a file only after {@link #syncDirectory}. Methods block. Any thread may read; one thread does the rest.
+ * or deletion of a file only after {@link #syncDirectory}. Methods block. Any thread may read, sync the directory, and delete a
+ * file that is no longer written; one thread does the rest.
  */
 public interface Disk {
     List<String> listFiles() throws IOException;

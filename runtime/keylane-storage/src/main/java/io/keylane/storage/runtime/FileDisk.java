@@ -116,8 +116,10 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public void deleteFile(String name) throws IOException {
-        if (name.equals(openName)) {
-            close();
+        synchronized (this) {
+            if (name.equals(openName)) {
+                close();
+            }
         }
         Files.deleteIfExists(directory.resolve(name));
     }
@@ -128,7 +130,7 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
         FileChannel channel = openChannel;
         openChannel = null;
         try (channel) {
@@ -136,7 +138,7 @@ public final class FileDisk implements Disk, Closeable {
         }
     }
 
-    private FileChannel getChannel(String name) throws IOException {
+    private synchronized FileChannel getChannel(String name) throws IOException {
         if (openChannel == null || !name.equals(openName)) {
             close();
             openChannel = FileChannel.open(directory.resolve(name), CREATE, APPEND);

@@ -2,6 +2,7 @@ package io.keylane.storage.scrub;
 
 import io.keylane.protocol.message.ScrubMessage.DigestRequest;
 import io.keylane.protocol.message.ScrubMessage.DigestResponse;
+import io.keylane.protocol.message.ScrubMessage.DivergenceNotice;
 import io.keylane.storage.replica.EpochSnapshots;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.ShardReplica;
@@ -9,7 +10,6 @@ import io.keylane.storage.runtime.StorageContext;
 import io.keylane.store.ShardSnapshot;
 import io.keylane.store.StoreException;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -28,12 +28,14 @@ final class DigestServer {
     private static final Logger LOGGER = LoggerFactory.getLogger(DigestServer.class);
 
     /** Bounds the disk space of the obsolete runs that the sessions' snapshots hold. */
-    private static final int MAX_SESSION_COUNT = 6;
+    private static final int MAX_BATCH_COUNT = 6;
 
     private static final int STEP_BYTES = 256 << 10;
 
+    private record SessionKey(String initiator, long batchId, int shard) {}
+
     private final class Session {
-        final long comparisonId;
+        final SessionKey key;
         final int attempt;
         final long expiryLimit;
         final JobReplica job;
@@ -51,8 +53,8 @@ final class DigestServer {
         long lastRequestNanos;
         boolean isClosed;
 
-        Session(DigestRequest request, JobReplica job, ShardReplica shard) {
-            this.comparisonId = request.comparisonId();
+        Session(SessionKey key, DigestRequest request, JobReplica job, ShardReplica shard) {
+            this.key = key;
             this.attempt = request.attempt();
             this.expiryLimit = request.expiryLimit();
             this.job = job;
@@ -103,35 +105,37 @@ final class DigestServer {
     }
 
     private final StorageContext context;
-    private final Map<String, Session> sessionsByInitiator = new LinkedHashMap<>();
+    private final Map<SessionKey, Session> sessions = new LinkedHashMap<>();
     private boolean isStepPending;
 
     DigestServer(StorageContext context) {
         this.context = context;
     }
 
-    /** A request for a new comparison ends the earlier one of {@code initiator}. */
+    /** A request of a new batch ends the earlier batch of {@code initiator}. */
     DigestResponse answerRequest(String initiator, DigestRequest request, @Nullable JobReplica job) {
-        Session session = sessionsByInitiator.get(initiator);
-        if (session == null || session.comparisonId != request.comparisonId()) {
-            if (session != null) {
-                closeSessions(session::equals);
-            }
+        SessionKey key = new SessionKey(initiator, request.batchId(), request.shard());
+        Session session = sessions.get(key);
+        if (session == null) {
+            closeSessions(other -> other.key.initiator.equals(initiator) && other.key.batchId != key.batchId);
             ShardReplica shard = job == null ? null : job.findShard(request.shard());
-            if (job == null || shard == null || !job.isServing(shard) || countActiveSessions() >= MAX_SESSION_COUNT) {
-                return new DigestResponse(request.comparisonId(), true, "");
+            if (job == null
+                    || shard == null
+                    || !job.isServing(shard)
+                    || countOtherBatches(initiator) >= MAX_BATCH_COUNT) {
+                return new DigestResponse(key.batchId, true, "", key.shard);
             }
-            session = new Session(request, job, shard);
-            sessionsByInitiator.put(initiator, session);
+            session = new Session(key, request, job, shard);
+            sessions.put(key, session);
             job.getApplier().getEpochSnapshots().addRequest(session.snapshotRequest);
         }
         session.lastRequestNanos = context.getNanos();
-        return new DigestResponse(request.comparisonId(), !session.isValid(), session.isValid() ? session.digest : "");
+        return new DigestResponse(key.batchId, !session.isValid(), session.isValid() ? session.digest : "", key.shard);
     }
 
-    void handleDivergence(String initiator, long comparisonId) {
-        Session session = sessionsByInitiator.get(initiator);
-        if (session != null && session.comparisonId == comparisonId && session.isValid()) {
+    void handleDivergence(String initiator, DivergenceNotice notice) {
+        Session session = sessions.get(new SessionKey(initiator, notice.batchId(), notice.shard()));
+        if (session != null && session.isValid()) {
             LOGGER.error(
                     "Shard {} of job {} differs from its other two replicas, and will be copied from them",
                     session.shard.getIndex(),
@@ -146,22 +150,26 @@ final class DigestServer {
         closeSessions(session -> context.getNanos() - session.lastRequestNanos >= timeoutNanos);
     }
 
-    private long countActiveSessions() {
-        return sessionsByInitiator.values().stream()
+    /** Counts the batches that are being computed for initiators other than {@code initiator}. */
+    private long countOtherBatches(String initiator) {
+        return sessions.values().stream()
                 .filter(session -> !session.isClosed && session.digest.isEmpty())
+                .map(session -> session.key.initiator)
+                .filter(name -> !name.equals(initiator))
+                .distinct()
                 .count();
     }
 
     private void closeSessions(Predicate<Session> condition) {
-        List<Session> sessions =
-                sessionsByInitiator.values().stream().filter(condition).toList();
-        sessions.forEach(Session::close);
-        sessionsByInitiator.values().removeAll(sessions);
+        for (Session session : sessions.values().stream().filter(condition).toList()) {
+            session.close();
+            sessions.remove(session.key);
+        }
     }
 
     /** Advances the oldest session, so that each snapshot is open for the shortest time. */
     private void startStep() {
-        for (Session session : sessionsByInitiator.values()) {
+        for (Session session : sessions.values()) {
             SnapshotDigest computation = session.computation;
             if (computation != null && !isStepPending) {
                 isStepPending = true;

@@ -34,7 +34,8 @@ final class ReplicaComparison {
     }
 
     void addResponse(String nodeName, DigestResponse response, long nowNanos) {
-        if (response.comparisonId() != request.comparisonId()
+        if (response.batchId() != request.batchId()
+                || response.shard() != request.shard()
                 || lastResponseNanos.replace(nodeName, nowNanos) == null) {
             return;
         }

@@ -11,24 +11,25 @@ import io.keylane.storage.replica.JobControl;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compares, in repeated passes, the replicas of the shards for which this node is the initiator: a third of those that
  * it holds. A comparison needs all three replicas in service, so the scrub yields to repairs and moves. A pass starts at
- * a random shard, so that frequent restarts starve none.
+ * a random shard, so that frequent restarts starve none. Small shards are compared in batches, so that the
+ * scrub rate limits a pass, and not the polling interval.
  *
  * <p>Thread ownership: the main loop.
  */
@@ -37,6 +38,11 @@ public final class Scrubber {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long MAX_START_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final int MAX_BATCH_SHARD_COUNT = 64;
+
+    /** The next batch is twice as large if one ends within this time, and otherwise half as large. */
+    private static final long BATCH_DURATION_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     public record Job(JobReplica replica, JobControl control) {}
 
@@ -53,11 +59,20 @@ public final class Scrubber {
     private final RandomGenerator random;
     private final DigestServer server;
 
-    /** The rest of the pass. {@code comparison} belongs to the first target. */
-    private final ArrayDeque<Target> targets = new ArrayDeque<>();
+    /** The rest of the pass, including the keys of {@code comparisons}. */
+    private final Set<Target> targets = new LinkedHashSet<>();
+
+    /** The unfinished part of the batch, whose shards belong to {@code batchJobId}. */
+    private final Map<Target, ReplicaComparison> comparisons = new LinkedHashMap<>();
 
     private final Set<Target> targetsWithoutMajority = new LinkedHashSet<>();
-    private @Nullable ReplicaComparison comparison;
+    private int batchJobId;
+
+    /** The shards of the batch that have been compared. A refused one says nothing about their size. */
+    private int batchShardCount;
+
+    private long batchStartNanos;
+    private boolean isPassRunning;
     private long nextPassNanos;
     private long lastPassEndMillis;
 
@@ -81,9 +96,11 @@ public final class Scrubber {
                     .orElse(null);
             sendMessage(senderName, server.answerRequest(senderName, request, job));
         } else if (message instanceof DivergenceNotice notice) {
-            server.handleDivergence(senderName, notice.comparisonId());
-        } else if (message instanceof DigestResponse response && comparison != null) {
-            comparison.addResponse(senderName, response, context.getNanos());
+            server.handleDivergence(senderName, notice);
+        } else if (message instanceof DigestResponse response) {
+            comparisons
+                    .values()
+                    .forEach(comparison -> comparison.addResponse(senderName, response, context.getNanos()));
         }
     }
 
@@ -103,18 +120,16 @@ public final class Scrubber {
 
     private void pollPeriodically() {
         server.closeIdleSessions(TIMEOUT_NANOS);
-        if (comparison != null) {
-            evaluateComparison(comparison, targets.getFirst());
-        }
-        if (targets.isEmpty() && context.getNanos() - nextPassNanos >= 0) {
+        comparisons.entrySet().removeIf(entry -> tryEndComparison(entry.getKey(), entry.getValue()));
+        if (!isPassRunning && context.getNanos() - nextPassNanos >= 0) {
             startPass();
         }
-        if (comparison == null && !targets.isEmpty()) {
-            startComparison(targets.getFirst());
+        if (comparisons.isEmpty()) {
+            prioritizeSuspectedShards();
+            startBatch();
         }
-        ReplicaComparison current = comparison;
-        if (current != null) {
-            current.getNodeNames().forEach(name -> sendMessage(name, current.getRequest()));
+        for (ReplicaComparison comparison : comparisons.values()) {
+            comparison.getNodeNames().forEach(name -> sendMessage(name, comparison.getRequest()));
         }
         context.getMetrics().divergentShards.set(targetsWithoutMajority.size());
         context.schedule(POLL_INTERVAL_NANOS, this::pollPeriodically);
@@ -133,33 +148,64 @@ public final class Scrubber {
         } else {
             Collections.rotate(passTargets, random.nextInt(passTargets.size()));
             targets.addAll(passTargets);
+            isPassRunning = true;
             nextPassNanos = context.getNanos() + context.getSettings().scrub().intervalNanos();
         }
     }
 
-    private void startComparison(Target target) {
+    private void prioritizeSuspectedShards() {
+        List<Target> reordered = new ArrayList<>();
+        for (Job job : jobSupplier.get()) {
+            job.replica.drainSuspectedShards().forEach(shard -> reordered.add(new Target(job, shard)));
+        }
+        if (!reordered.isEmpty()) {
+            reordered.addAll(targets);
+            targets.clear();
+            targets.addAll(reordered);
+        }
+    }
+
+    /** A job's shards have similar sizes, so the previous batch predicts the duration of the next. */
+    private void startBatch() {
+        boolean wasShort = context.getNanos() - batchStartNanos <= BATCH_DURATION_NANOS;
+        int maxShardCount = wasShort ? Math.min(MAX_BATCH_SHARD_COUNT, 2 * batchShardCount) : batchShardCount / 2;
+        if (!targets.isEmpty()) {
+            JobReplica job = targets.iterator().next().job.replica;
+            long batchId = random.nextLong();
+            targets.stream()
+                    .filter(target -> target.job.replica.equals(job))
+                    .limit(job.getJobId() == batchJobId ? Math.max(1, maxShardCount) : 1)
+                    .toList()
+                    .forEach(target -> startComparison(target, batchId));
+            batchJobId = job.getJobId();
+        }
+        batchShardCount = 0;
+        batchStartNanos = context.getNanos();
+    }
+
+    private void startComparison(Target target, long batchId) {
         List<String> holders = listHolders(target.shard);
-        if (!isInitiator(target.shard)) {
-            finishTarget();
+        if (!target.shard.isOwned()) {
+            finishTarget(target);
         } else if (holders.size() != Placement.REPLICA_COUNT || !target.job.replica.isServing(target.shard)) {
-            postponeTarget();
+            postponeTarget(target);
         } else {
             // The request must reach each replica before that one applies the epoch. A stopped job has no lead.
             JobControl.CommitRate rate = target.job.control.getCommitRate();
             long epoch = rate.epoch() + rate.recentEpochCount();
             StorageJobDirective directive = target.job.control.getLatestDirective();
             DigestRequest request = new DigestRequest(
-                    random.nextLong(),
+                    batchId,
                     rate.jobId(),
                     target.shard.getIndex(),
                     epoch,
                     directive.completed().attempt(),
                     directive.expiryLimit());
-            comparison = new ReplicaComparison(request, holders, context.getNanos());
+            comparisons.put(target, new ReplicaComparison(request, holders, context.getNanos()));
         }
     }
 
-    private void evaluateComparison(ReplicaComparison current, Target target) {
+    private boolean tryEndComparison(Target target, ReplicaComparison current) {
         List<String> divergentNodes = current.findDivergentNodes();
         JobControl control = target.job.control;
         if (current.hasAllDigests() && divergentNodes.size() != 1) {
@@ -171,32 +217,38 @@ public final class Scrubber {
                 context.getMetrics().scrubDivergences.increment();
             }
             context.getMetrics().scrubbedShards.increment();
-            finishTarget();
-        } else if (current.isAbandoned(context.getNanos(), TIMEOUT_NANOS)
+            batchShardCount++;
+            finishTarget(target);
+            return true;
+        }
+        if (current.isAbandoned(context.getNanos(), TIMEOUT_NANOS)
                 || (control.isStalled()
                         && control.getCommitRate().epoch()
                                 < current.getRequest().epoch())) {
-            postponeTarget();
-        } else if (current.hasAllDigests()) {
+            postponeTarget(target);
+            return true;
+        }
+        if (current.hasAllDigests()) {
             // Repeated until the node refuses the request. The shard is then compared again, after its repair.
             LOGGER.error("The replica of {} on {} differs: {}", target, divergentNodes.get(0), current.getDigests());
             sendMessage(
                     divergentNodes.get(0),
-                    new DivergenceNotice(current.getRequest().comparisonId()));
+                    new DivergenceNotice(current.getRequest().batchId(), target.shard.getIndex()));
         }
+        return false;
     }
 
-    private void finishTarget() {
-        comparison = null;
-        targets.removeFirst();
-        if (targets.isEmpty()) {
+    private void finishTarget(Target target) {
+        targets.remove(target);
+        if (targets.isEmpty() && isPassRunning) {
+            isPassRunning = false;
             lastPassEndMillis = context.getEnvironment().getEpochMillis();
         }
     }
 
-    private void postponeTarget() {
-        comparison = null;
-        targets.addLast(targets.removeFirst());
+    private void postponeTarget(Target target) {
+        targets.remove(target);
+        targets.add(target);
     }
 
     private boolean isInitiator(ShardReplica shard) {

@@ -58,9 +58,7 @@ public enum FaultCase {
     public Map<String, String> getSettings() {
         return switch (this) {
             case WIPED_STORAGE_NODE -> Map.of("storage.log-flush-size", "32MiB", "storage.log-retention-size", "4MiB");
-            // A scrub pass takes several checkpoints for each shard.
-            case FLIPPED_BITS ->
-                Map.of("job.key-groups", "96", "storage.log-flush-size", "8MiB", "storage.scrub-interval", "20s");
+            case FLIPPED_BITS -> Map.of("storage.log-flush-size", "8MiB", "storage.scrub-interval", "20s");
             default -> Map.of();
         };
     }

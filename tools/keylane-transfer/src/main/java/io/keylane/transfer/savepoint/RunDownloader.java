@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the runs of a pinned checkpoint from all storage nodes at once. It skips the runs that the directory has, and
- * links those that an earlier savepoint has.
+ * links those that an earlier savepoint has intact.
  */
 final class RunDownloader {
     private static final int STREAMS_PER_NODE = 3;
@@ -139,7 +139,7 @@ final class RunDownloader {
             Path file = RunFile.getPath(directory, shard, run.runId());
             if (!Files.exists(file)
                     && !unsyncedFiles.contains(file)
-                    && !tryLinkBaseFile(file)
+                    && !tryLinkBaseFile(file, run.runId())
                     && !tryDownloadRun(connection, nodeName, shard, run.runId())) {
                 return false;
             }
@@ -151,9 +151,14 @@ final class RunDownloader {
         return true;
     }
 
-    private boolean tryLinkBaseFile(Path file) throws IOException {
+    private boolean tryLinkBaseFile(Path file, long runId) throws IOException {
         Path baseFile = baseDirectory == null ? null : baseDirectory.resolve(file.getFileName());
         if (baseFile == null || !Files.exists(baseFile)) {
+            return false;
+        }
+        if (!RunFile.isIntact(baseFile, runId)) {
+            System.err.printf(
+                    "%s is damaged, so the base cannot be restored. Copying its run from the cluster.%n", baseFile);
             return false;
         }
         try {

@@ -83,6 +83,21 @@ final class RunFile implements Closeable {
         }
     }
 
+    /** Reads all of {@code file}, and returns whether its checksums match. */
+    static boolean isIntact(Path file, long runId) throws IOException {
+        try (RunFile reader = openForReading(file, runId)) {
+            reader.skipIntactParts();
+            return reader.isComplete();
+        }
+    }
+
+    private void skipIntactParts() throws IOException {
+        boolean isIntact = true;
+        while (isIntact && !isComplete()) {
+            isIntact = readPart() != null;
+        }
+    }
+
     /** Continues after the intact parts that an earlier process has written. */
     static RunFile openForWriting(Path file, long runId) throws IOException {
         RunFile result = new RunFile(
@@ -93,10 +108,7 @@ final class RunFile implements Closeable {
                         Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
                         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))));
         try {
-            boolean isIntact = true;
-            while (isIntact && !result.isComplete()) {
-                isIntact = result.readPart() != null;
-            }
+            result.skipIntactParts();
             result.channel.truncate(result.offset).position(result.offset);
             return result;
         } catch (IOException exception) {
