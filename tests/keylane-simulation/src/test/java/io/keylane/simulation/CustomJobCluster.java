@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A whole simulated cluster that runs one test-specific keyed function. The test checks the output itself. */
 final class CustomJobCluster implements Job {
@@ -49,6 +50,10 @@ final class CustomJobCluster implements Job {
     final List<MeterRegistry> storageMeters = new ArrayList<>();
     final List<String> refusals = new ArrayList<>();
     boolean hasSink = true;
+
+    /** A second source without event time, whose own operator runs the same function. */
+    @Nullable
+    InputLog<Event> secondInput;
 
     /** What the workers that start from now on run. */
     KeyedFunction<String, Event, String> function;
@@ -95,10 +100,15 @@ final class CustomJobCluster implements Job {
 
     @Override
     public void defineGraph(JobGraph graph, List<String> arguments) {
-        DataStream<String> results = graph.readFrom("input", input)
-                .withEventTime(Event::timeMillis, Duration.ZERO)
-                .keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
-                .process("operator", function);
+        addOperator("operator", graph.readFrom("input", input).withEventTime(Event::timeMillis, Duration.ZERO));
+        if (secondInput != null) {
+            addOperator("second-operator", graph.readFrom("second-input", secondInput));
+        }
+    }
+
+    private void addOperator(String name, DataStream<Event> events) {
+        DataStream<String> results = events.keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
+                .process(name, function);
         if (hasSink) {
             results.writeTo(new EncodingSink<String>(destination, (text, writer) -> writer.writeUtf8(text)));
         }

@@ -8,6 +8,7 @@ import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.state.State;
+import io.keylane.engine.model.InputLog;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.storage.runtime.StorageSettings;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowKeyScenarioTest {
     private static final Duration CALL_TIME = Duration.ofMillis(200);
@@ -25,24 +27,72 @@ class SlowKeyScenarioTest {
     @ParameterizedTest(name = "workerCount={0} slowKey={1}")
     @CsvSource({"1,slow-a", "1,slow-b", "2,slow-a", "2,slow-b", "2,slow-c"})
     void keepsCompletingCheckpointsFromStartOfBacklogWithSlowCalls(int workerCount, String slowKey) {
-        for (int index = 0; index < 40_000; index++) {
-            cluster.input.appendRecord(
-                    index % 2, new CustomJobCluster.Event(index / 2 % 20 == 0 ? slowKey : "key-" + index, 0, ""));
-        }
-        for (int index = 0; index < workerCount; index++) {
-            cluster.startWorker("worker-" + index, WorkerSettings.createDefault(TaskLimits.createDefault(1 << 24)));
-        }
+        appendRecords(cluster.input, 40_000, slowKey);
+        startWorkers(workerCount);
         cluster.runUntil(() -> cluster.input.countUnreadOffsets() < 40_000);
 
         long startNanos = cluster.simulation.getNanos();
         while (cluster.countCommittedRecords() < 3000) {
-            long oldCount = cluster.countCommittedRecords();
-            cluster.simulation.runUntil(() -> cluster.countCommittedRecords() > oldCount, Duration.ofSeconds(4));
+            waitForProgress(Duration.ofSeconds(4));
         }
 
         assertThat(Duration.ofNanos(cluster.simulation.getNanos() - startNanos))
                 .as("the time for 150 calls")
                 .isLessThan(CALL_TIME.multipliedBy(175));
+    }
+
+    @ParameterizedTest(name = "workerCount={0}")
+    @ValueSource(ints = {1, 2})
+    void throttlesOnlySourceOfSlowKey(int workerCount) {
+        InputLog<CustomJobCluster.Event> slowInput = new InputLog<>(2);
+        cluster.secondInput = slowInput;
+        startWorkers(workerCount);
+        appendRecords(cluster.input, 20_000, "fast");
+        cluster.runUntil(() -> cluster.input.countUnreadOffsets() == 0);
+
+        appendRecords(slowInput, 4000, "slow");
+        for (int step = 0; step < 20; step++) {
+            appendRecords(cluster.input, 2000, "fast");
+            cluster.simulation.runUntil(() -> cluster.input.countUnreadOffsets() == 0, Duration.ofMillis(200));
+            waitForProgress(Duration.ofSeconds(3));
+        }
+
+        assertThat(slowInput.countUnreadOffsets()).isBetween(1L, 3800L);
+        assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
+    }
+
+    @ParameterizedTest(name = "workerCount={0}")
+    @ValueSource(ints = {1, 2})
+    void rollsBackOnceIfSlowKeyAppearsAtFullSpeed(int workerCount) {
+        startWorkers(workerCount);
+        appendRecords(cluster.input, 40_000, "fast");
+        appendRecords(cluster.input, 40_000, "slow");
+        cluster.runUntil(() -> cluster.input.countUnreadOffsets() < 80_000);
+
+        while (cluster.countCommittedRecords() < 43_000) {
+            waitForProgress(Duration.ofSeconds(4));
+        }
+
+        assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(2);
+    }
+
+    /** Gives 5% of the records of each partition to {@code frequentKey}. */
+    private static void appendRecords(InputLog<CustomJobCluster.Event> input, int recordCount, String frequentKey) {
+        for (int index = 0; index < recordCount; index++) {
+            input.appendRecord(
+                    index % 2, new CustomJobCluster.Event(index / 2 % 20 == 0 ? frequentKey : "key-" + index, 0, ""));
+        }
+    }
+
+    private void startWorkers(int workerCount) {
+        for (int index = 0; index < workerCount; index++) {
+            cluster.startWorker("worker-" + index, WorkerSettings.createDefault(TaskLimits.createDefault(1 << 24)));
+        }
+    }
+
+    private void waitForProgress(Duration timeout) {
+        long oldCount = cluster.countCommittedRecords();
+        cluster.simulation.runUntil(() -> cluster.countCommittedRecords() > oldCount, timeout);
     }
 
     private final class CallingFunction implements KeyedFunction<String, CustomJobCluster.Event, String> {

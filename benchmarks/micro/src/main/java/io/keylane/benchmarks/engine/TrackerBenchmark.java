@@ -17,6 +17,8 @@ import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.epoch.RecordCounter;
+import io.keylane.engine.flow.FlowController;
+import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.keyed.FunctionServices;
 import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.KeyMonitor;
@@ -80,7 +82,8 @@ public class TrackerBenchmark extends EngineBenchmark {
             client,
             services,
             new OutboxTarget(),
-            new KeyMonitor(System::nanoTime, Long.MAX_VALUE),
+            new KeyMonitor(System::nanoTime, Long.MAX_VALUE, 2, (records, drainNanos) -> {}),
+            new InputFlows(1, 1, () -> new FlowController(1, 1, 1, 1, 0)),
             function);
     private final KeyedOperator operator = createOperator(function);
 
@@ -111,8 +114,9 @@ public class TrackerBenchmark extends EngineBenchmark {
         executor.submitRecords(records);
         client.flushReads();
         executor.runReadyKeys(Integer.MAX_VALUE);
-        if (function.finishedCount != epoch.getNumber() * RECORDS_PER_EPOCH) {
-            throw new IllegalStateException("Records are unfinished: finishedCount=" + function.finishedCount);
+        if (executor.getFinishedRecordCount() != epoch.getNumber() * RECORDS_PER_EPOCH) {
+            throw new IllegalStateException(
+                    "Records are unfinished: finishedCount=" + executor.getFinishedRecordCount());
         }
         epochs.closeEpoch(epoch.getNumber());
         epochs.stageDrainedEpochs();
@@ -136,7 +140,6 @@ public class TrackerBenchmark extends EngineBenchmark {
     /** Counts each key's records. It emits nothing, and is also the executor's listener. */
     private static final class CountFunction
             implements KeyedFunction<Object, Object, Object>, Output<Object>, KeyedExecutor.Listener {
-        long finishedCount;
 
         @Override
         public List<State<?>> getStates() {
@@ -147,11 +150,6 @@ public class TrackerBenchmark extends EngineBenchmark {
         public Callback<Object> processRecord(Object key, Object record, StateReader reader) {
             StateFuture<Long> count = reader.read(COUNT);
             return context -> context.put(COUNT, count.getOrDefault(0L) + 1);
-        }
-
-        @Override
-        public void handleFinishedRecord(int senderIndex, int byteCount) {
-            finishedCount++;
         }
 
         @Override

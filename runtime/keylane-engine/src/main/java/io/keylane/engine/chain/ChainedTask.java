@@ -193,7 +193,7 @@ final class ChainedTask implements TaskInput {
     private void updateSourceCredit() {
         long lowestBytes = Arrays.stream(creditBytes).min().orElseThrow();
         long newCreditBytes = lowestBytes > 0 ? creditBytes[0] : lowestBytes;
-        fragments.get(0).grantOutputCredit(newCreditBytes - sourceCreditBytes);
+        fragments.get(0).grantOutputCredit(0, newCreditBytes - sourceCreditBytes);
         sourceCreditBytes = newCreditBytes;
     }
 
@@ -220,7 +220,7 @@ final class ChainedTask implements TaskInput {
         }
 
         @Override
-        public void grantOutputCredit(long byteCount) {
+        public void grantOutputCredit(int flowIndex, long byteCount) {
             creditBytes[index] += byteCount;
             callFragments(ChainedTask.this::updateSourceCredit);
         }
@@ -256,14 +256,14 @@ final class ChainedTask implements TaskInput {
         }
 
         @Override
-        public void returnInputCredit(int senderIndex, long byteCount) {
+        public void returnInputCredit(int flowIndex, int senderIndex, long byteCount) {
             inputs.get(index - 1).addFinishedBytes(byteCount);
         }
 
         @Override
-        public void setInputLimit(long byteCount) {
+        public void setInputLimit(int flowIndex, long byteCount) {
             if (index > 0) {
-                listeners.get(index - 1).setInputLimit(EPOCHS_PER_WINDOW * byteCount);
+                listeners.get(index - 1).setInputLimit(flowIndex, EPOCHS_PER_WINDOW * byteCount);
             }
         }
 

@@ -80,7 +80,9 @@ final class FragmentInput {
     void addFinishedBytes(long byteCount) {
         finishedBytes += byteCount;
         while (!credits.isEmpty() && credits.getFirst().deliveredBytes() <= finishedBytes) {
-            credits.removeFirst().bytesBySender().forEach(listener::returnInputCredit);
+            credits.removeFirst()
+                    .bytesBySender()
+                    .forEach((senderIndex, creditBytes) -> listener.returnInputCredit(0, senderIndex, creditBytes));
         }
     }
 
@@ -109,8 +111,8 @@ final class FragmentInput {
             writer.writeBytes(key.chunk(), reader.getPosition(), recordLength);
             writer.writeSizedBytes(key.chunk(), key.fromOffset(), key.toOffset() - key.fromOffset());
             if (writer.getSize() >= FragmentRouter.MAX_CHUNK_BYTES || index == keys.size() - 1) {
-                var chunk =
-                        new ExchangeMessage.RecordChunk(taskIndex, epoch, writer.toByteArray(), index + 1 - firstIndex);
+                var chunk = new ExchangeMessage.RecordChunk(
+                        taskIndex, epoch, writer.toByteArray(), index + 1 - firstIndex, 0);
                 firstIndex = index + 1;
                 deliveredBytes += PendingBytes.countChunk(chunk);
                 fragment.receiveChunk(0, chunk);

@@ -125,7 +125,7 @@ final class FragmentRouter {
             recordCount++;
             if (reader.getPosition() - partOffset >= MAX_CHUNK_BYTES || reader.getRemainingBytes() == 0) {
                 byte[] records = Arrays.copyOfRange(writer.getArray(), partOffset, reader.getPosition());
-                parts.add(new ExchangeMessage.RecordChunk(task, epoch, records, recordCount));
+                parts.add(new ExchangeMessage.RecordChunk(task, epoch, records, recordCount, 0));
                 recordCount = 0;
                 partOffset = reader.getPosition();
             }

@@ -14,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +41,10 @@ public final class Exchange {
 
     private final EventLoop loop;
     private final ExchangeSettings settings;
+
+    /** By flow, and within it by local index. */
     private final List<InputWindows> windows;
+
     private final List<ControlMessage.AssignedWorker> workers;
     private final int workerIndex;
     private final List<? extends ExchangeReceiver> localTasks;
@@ -47,7 +52,7 @@ public final class Exchange {
     private final int[] localIndexesByTask;
     private final List<PeerBuffer> buffers = new ArrayList<>();
     private final Map<Integer, PeerStream> streamsByWorkerIndex = new LinkedHashMap<>();
-    private final OutputCredits credits;
+    private final List<OutputCredits> creditsByFlow;
     private final EpochAligner sendAligner;
     private final EpochAligner receiveAligner;
     private long latestWatermark = Long.MIN_VALUE;
@@ -56,7 +61,7 @@ public final class Exchange {
     private boolean isDueFlushScheduled;
     private boolean isClosed;
 
-    /** {@code outputCreditBytes} is the credit with which each of {@code localTasks} starts. */
+    /** {@code outputCreditBytes} is the credit with which each of {@code localTasks} starts, in each flow. */
     public Exchange(
             Environment environment,
             ControlMessage.Assignment assignment,
@@ -64,12 +69,13 @@ public final class Exchange {
             int exchangeIndex,
             List<? extends ExchangeReceiver> localTasks,
             ExchangeSettings settings,
+            int flowCount,
             long outputCreditBytes) {
         this.loop = environment.getMainLoop();
         this.workers = assignment.workers();
         this.settings = settings;
-        this.windows = localTasks.stream()
-                .map(task -> new InputWindows(workers.size()))
+        this.windows = Stream.generate(() -> new InputWindows(workers.size()))
+                .limit((long) flowCount * localTasks.size())
                 .toList();
         this.workerIndex = workerIndex;
         this.localTasks = localTasks;
@@ -77,11 +83,15 @@ public final class Exchange {
                 workers.stream().mapToInt(worker -> worker.tasks().length).sum();
         workerIndexesByTask = new int[taskCount];
         localIndexesByTask = new int[taskCount];
-        credits = new OutputCredits(
-                localTasks.size(), taskCount, workers.size(), outputCreditBytes, (localIndex, byteCount) -> localTasks
-                        .get(localIndex)
-                        .grantOutputCredit(byteCount));
-        credits.adjustCredits();
+        creditsByFlow = IntStream.range(0, flowCount)
+                .mapToObj(flowIndex -> new OutputCredits(
+                        localTasks.size(),
+                        taskCount,
+                        workers.size(),
+                        outputCreditBytes,
+                        (localIndex, byteCount) -> localTasks.get(localIndex).grantOutputCredit(flowIndex, byteCount)))
+                .toList();
+        creditsByFlow.forEach(OutputCredits::adjustCredits);
         long firstEpoch = assignment.parent().epoch() + 1;
         sendAligner = new EpochAligner(localTasks.size(), firstEpoch, new SendListener());
         receiveAligner = new EpochAligner(workers.size(), firstEpoch, new ReceiveListener());
@@ -97,16 +107,18 @@ public final class Exchange {
     }
 
     /** Records that a local task has finished further {@link PendingBytes} from one worker. */
-    public void returnInputCredit(int localIndex, int senderIndex, long byteCount) {
-        windows.get(localIndex).addFinishedBytes(senderIndex, byteCount);
-        checkGrant(localIndex, senderIndex);
+    public void returnInputCredit(int localIndex, int flowIndex, int senderIndex, long byteCount) {
+        InputWindows window = getWindow(localIndex, flowIndex);
+        window.addFinishedBytes(senderIndex, byteCount);
+        checkGrant(window, senderIndex);
     }
 
     /** Sets how many unfinished {@link PendingBytes} a local task accepts from all workers. */
-    public void setInputLimit(int localIndex, long byteCount) {
-        windows.get(localIndex).setLimit(byteCount);
+    public void setInputLimit(int localIndex, int flowIndex, long byteCount) {
+        InputWindows window = getWindow(localIndex, flowIndex);
+        window.setLimit(byteCount);
         for (int senderIndex = 0; senderIndex < workers.size(); senderIndex++) {
-            checkGrant(localIndex, senderIndex);
+            checkGrant(window, senderIndex);
         }
     }
 
@@ -125,7 +137,7 @@ public final class Exchange {
 
     /** Returns whether the local sources are denied credit. */
     public boolean isBackpressured() {
-        return credits.isExhausted();
+        return creditsByFlow.stream().anyMatch(OutputCredits::isExhausted);
     }
 
     /** Names whose barrier of {@code epoch} is missing, or returns null if the tasks have received that barrier. */
@@ -159,7 +171,7 @@ public final class Exchange {
             destination = stream::sendElement;
         }
         buffers.add(new PeerBuffer(
-                peer.tasks().length,
+                creditsByFlow.size() * peer.tasks().length,
                 () -> windows.stream()
                         .mapToLong(window -> window.announceGrant(peerIndex))
                         .toArray(),
@@ -170,19 +182,26 @@ public final class Exchange {
         for (RecordChunk chunk : element.chunks()) {
             int localIndex = localIndexesByTask[chunk.task()];
             localTasks.get(localIndex).receiveChunk(senderIndex, chunk);
-            windows.get(localIndex).addReceivedBytes(senderIndex, PendingBytes.countChunk(chunk));
-            checkGrant(localIndex, senderIndex);
+            InputWindows window = getWindow(localIndex, chunk.flowIndex());
+            window.addReceivedBytes(senderIndex, PendingBytes.countChunk(chunk));
+            checkGrant(window, senderIndex);
         }
-        int[] senderTasks = workers.get(senderIndex).tasks();
-        for (int localIndex = 0; localIndex < senderTasks.length; localIndex++) {
-            credits.setGrant(senderTasks[localIndex], element.grants()[localIndex]);
+        int grantIndex = 0;
+        for (OutputCredits credits : creditsByFlow) {
+            for (int task : workers.get(senderIndex).tasks()) {
+                credits.setGrant(task, element.grants()[grantIndex++]);
+            }
+            credits.adjustCredits();
         }
-        credits.adjustCredits();
         receiveAligner.addInput(senderIndex, element.epoch(), List.of(), element.watermark(), element.closesEpoch());
     }
 
-    private void checkGrant(int localIndex, int senderIndex) {
-        if (windows.get(localIndex).isGrantDue(senderIndex)) {
+    private InputWindows getWindow(int localIndex, int flowIndex) {
+        return windows.get(flowIndex * localTasks.size() + localIndex);
+    }
+
+    private void checkGrant(InputWindows window, int senderIndex) {
+        if (window.isGrantDue(senderIndex)) {
             flushInBatch(buffers.get(senderIndex));
         }
     }
@@ -222,9 +241,13 @@ public final class Exchange {
         @Override
         public void handleChunks(int localIndex, List<RecordChunk> chunks) {
             for (RecordChunk chunk : chunks) {
+                OutputCredits credits = creditsByFlow.get(chunk.flowIndex());
                 credits.recordSentBytes(localIndex, chunk.task(), PendingBytes.countChunk(chunk));
-                PeerBuffer buffer = buffers.get(workerIndexesByTask[chunk.task()]);
-                long bufferedBytes = buffer.addChunk(localIndexesByTask[chunk.task()], chunk);
+                int peerIndex = workerIndexesByTask[chunk.task()];
+                PeerBuffer buffer = buffers.get(peerIndex);
+                long bufferedBytes = buffer.addChunk(
+                        chunk.flowIndex() * workers.get(peerIndex).tasks().length + localIndexesByTask[chunk.task()],
+                        chunk);
                 if (buffer.getSerializedBytes() >= MAX_FRAME_BYTES) {
                     flushBuffer(buffer, false);
                 } else if (buffer.getSerializedBytes() >= settings.flushBytes()
@@ -232,7 +255,7 @@ public final class Exchange {
                     flushInBatch(buffer);
                 }
             }
-            credits.adjustCredits();
+            creditsByFlow.forEach(OutputCredits::adjustCredits);
             scheduleFlush();
         }
 

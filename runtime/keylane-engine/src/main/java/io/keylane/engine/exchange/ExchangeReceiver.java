@@ -16,6 +16,6 @@ public interface ExchangeReceiver {
     /** Delivers the aligned barrier of the next epoch, after all chunks of that epoch. */
     public void receiveBarrier(long epoch);
 
-    /** Lets the task emit {@code byteCount} chunk bytes beyond its current credit, or fewer if it is negative. */
-    void grantOutputCredit(long byteCount);
+    /** Lets the task emit {@code byteCount} chunk bytes of one flow beyond its current credit, or fewer if it is negative. */
+    void grantOutputCredit(int flowIndex, long byteCount);
 }

@@ -13,25 +13,25 @@ import java.util.function.Supplier;
 final class PeerBuffer {
     private final Consumer<StreamElement> stream;
     private final Supplier<long[]> grantSupplier;
-    private final long[] pendingBytesByLocalIndex;
+    private final long[] pendingBytesByGrant;
     private List<RecordChunk> chunks = new ArrayList<>();
     private long serializedBytes;
     private long sentWatermark = Long.MIN_VALUE;
     private boolean isDue;
 
     /** {@code grantSupplier} is called once per element. */
-    PeerBuffer(int peerTaskCount, Supplier<long[]> grantSupplier, Consumer<StreamElement> stream) {
+    PeerBuffer(int grantCount, Supplier<long[]> grantSupplier, Consumer<StreamElement> stream) {
         this.stream = stream;
         this.grantSupplier = grantSupplier;
-        pendingBytesByLocalIndex = new long[peerTaskCount];
+        pendingBytesByGrant = new long[grantCount];
     }
 
-    /** Returns the {@link PendingBytes} that are now buffered for the peer's task {@code localIndex}. */
-    long addChunk(int localIndex, RecordChunk chunk) {
+    /** Returns the {@link PendingBytes} that are now buffered for the flow and task of the peer's grant {@code grantIndex}. */
+    long addChunk(int grantIndex, RecordChunk chunk) {
         chunks.add(chunk);
         serializedBytes += chunk.records().length;
-        pendingBytesByLocalIndex[localIndex] += PendingBytes.countChunk(chunk);
-        return pendingBytesByLocalIndex[localIndex];
+        pendingBytesByGrant[grantIndex] += PendingBytes.countChunk(chunk);
+        return pendingBytesByGrant[grantIndex];
     }
 
     long getSerializedBytes() {
@@ -55,7 +55,7 @@ final class PeerBuffer {
         var element = new StreamElement(epoch, chunks, watermark, closesEpoch, grantSupplier.get());
         chunks = new ArrayList<>();
         serializedBytes = 0;
-        Arrays.fill(pendingBytesByLocalIndex, 0);
+        Arrays.fill(pendingBytesByGrant, 0);
         sentWatermark = watermark;
         isDue = false;
         stream.accept(element);

@@ -1,11 +1,11 @@
 package io.keylane.engine.flow;
 
 /**
- * Computes how many unfinished bytes one task may have. The limit is the lowest of:
+ * Computes how many unfinished bytes one flow may have at one task. The limit is the lowest of:
  *
  * <ul>
  *   <li>the memory for pending records;
- *   <li>the input whose writes and output fill one epoch's budget;
+ *   <li>the input whose writes, output and large reads fill one epoch's budget;
  *   <li>the input that each queue (the thread, a slow key, external calls) finishes in the drain time at its recent rate;
  *   <li>the growth limit, which doubles per round trip while it is used, and shrinks in epochs that do not use it. An
  *       emitted record cannot be taken back, so the task admits only a multiple of what it has recently measured.
@@ -17,7 +17,10 @@ package io.keylane.engine.flow;
  */
 public final class FlowController {
     /** While few records finish, as on slow storage, the growth limit rises with time up to this. */
-    private static final long MAX_UNMEASURED_BYTES = 256L * PendingBytes.TYPICAL_RECORD_BYTES;
+    public static final int MAX_UNMEASURED_RECORD_COUNT = 256;
+
+    private static final long MAX_UNMEASURED_BYTES =
+            (long) MAX_UNMEASURED_RECORD_COUNT * PendingBytes.TYPICAL_RECORD_BYTES;
 
     /** Each sending worker starts with at least this window at each task. */
     static final long MIN_WINDOW_BYTES = 4L * PendingBytes.TYPICAL_RECORD_BYTES;
@@ -49,7 +52,7 @@ public final class FlowController {
      * What one round of the task has done.
      *
      * @param durationNanos includes the wait for the thread, behind the rounds of other tasks
-     * @param effectBytes the writes and output that the round has added
+     * @param effectBytes the writes and output that the round has added, and its large reads
      */
     public record Round(long durationNanos, long finishedCount, long finishedBytes, long effectBytes) {}
 
@@ -65,6 +68,10 @@ public final class FlowController {
 
     static long computeInitialBytes(int workerCount) {
         return Math.max(MIN_QUEUE_BYTES, workerCount * MIN_WINDOW_BYTES);
+    }
+
+    long getInitialBytes() {
+        return initialBytes;
     }
 
     /** Returns a positive number, so that a task without unfinished records admits one. */

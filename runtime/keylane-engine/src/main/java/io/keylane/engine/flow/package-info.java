@@ -1,6 +1,6 @@
 /**
  * Flow control. A barrier waits for every record that a source has emitted, so each task bounds the delay of its queues
- * by limiting its unfinished input. All quantities are {@link io.keylane.engine.flow.PendingBytes}.
+ * by limiting the unfinished input of each source. All quantities are {@link io.keylane.engine.flow.PendingBytes}.
  *
  * <pre>
  * FlowController (task) -> InputWindows (its worker) -> OutputCredits (each sending worker) -> sources

@@ -35,6 +35,9 @@ public final class Invocation {
     /** The serialized size of the input. */
     final int byteCount;
 
+    /** The index in {@code InputFlows}. Set when the invocation starts. */
+    int flowIndex;
+
     /** The storage key of a timer; null for a record. */
     byte @Nullable [] timerKey;
 
@@ -100,6 +103,10 @@ public final class Invocation {
         this.offset = offset;
         this.senderIndex = senderIndex;
         this.byteCount = byteCount;
+    }
+
+    public int getFlowIndex() {
+        return flowIndex;
     }
 
     public int getPartition() {

@@ -16,6 +16,11 @@ public final class KeyMonitor {
     private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_REPORT_COUNT = 3;
 
+    /** Is told of a queue that is far above its bound and needs {@code drainNanos}, once per wait of its key. */
+    public interface OverloadListener {
+        void handleOverloadedKey(List<Invocation> firstRecords, long drainNanos);
+    }
+
     private final LongSupplier clock;
     private final HotKeys hotKeys = new HotKeys();
     private final SlowKeys slowKeys;
@@ -23,14 +28,14 @@ public final class KeyMonitor {
     private volatile List<KeyReport> reports = List.of();
 
     /** A slow key's queue is limited to the records that it finishes in {@code drainTimeNanos}. */
-    public KeyMonitor(LongSupplier clock, long drainTimeNanos) {
+    public KeyMonitor(LongSupplier clock, long drainTimeNanos, int flowCount, OverloadListener listener) {
         this.clock = clock;
-        slowKeys = new SlowKeys(clock, drainTimeNanos);
+        slowKeys = new SlowKeys(clock, drainTimeNanos, flowCount, listener);
     }
 
-    /** Returns how many unfinished records the task may have without a slow key's queue exceeding its bound. */
-    public long computeRecordLimit() {
-        return slowKeys.computeRecordLimit();
+    /** Returns how many unfinished records one flow may have without a slow key's queue exceeding its bound. */
+    public long computeRecordLimit(int flowIndex) {
+        return slowKeys.computeRecordLimit(flowIndex);
     }
 
     /** Renews the reports if they are a second old. */
@@ -57,9 +62,9 @@ public final class KeyMonitor {
         return reports;
     }
 
-    void countRecord(OperatorKey key) {
-        hotKeys.countRecord(key);
-        slowKeys.countRecord();
+    void countRecord(Invocation record) {
+        hotKeys.countRecord(record.key);
+        slowKeys.countRecord(record.flowIndex);
     }
 
     void recordWait(KeyQueue queue, boolean isCall) {

@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,9 @@ final class KeyQueue {
     long addedCount;
 
     long startedCount;
+
+    /** Has bit {@code flowIndex} modulo 64 of each record that has joined the queue. */
+    private long flowMask;
 
     /** The invocation whose first callback has started and whose last has not finished. */
     private @Nullable Invocation owner;
@@ -57,12 +61,25 @@ final class KeyQueue {
 
     void addRecord(Invocation record) {
         addedCount++;
+        flowMask |= 1L << record.flowIndex;
         if (lastRecord == null) {
             firstRecord = record;
         } else {
             lastRecord.nextRecord = record;
         }
         lastRecord = record;
+    }
+
+    boolean hasFlow(int flowIndex) {
+        return (flowMask & (1L << flowIndex)) != 0;
+    }
+
+    List<Invocation> listBlockedRecords(int maxCount) {
+        List<Invocation> records = new ArrayList<>();
+        for (Invocation record = firstRecord; record != null && records.size() < maxCount; record = record.nextRecord) {
+            records.add(record);
+        }
+        return records;
     }
 
     void forEachBlockedRecord(Consumer<Invocation> action) {

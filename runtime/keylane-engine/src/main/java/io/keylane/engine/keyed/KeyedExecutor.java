@@ -7,6 +7,8 @@ import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.flow.EffectBudget;
+import io.keylane.engine.flow.InputFlow;
+import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.engine.timer.TimerCursor;
@@ -45,10 +47,15 @@ public final class KeyedExecutor implements TimerExecutor {
         /** A read has returned or a key has become ready, so more work may be able to run. */
         void handleProgress();
 
-        void handleFinishedRecord(int senderIndex, int byteCount);
+        /** A record has arrived. */
+        default void handleStartedRecord(int partition, long offset) {}
 
-        /** An invocation has applied at least {@link EffectBudget#LARGE_EFFECT_BYTES} of writes and output. */
-        default void handleLargeEffects(long byteCount) {}
+        /**
+         * {@code invocation} has read or written {@code valueBytes}, at least {@link EffectBudget#LARGE_EFFECT_BYTES}.
+         *
+         * @param fetchedBytes the cells and pages that all unfinished invocations hold
+         */
+        default void handleLargeValue(Invocation invocation, long valueBytes, long fetchedBytes) {}
     }
 
     private final EpochQueue epochs;
@@ -57,6 +64,7 @@ public final class KeyedExecutor implements TimerExecutor {
     private final OperatorWatermarks watermarks;
     private final CollectionCache collections;
     private final KeyMonitor monitor;
+    private final InputFlows flows;
     private final Listener listener;
     private final StateLoader loader;
     private final FunctionRunner runner;
@@ -70,6 +78,9 @@ public final class KeyedExecutor implements TimerExecutor {
     /** Queued timers whose reads have not been looked up. Nothing runs while there are any. */
     private final List<Invocation> admittedTimers = new ArrayList<>();
 
+    /** Reported in the next round, because the storage client's callbacks must not throw. */
+    private final List<StateRead<?>> largeReads = new ArrayList<>();
+
     private Map<OperatorKey, KeyQueue> queues = new HashMap<>();
 
     private List<Invocation> heldRecords = new ArrayList<>();
@@ -77,7 +88,6 @@ public final class KeyedExecutor implements TimerExecutor {
     private long pendingCount;
     private long blockedCount;
     private long pendingInputBytes;
-    private long finishedBytes;
 
     public KeyedExecutor(
             EpochQueue epochs,
@@ -87,14 +97,19 @@ public final class KeyedExecutor implements TimerExecutor {
             FunctionServices services,
             OutboxTarget outboxTarget,
             KeyMonitor monitor,
+            InputFlows flows,
             Listener listener) {
+        this.flows = flows;
         this.monitor = monitor;
         this.epochs = epochs;
         this.timers = timers;
         this.watermarks = services.watermarks;
         this.collections = services.collections;
         this.listener = listener;
-        loader = new StateLoader(cache, client, this::handleReadsComplete, listener::handleProgress);
+        loader = new StateLoader(cache, client, this::handleReadsComplete, listener::handleProgress, read -> {
+            largeReads.add(read);
+            listener.handleProgress();
+        });
         runner = new FunctionRunner(loader, services, outboxTarget);
         runAhead = new RunAhead(loader, runner);
         effects = new EffectApplier(cache, services.collections, timers, this::enqueueDueTimer);
@@ -107,6 +122,11 @@ public final class KeyedExecutor implements TimerExecutor {
 
     /** Runs the body of a record or timer. Its reads start with {@link #startReads}. */
     public void startInvocation(Invocation invocation, Object key) {
+        boolean isTimer = invocation.timerKey != null || invocation.isProcessingTimer;
+        InputFlow flow = isTimer ? flows.getTimerFlow() : flows.findSourceFlow(invocation.partition);
+        invocation.flowIndex = flow.getIndex();
+        flow.startRecord(invocation.byteCount);
+        listener.handleStartedRecord(invocation.partition, invocation.offset);
         invocation.epoch.addPendingWork();
         pendingCount++;
         pendingInputBytes += invocation.byteCount;
@@ -135,6 +155,7 @@ public final class KeyedExecutor implements TimerExecutor {
     public void releaseHeldRecords() {
         List<Invocation> records = heldRecords;
         heldRecords = new ArrayList<>();
+        records.forEach(record -> getFlow(record).addHeldRecords(-1));
         // A table never shrinks, and one that a burst has enlarged is not in the processor's cache.
         queues = new HashMap<>(queues);
         submitRecords(records);
@@ -142,6 +163,8 @@ public final class KeyedExecutor implements TimerExecutor {
 
     /** Runs about {@code maxCallbackCount} callbacks at most, and returns whether keys are still ready. */
     public boolean runReadyKeys(int maxCallbackCount) {
+        largeReads.forEach(this::handleLargeCell);
+        largeReads.clear();
         startReads();
         for (int callbackCount = 0; callbackCount < maxCallbackCount && !readyQueues.isEmpty(); ) {
             for (int queueCount = prefetchReadyQueues(); queueCount > 0; queueCount--) {
@@ -154,21 +177,6 @@ public final class KeyedExecutor implements TimerExecutor {
 
     public long getPendingCount() {
         return pendingCount + runAhead.getPendingCount();
-    }
-
-    /** Returns the {@link PendingBytes} of the pending records and timers, without shadows and fetched cells. */
-    public long getUnfinishedBytes() {
-        return PendingBytes.countRecords(pendingCount, pendingInputBytes);
-    }
-
-    /** Estimates the part of the unfinished bytes that waits for the alignment of a barrier. */
-    public long getHeldBytes() {
-        return heldRecords.isEmpty() ? 0 : getUnfinishedBytes() / pendingCount * heldRecords.size();
-    }
-
-    /** Returns the {@link PendingBytes} of all finished records and timers. */
-    public long getFinishedBytes() {
-        return finishedBytes;
     }
 
     @Override
@@ -260,6 +268,15 @@ public final class KeyedExecutor implements TimerExecutor {
         return queueCount;
     }
 
+    private InputFlow getFlow(Invocation invocation) {
+        return flows.getFlow(invocation.flowIndex);
+    }
+
+    private void handleLargeCell(StateRead<?> read) {
+        getFlow(read.invocation).addFetchedBytes(read.cellLength);
+        listener.handleLargeValue(read.invocation, read.cellLength, loader.getFetchedBytes());
+    }
+
     private void registerQueue(KeyQueue queue) {
         queue.isRegistered = true;
         queues.put(queue.key, queue);
@@ -268,6 +285,7 @@ public final class KeyedExecutor implements TimerExecutor {
     private void submitRecord(Invocation record) {
         if (record.epoch != epochs.getOpenEpoch()) {
             heldRecords.add(record);
+            getFlow(record).addHeldRecords(1);
             return;
         }
         TimerCursor cursor = record.key.operator.getCursor(record.key.shard, timers.getCursor());
@@ -278,7 +296,7 @@ public final class KeyedExecutor implements TimerExecutor {
         if (queue == null) {
             queue = new KeyQueue(record.key);
         }
-        monitor.countRecord(record.key);
+        monitor.countRecord(record);
         record.joinWatermarkEpoch(watermarkEpochs.getEpoch(timers.getCursor().watermark()));
         record.queue = queue;
         queue.addRecord(record);
@@ -366,6 +384,9 @@ public final class KeyedExecutor implements TimerExecutor {
     }
 
     private void handleDependentWait(KeyQueue queue, Invocation owner) {
+        if (queue.awaitsCall()) {
+            getFlow(owner).recordCall();
+        }
         monitor.recordWait(queue, queue.awaitsCall());
         if (runner.isPrefetchEnabled && !queue.isRunningAhead && owner.hasRecentRead()) {
             queue.isRunningAhead = true;
@@ -392,7 +413,7 @@ public final class KeyedExecutor implements TimerExecutor {
         effects.applyEffects(queue, invocation, writeSet);
         long effectBytes = (long) writeSet.entries.getSize() + writeSet.output.getSize();
         if (effectBytes >= EffectBudget.LARGE_EFFECT_BYTES) {
-            listener.handleLargeEffects(effectBytes);
+            listener.handleLargeValue(invocation, effectBytes, loader.getFetchedBytes());
         }
         writeSet.clear();
         loader.releaseReads(invocation);
@@ -402,9 +423,6 @@ public final class KeyedExecutor implements TimerExecutor {
         pendingCount--;
         blockedCount -= invocation.isBlocked ? 1 : 0;
         pendingInputBytes -= invocation.byteCount;
-        finishedBytes += PendingBytes.countRecords(1, invocation.byteCount);
-        if (invocation.senderIndex != Invocation.NO_SENDER) {
-            listener.handleFinishedRecord(invocation.senderIndex, invocation.byteCount);
-        }
+        getFlow(invocation).finishRecord(invocation.senderIndex, invocation.byteCount, effectBytes);
     }
 }

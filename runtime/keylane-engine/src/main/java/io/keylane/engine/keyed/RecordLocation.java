@@ -13,7 +13,7 @@ public record RecordLocation(String source, int partition, long offset) {
     }
 
     /** {@code encodedPartition} is from {@link #encodePartition}, or negative for {@link #NONE}. */
-    static RecordLocation decodeLocation(List<String> sourceNames, int encodedPartition, long offset) {
+    public static RecordLocation decodeLocation(List<String> sourceNames, int encodedPartition, long offset) {
         return encodedPartition < 0
                 ? NONE
                 : new RecordLocation(

@@ -37,6 +37,7 @@ final class RunAhead {
         Invocation shadow = new Invocation(
                 record.key, record.epoch, input, record.partition, record.offset, Invocation.NO_SENDER, 0);
         shadow.isShadow = true;
+        shadow.flowIndex = record.flowIndex;
         shadow.setWatermark(record.watermark, record.expiryWatermark);
         shadow.epoch.addPendingWork();
         pendingCount++;

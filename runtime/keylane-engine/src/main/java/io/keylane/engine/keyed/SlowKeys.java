@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.engine.flow.FlowController;
 import io.keylane.protocol.KeyReport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds keys whose records wait for one round trip after another, and computes how much input their queues can take.
@@ -30,37 +32,69 @@ final class SlowKeys {
     /** Run-ahead does not shorten external calls, and they may be long. So they count from the first, for fewer round trips. */
     private static final int MIN_CALL_COUNT = 8;
 
-    /** The counts at the start of one wait. */
+    /** A queue is overloaded if it has this multiple of its bound, and would make checkpoints time out. */
+    private static final int OVERLOAD_FACTOR = 3;
+
+    private static final long OVERLOAD_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    private static final int MAX_REPORTED_RECORD_COUNT = 256;
+
+    /** Run-ahead ends a shorter overload by itself. */
+    private static final long MIN_OVERLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /**
+     * The counts at the start of one wait.
+     *
+     * @param overload the consecutive waits at which the queue was overloaded, or null
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
     private record Wait(
-            long startNanos, long keyAddedCount, long keyFinishedCount, long taskAddedCount, boolean isCall) {}
+            long startNanos,
+            long keyAddedCount,
+            long keyFinishedCount,
+            long[] flowAddedCounts,
+            boolean isCall,
+            @Nullable Overload overload) {}
+
+    private record Overload(long startNanos, int waitCount) {}
 
     private final LongSupplier clock;
     private final long drainTimeNanos;
     private final Map<KeyQueue, ArrayDeque<Wait>> waitsByQueue = new LinkedHashMap<>();
-    private long taskAddedCount;
+    private final long[] flowAddedCounts;
+    private final KeyMonitor.OverloadListener listener;
 
-    SlowKeys(LongSupplier clock, long drainTimeNanos) {
+    SlowKeys(LongSupplier clock, long drainTimeNanos, int flowCount, KeyMonitor.OverloadListener listener) {
         this.clock = clock;
         this.drainTimeNanos = drainTimeNanos;
+        this.listener = listener;
+        flowAddedCounts = new long[flowCount];
     }
 
-    void countRecord() {
-        taskAddedCount++;
+    void countRecord(int flowIndex) {
+        flowAddedCounts[flowIndex]++;
     }
 
     /** Records that the owner of {@code queue} starts to wait for a request of one of its callbacks. */
     void recordWait(KeyQueue queue, boolean isCall) {
         if (queue.getLength() >= MIN_QUEUE_LENGTH) {
             ArrayDeque<Wait> waits = waitsByQueue.computeIfAbsent(queue, unused -> new ArrayDeque<>());
+            Overload overload = waits.size() < MIN_WAIT_COUNT ? null : checkOverload(queue, waits);
             if (waits.size() == MAX_WAIT_COUNT) {
                 waits.removeFirst();
             }
-            waits.addLast(new Wait(clock.getAsLong(), queue.addedCount, queue.startedCount, taskAddedCount, isCall));
+            waits.addLast(new Wait(
+                    clock.getAsLong(),
+                    queue.addedCount,
+                    queue.startedCount,
+                    flowAddedCounts.clone(),
+                    isCall,
+                    overload));
         }
     }
 
-    /** Returns how many unfinished records the task may have without a queue exceeding its bound. */
-    long computeRecordLimit() {
+    /** Returns how many unfinished records one flow may have without a queue exceeding its bound. */
+    long computeRecordLimit(int flowIndex) {
         if (waitsByQueue.isEmpty()) {
             return Long.MAX_VALUE;
         }
@@ -68,11 +102,10 @@ final class SlowKeys {
         double limit = Double.MAX_VALUE;
         for (Map.Entry<KeyQueue, ArrayDeque<Wait>> entry : waitsByQueue.entrySet()) {
             KeyQueue queue = entry.getKey();
-            if (entry.getValue().size() >= MIN_WAIT_COUNT
-                    || entry.getValue().getLast().isCall()) {
-                Wait first = entry.getValue().getFirst();
-                double share = (queue.addedCount - first.keyAddedCount() + 1.0)
-                        / (taskAddedCount - first.taskAddedCount() + 1);
+            if (queue.hasFlow(flowIndex)
+                    && (entry.getValue().size() >= MIN_WAIT_COUNT
+                            || entry.getValue().getLast().isCall())) {
+                double share = computeShare(queue, entry.getValue().getFirst());
                 limit = Math.min(
                         limit, computeLimit(queue.getLength(), computeMaxLength(queue, entry.getValue()), share));
             }
@@ -94,8 +127,39 @@ final class SlowKeys {
         return reports;
     }
 
+    /** Returns the overload that a new wait continues or starts, and reports one that has lasted. */
+    private @Nullable Overload checkOverload(KeyQueue queue, ArrayDeque<Wait> waits) {
+        double drainNanos = queue.getLength() / computeRecordsPerNano(queue, waits.getFirst());
+        // Without calls, the next attempt could admit as many records before it has measured any.
+        int minLength = waits.getLast().isCall() ? 0 : FlowController.MAX_UNMEASURED_RECORD_COUNT;
+        if (drainNanos < OVERLOAD_DRAIN_NANOS
+                || queue.getLength() <= minLength
+                || queue.getLength() < OVERLOAD_FACTOR * computeMaxLength(queue, waits)) {
+            return null;
+        }
+        Overload previous = waits.getLast().overload();
+        if (previous == null) {
+            return new Overload(clock.getAsLong(), 1);
+        }
+        if (previous.waitCount() + 1 >= MIN_WAIT_COUNT
+                && clock.getAsLong() - previous.startNanos() >= MIN_OVERLOAD_NANOS) {
+            listener.handleOverloadedKey(queue.listBlockedRecords(MAX_REPORTED_RECORD_COUNT), (long) drainNanos);
+        }
+        return new Overload(previous.startNanos(), previous.waitCount() + 1);
+    }
+
+    /** Returns the key's share of the records of its flows. */
+    private double computeShare(KeyQueue queue, Wait since) {
+        long addedCount = 1;
+        for (int flowIndex = 0; flowIndex < flowAddedCounts.length; flowIndex++) {
+            addedCount +=
+                    queue.hasFlow(flowIndex) ? flowAddedCounts[flowIndex] - since.flowAddedCounts()[flowIndex] : 0;
+        }
+        return (queue.addedCount - since.keyAddedCount() + 1.0) / addedCount;
+    }
+
     /**
-     * While a key is throttled, the input of other sources dilutes its {@code share}. So near {@code maxLength}, few records
+     * While a key is throttled, the input of other partitions dilutes its {@code share}. So near {@code maxLength}, few records
      * are admitted per free position, and four times as many for each further eighth of the queue that is free.
      */
     private static double computeLimit(int length, double maxLength, double share) {

@@ -5,6 +5,7 @@ import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.StateFuture;
 import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
+import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.format.EntryCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +34,7 @@ final class StateLoader {
     private final StateClient client;
     private final Consumer<Invocation> onReadsComplete;
     private final Runnable onUnawaitedCell;
+    private final Consumer<StateRead<?>> onLargeCell;
     private final ByteReader cellReader = new ByteReader(new byte[0]);
     private final EntryCursor cell = new EntryCursor();
     private final List<StateRead<?>> requestedReads = new ArrayList<>();
@@ -47,11 +49,17 @@ final class StateLoader {
     private long outstandingFetchCount;
     private long fetchedBytes;
 
-    StateLoader(StateCache cache, StateClient client, Consumer<Invocation> onReadsComplete, Runnable onUnawaitedCell) {
+    StateLoader(
+            StateCache cache,
+            StateClient client,
+            Consumer<Invocation> onReadsComplete,
+            Runnable onUnawaitedCell,
+            Consumer<StateRead<?>> onLargeCell) {
         this.cache = cache;
         this.client = client;
         this.onReadsComplete = onReadsComplete;
         this.onUnawaitedCell = onUnawaitedCell;
+        this.onLargeCell = onLargeCell;
     }
 
     <V> StateFuture<V> requestEntry(
@@ -123,6 +131,9 @@ final class StateLoader {
         outstandingFetchCount--;
         fetchedBytes += READ_OVERHEAD_BYTES + read.cellLength;
         scaledAverageCellBytes += READ_OVERHEAD_BYTES + read.cellLength - scaledAverageCellBytes / CELL_AVERAGE_WEIGHT;
+        if (read.cellLength >= EffectBudget.LARGE_EFFECT_BYTES) {
+            onLargeCell.accept(read);
+        }
         if (!read.isAwaited) {
             onUnawaitedCell.run();
         } else {
@@ -194,6 +205,10 @@ final class StateLoader {
 
     boolean isRunning(Invocation invocation) {
         return runningInvocation == invocation;
+    }
+
+    long getFetchedBytes() {
+        return fetchedBytes;
     }
 
     /** Returns the size of the fetched reads and their cells, with an estimate for those that are outstanding. */

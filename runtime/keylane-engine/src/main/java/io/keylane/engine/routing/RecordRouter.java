@@ -153,12 +153,14 @@ public final class RecordRouter {
         return bufferedBytes;
     }
 
-    public List<ExchangeMessage.RecordChunk> takeChunks(long epoch) {
+    /** All records since the last call must belong to {@code flowIndex}. */
+    public List<ExchangeMessage.RecordChunk> takeChunks(long epoch, int flowIndex) {
         List<ExchangeMessage.RecordChunk> chunks = new ArrayList<>();
         for (int task = 0; bufferedBytes > 0; task++) {
             ByteWriter writer = chunkWriters[task];
             if (writer.getSize() > 0) {
-                var chunk = new ExchangeMessage.RecordChunk(task, epoch, writer.toByteArray(), chunkRecordCounts[task]);
+                var chunk = new ExchangeMessage.RecordChunk(
+                        task, epoch, writer.toByteArray(), chunkRecordCounts[task], flowIndex);
                 chunks.add(chunk);
                 bufferedBytes -= PendingBytes.countChunk(chunk);
                 chunkRecordCounts[task] = 0;

@@ -10,6 +10,7 @@ import io.keylane.api.graph.Operation;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.RecordCounter;
 import io.keylane.engine.exchange.Exchange;
+import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.engine.timer.TaskClock;
@@ -18,6 +19,7 @@ import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,7 @@ public final class SourceDriver {
         maxLeadMillis = graph.getMaxEventTimeLeadMillis();
         SourceInput input = new SourceInput(
                 operation,
+                sourceNames.indexOf(operation.name()) % InputFlows.countSourceFlows(graph),
                 eventTime != null
                         || graph.getOperations(Operation.EventTime.class).isEmpty(),
                 graph.getNodes().stream()
@@ -116,15 +119,21 @@ public final class SourceDriver {
         }
     }
 
-    /** Reads from the next source that has records. Returns false if none has. */
-    public boolean pollRecords(int maxRecordCount) {
+    /** Sets the bit of each flow of which the task reads a partition. */
+    public void addFlows(BitSet flowIndexes) {
+        inputs.forEach(input -> flowIndexes.set(input.flowIndex));
+    }
+
+    /** Reads from the next source of the flow that has records. Returns false if none has. */
+    public boolean pollRecords(int flowIndex, int maxRecordCount) {
         outboxTarget.setWriter(epoch.getOutbox());
         for (int pollCount = 0; pollCount < inputs.size(); pollCount++) {
             SourceInput input = inputs.get(nextInputIndex);
             nextInputIndex = (nextInputIndex + 1) % inputs.size();
 
             currentInput = input;
-            int polledCount = input.getReader().pollRecords(input, maxRecordCount);
+            int polledCount =
+                    input.flowIndex != flowIndex ? 0 : input.getReader().pollRecords(input, maxRecordCount);
             if (polledCount > 0) {
                 recordCount += polledCount;
                 return true;

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class SourceInput implements SourceOutput<Object> {
     final Operation.Read<Object> operation;
 
+    final int flowIndex;
+
     /** In a job without event time, all sources do, so that the end of its input fires its timers. */
     final boolean determinesWatermark;
 
@@ -35,12 +37,14 @@ final class SourceInput implements SourceOutput<Object> {
 
     SourceInput(
             Operation.Read<Object> operation,
+            int flowIndex,
             boolean determinesWatermark,
             boolean feedsKeyedOperator,
             Output<Object> output,
             SourceDriver.RejectionHandler rejectionHandler,
             Runnable onSkippedRecord) {
         this.operation = operation;
+        this.flowIndex = flowIndex;
         this.determinesWatermark = determinesWatermark;
         this.feedsKeyedOperator = feedsKeyedOperator;
         this.output = output;

@@ -1,9 +1,12 @@
 package io.keylane.engine.task;
 
+import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.routing.RecordRouter;
 import io.keylane.engine.source.SourceDriver;
 import io.keylane.protocol.runtime.EventLoop;
+import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +22,24 @@ final class SourcePolling {
     private final long batchDelayNanos;
     private final SourceDriver sources;
     private final RecordRouter router;
+    private final InputFlows flows;
+    private final long[] creditBytesByFlow;
     private final TaskBudgets budgets;
     private final TaskListener listener;
     private final @Nullable Fragment sourceFragment;
     private long closedEpochRoutedBytes;
-    private boolean mayHaveRecords = true;
+
+    /** The flows whose source may have records. */
+    private final BitSet readableFlows = new BitSet();
+
+    /** The readable flows that the last {@link #pollRecords} did not poll. */
+    private final BitSet throttledFlows = new BitSet();
+
+    /** The flow that was polled last, and to which the router's chunks belong. */
+    private int flowIndex;
+
     private long nextPollNanos;
-    private long creditBytes;
+
     private long emittedWatermark = Long.MIN_VALUE;
 
     /** {@code sourceFragment} is null unless the task is the first fragment of a chained job. */
@@ -34,6 +48,7 @@ final class SourcePolling {
             TaskLimits limits,
             SourceDriver sources,
             RecordRouter router,
+            InputFlows flows,
             TaskBudgets budgets,
             TaskListener listener,
             @Nullable Fragment sourceFragment) {
@@ -44,35 +59,42 @@ final class SourcePolling {
         this.listener = listener;
         this.sourceFragment = sourceFragment;
         batchDelayNanos = limits.batchDelayNanos();
-        creditBytes = limits.outputCreditBytes();
+        this.flows = flows;
+        creditBytesByFlow = new long[flows.getSourceFlowCount()];
+        Arrays.fill(creditBytesByFlow, limits.outputCreditBytes());
     }
 
     /** {@code onRecords} runs when a source that had run empty may have records again. */
     void openReaders(Runnable onRecords) {
         nextPollNanos = loop.getNanos();
+        sources.addFlows(readableFlows);
         sources.openReaders(() -> loop.execute(() -> handleWakeUp(onRecords)));
     }
 
-    void grantCredit(long byteCount) {
-        creditBytes += byteCount;
+    void grantCredit(int grantedFlowIndex, long byteCount) {
+        creditBytesByFlow[grantedFlowIndex] += byteCount;
     }
 
     boolean mayHaveRecords() {
-        return mayHaveRecords;
+        return !readableFlows.isEmpty();
     }
 
-    /** Reads about {@code maxCount} records at most, and returns their number. */
+    boolean isBackpressured() {
+        return !throttledFlows.isEmpty();
+    }
+
+    /** Reads about {@code maxCount} records at most, from the flows in turn, and returns their number. */
     int pollRecords(int maxCount) {
         long oldRecordCount = sources.getRecordCount();
-        while (mayHaveRecords
-                && sources.getRecordCount() - oldRecordCount < maxCount
-                && getFreeCreditBytes() > 0
-                && budgets.canAdmitNewWork()) {
-            long creditRecordCount = 1 + getFreeCreditBytes() / PendingBytes.TYPICAL_RECORD_BYTES;
-            int maxRecordCount =
-                    (int) Math.min(creditRecordCount, Math.min(MAX_RECORDS_PER_POLL, budgets.getFreeRecordCount()));
-            if (!sources.pollRecords(maxRecordCount)) {
-                mayHaveRecords = false;
+        throttledFlows.or(readableFlows);
+        while (sources.getRecordCount() - oldRecordCount < maxCount && selectNextFlow()) {
+            throttledFlows.clear(flowIndex);
+            long creditRecordCount = 1 + getFreeCreditBytes(flowIndex) / PendingBytes.TYPICAL_RECORD_BYTES;
+            int maxRecordCount = (int) Math.min(
+                    creditRecordCount,
+                    Math.min(MAX_RECORDS_PER_POLL, budgets.getFreeRecordCount(flows.getFlow(flowIndex))));
+            if (!sources.pollRecords(flowIndex, maxRecordCount)) {
+                readableFlows.clear(flowIndex);
                 nextPollNanos = loop.getNanos() + batchDelayNanos;
             }
         }
@@ -87,9 +109,26 @@ final class SourcePolling {
         if (closesEpoch || router.getBufferedBytes() > 0 || watermark != emittedWatermark) {
             long epoch = sources.getEpoch().getNumber();
             emittedWatermark = watermark;
-            creditBytes -= router.getBufferedBytes();
-            listener.emitOutput(epoch, router.takeChunks(epoch), watermark, closesEpoch);
+            creditBytesByFlow[flowIndex] -= router.getBufferedBytes();
+            listener.emitOutput(epoch, router.takeChunks(epoch, flowIndex), watermark, closesEpoch);
         }
+    }
+
+    /** Returns false if no flow can be read. */
+    private boolean selectNextFlow() {
+        for (int step = 1; step <= creditBytesByFlow.length; step++) {
+            int nextIndex = (flowIndex + step) % creditBytesByFlow.length;
+            if (readableFlows.get(nextIndex)
+                    && getFreeCreditBytes(nextIndex) > 0
+                    && budgets.canAdmitNewWork(flows.getFlow(nextIndex))) {
+                if (nextIndex != flowIndex && router.getBufferedBytes() > 0) {
+                    emitOutput(false);
+                }
+                flowIndex = nextIndex;
+                return true;
+            }
+        }
+        return false;
     }
 
     private void handleWakeUp(Runnable onRecords) {
@@ -97,16 +136,16 @@ final class SourcePolling {
         if (delayNanos > 0) {
             loop.schedule(delayNanos, () -> handleWakeUp(onRecords));
         } else {
-            mayHaveRecords = true;
+            sources.addFlows(readableFlows);
             onRecords.run();
         }
     }
 
     /** The sources of a chained job keep their records in the outbox until the barrier. */
-    private long getFreeCreditBytes() {
-        return creditBytes
-                - (sourceFragment != null
-                        ? sourceFragment.getRoutedBytes() - closedEpochRoutedBytes
-                        : router.getBufferedBytes());
+    private long getFreeCreditBytes(int index) {
+        if (sourceFragment != null) {
+            return creditBytesByFlow[index] - (sourceFragment.getRoutedBytes() - closedEpochRoutedBytes);
+        }
+        return creditBytesByFlow[index] - (index == flowIndex ? router.getBufferedBytes() : 0);
     }
 }

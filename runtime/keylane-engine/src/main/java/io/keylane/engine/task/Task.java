@@ -91,14 +91,14 @@ public final class Task implements TaskInput, ExchangeReceiver {
             parts.timers.completeCheckpoint(new CheckpointId(parts.attempt, epoch));
             parts.services.getCollections().completeCheckpoint(new CheckpointId(parts.attempt, epoch));
             parts.epochs.completeCheckpoint(epoch);
-            parts.effects.completeCheckpoint(epoch, parts.epochs.getIncompleteBytes());
+            parts.overloads.completeCheckpoint(epoch, parts.epochs.getIncompleteBytes());
             scheduleRound();
         }
     }
 
     @Override
-    public void grantOutputCredit(long byteCount) {
-        parts.polling.grantCredit(byteCount);
+    public void grantOutputCredit(int flowIndex, long byteCount) {
+        parts.polling.grantCredit(flowIndex, byteCount);
         scheduleRound();
     }
 
@@ -124,7 +124,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
             isClosed = true;
             isRunning = false;
             parts.client.close();
-            parts.effects.close();
+            parts.overloads.close();
             parts.services.getCalls().close();
             parts.idlePartitions.close();
             parts.meters.removeMeters();
@@ -175,8 +175,10 @@ public final class Task implements TaskInput, ExchangeReceiver {
 
     private void applyBarrier(long epoch) {
         parts.epochs.closeEpoch(epoch);
-        parts.flow.finishEpoch();
-        parts.effects.closeEpoch(epoch);
+        // Timers come in rare bursts, which have a deadline. So their limit does not shrink while it is unused.
+        for (int flowIndex = 0; flowIndex < parts.flows.getSourceFlowCount(); flowIndex++) {
+            parts.flows.getFlow(flowIndex).getController().finishEpoch();
+        }
         parts.timerAdmission.beginEpoch();
         parts.executor.releaseHeldRecords();
     }

@@ -4,7 +4,7 @@ import io.keylane.engine.cache.StateCache;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.EpochQueue;
-import io.keylane.engine.flow.FlowController;
+import io.keylane.engine.flow.InputFlow;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.timer.TimerService;
@@ -22,7 +22,7 @@ final class TaskBudgets {
     private static final int MAX_INCOMPLETE_EPOCH_BUDGETS = 4;
 
     private final TaskLimits limits;
-    private final FlowController flow;
+
     private final StateCache cache;
     private final CollectionCache collections;
     private final TimerService timers;
@@ -37,7 +37,6 @@ final class TaskBudgets {
     /** {@code floor} names the task's attempt and the epoch of its parent. */
     TaskBudgets(
             TaskLimits limits,
-            FlowController flow,
             CheckpointId floor,
             StateCache cache,
             CollectionCache collections,
@@ -46,7 +45,7 @@ final class TaskBudgets {
             KeyedExecutor executor,
             StateClient client) {
         this.limits = limits;
-        this.flow = flow;
+
         this.floor = floor;
         this.cache = cache;
         this.collections = collections;
@@ -74,9 +73,9 @@ final class TaskBudgets {
         }
     }
 
-    /** Returns whether sources may be read and timers may become due. */
-    boolean canAdmitNewWork() {
-        return getFreeInputBytes() > 0 && executor.getPendingBytes() < limits.pendingRecordBytes() && canReturnCredit();
+    /** Returns whether the source of {@code flow} may be read, or its timers may become due. */
+    boolean canAdmitNewWork(InputFlow flow) {
+        return flow.getFreeBytes() > 0 && executor.getPendingBytes() < limits.pendingRecordBytes() && canReturnCredit();
     }
 
     /** Returns whether other tasks may be told to send more records. */
@@ -85,8 +84,8 @@ final class TaskBudgets {
     }
 
     /** Returns how many records fit into the budget for pending records; at least 1. */
-    int getFreeRecordCount() {
-        long freeBytes = Math.min(limits.pendingRecordBytes() - executor.getPendingBytes(), getFreeInputBytes());
+    int getFreeRecordCount(InputFlow flow) {
+        long freeBytes = Math.min(limits.pendingRecordBytes() - executor.getPendingBytes(), flow.getFreeBytes());
         return (int) Math.max(1, freeBytes / PendingBytes.TYPICAL_RECORD_BYTES);
     }
 
@@ -97,12 +96,6 @@ final class TaskBudgets {
         }
         checkpointRequestEpoch = sourceEpoch;
         return true;
-    }
-
-    /** Alignment takes longer in a large cluster, and is no queue delay. So held records may take a second limit. */
-    private long getFreeInputBytes() {
-        long limitBytes = flow.getLimitBytes();
-        return limitBytes + Math.min(limitBytes, executor.getHeldBytes()) - executor.getUnfinishedBytes();
     }
 
     private boolean needsCheckpoint() {

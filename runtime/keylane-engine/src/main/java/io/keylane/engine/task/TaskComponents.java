@@ -10,9 +10,12 @@ import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.epoch.RecordCounter;
-import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.FlowController;
+import io.keylane.engine.flow.InputFlow;
+import io.keylane.engine.flow.InputFlows;
+import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.engine.keyed.FunctionServices;
+import io.keylane.engine.keyed.Invocation;
 import io.keylane.engine.keyed.KeyMonitor;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.keyed.OutboxTarget;
@@ -62,14 +65,15 @@ final class TaskComponents {
     final PrefetchWindow window;
     final RecordRouter router;
     final KeyMonitor keyMonitor;
-    final FlowController flow;
+    final InputFlows flows;
+    final ReplayMarks replayMarks;
     final AtomicBoolean hasMadeCalls;
-    final EffectBudget.Account effects;
+    final OverloadDetector overloads;
     final TaskBudgets budgets;
     final WatermarkLatency watermarkLatency;
     final SourceDriver sources;
     final SourcePolling polling;
-    final InputCredits inputCredits;
+
     final TimerAdmission timerAdmission;
     final ProcessingTimers processingTimers;
     final IdlePartitions idlePartitions;
@@ -106,7 +110,7 @@ final class TaskComponents {
                 : fragment.getWatermarks();
         counter = new RecordCounter(environment.wallClockMillis());
         meters = new TaskMeters(context.registry(), taskIndex, fragment);
-        inputCredits = new InputCredits(assignment.workers().size(), listener);
+
         retainedCaches = environment.caches();
         cache = retainedCaches.takeCache(
                 assignment, taskIndex, fragment == null ? 0 : fragment.getIndex(), limits.stateCacheBytes());
@@ -130,25 +134,39 @@ final class TaskComponents {
                 watermarks,
                 counter,
                 environment.isWarmUp());
-        keyMonitor = new KeyMonitor(loop::getNanos, limits.drainTimeNanos());
+        int workerCount = assignment.workers().size();
+        flows = new InputFlows(
+                InputFlows.countSourceFlows(graph),
+                workerCount,
+                () -> new FlowController(
+                        limits.pendingRecordBytes(),
+                        Math.min(limits.epochBytes(), environment.effectBudget().getTaskBytes()),
+                        limits.drainTimeNanos(),
+                        workerCount,
+                        loop.getNanos()));
+        hasMadeCalls = environment.hasMadeCalls();
+        replayMarks = environment.replayMarks();
+        overloads = new OverloadDetector(context);
+        keyMonitor = new KeyMonitor(
+                loop::getNanos, limits.drainTimeNanos(), flows.getFlowCount(), overloads::handleOverloadedKey);
         executor = new KeyedExecutor(
-                epochs, cache, timers, client, services, outboxTarget, keyMonitor, new ExecutorListener(onProgress));
+                epochs,
+                cache,
+                timers,
+                client,
+                services,
+                outboxTarget,
+                keyMonitor,
+                flows,
+                new ExecutorListener(onProgress));
         if (!limits.isPrefetchEnabled()) {
             executor.disablePrefetch();
         }
-        effects = environment.effectBudget().openAccount(attempt);
-        hasMadeCalls = environment.hasMadeCalls();
-        flow = new FlowController(
-                limits.pendingRecordBytes(),
-                Math.min(limits.epochBytes(), environment.effectBudget().getTaskBytes()),
-                limits.drainTimeNanos(),
-                assignment.workers().size(),
-                loop.getNanos());
+
         watermarkLatency = new WatermarkLatency(executor, meters::recordWatermarkLatency);
         window = new PrefetchWindow(loop, limits.prefetchWindowNanos(), executor, onProgress);
         budgets = new TaskBudgets(
                 limits,
-                flow,
                 new CheckpointId(attempt, completedEpoch),
                 cache,
                 services.getCollections(),
@@ -171,12 +189,12 @@ final class TaskComponents {
                 executor,
                 timerDispatcher::dispatchTimer,
                 new TimerQuota(loop, limits.timersPerSecond(), timerLoad, onProgress),
-                budgets::canAdmitNewWork);
+                () -> budgets.canAdmitNewWork(flows.getTimerFlow()));
         processingTimers = new ProcessingTimers(
                 loop, shards, services.getCollections(), clock, timers, executor, timerAdmission, onProgress);
 
-        polling =
-                new SourcePolling(loop, limits, sources, router, budgets, listener, isSourceFragment ? fragment : null);
+        polling = new SourcePolling(
+                loop, limits, sources, router, flows, budgets, listener, isSourceFragment ? fragment : null);
         pipeline =
                 new Pipeline(graph, assignment.catalog(), fragment, sources, router, outboxTarget, watermarks, counter);
     }
@@ -210,13 +228,18 @@ final class TaskComponents {
         }
 
         @Override
-        public void handleLargeEffects(long byteCount) {
-            effects.addLargeEffects(byteCount, epochs.getIncompleteBytes(), executor.getPendingCount());
+        public void handleLargeValue(Invocation invocation, long valueBytes, long fetchedBytes) {
+            InputFlow flow = flows.getFlow(invocation.getFlowIndex());
+            overloads.handleLargeValue(
+                    invocation,
+                    flow,
+                    valueBytes,
+                    epochs.getIncompleteBytes() + Math.max(fetchedBytes, flow.getBurstFetchedBytes()));
         }
 
         @Override
-        public void handleFinishedRecord(int senderIndex, int byteCount) {
-            inputCredits.addFinishedRecord(senderIndex, byteCount);
+        public void handleStartedRecord(int partition, long offset) {
+            replayMarks.observeRecord(partition, offset);
         }
     }
 }

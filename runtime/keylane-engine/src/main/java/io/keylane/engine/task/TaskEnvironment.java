@@ -2,6 +2,7 @@ package io.keylane.engine.task;
 
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.flow.EffectBudget;
+import io.keylane.engine.flow.ReplayMarks;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
@@ -16,5 +17,6 @@ public record TaskEnvironment(
         LongSupplier wallClockMillis,
         boolean isWarmUp,
         EffectBudget effectBudget,
+        ReplayMarks replayMarks,
         AtomicBoolean hasMadeCalls,
         RetainedCaches caches) {}

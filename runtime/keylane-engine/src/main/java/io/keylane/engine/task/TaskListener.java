@@ -16,11 +16,11 @@ public interface TaskListener {
      */
     void emitOutput(long epoch, List<ExchangeMessage.RecordChunk> chunks, long watermark, boolean closesEpoch);
 
-    /** Reports that the task has finished {@code byteCount} further {@link PendingBytes} from one worker. */
-    void returnInputCredit(int senderIndex, long byteCount);
+    /** Reports that the task has finished {@code byteCount} further {@link PendingBytes} of one flow from one worker. */
+    void returnInputCredit(int flowIndex, int senderIndex, long byteCount);
 
-    /** Announces how many unfinished {@link PendingBytes} all workers together may have at the task. */
-    void setInputLimit(long byteCount);
+    /** Announces how many unfinished {@link PendingBytes} of one flow all workers together may have at the task. */
+    void setInputLimit(int flowIndex, long byteCount);
 
     /** Hands over the next epoch, which has drained. The worker stages its segments. */
     void acknowledgeEpoch(TaskCheckpoint checkpoint);

@@ -77,7 +77,7 @@ final class TaskMeters {
         addCounter("keylane.task.timers.fired", parts.executor::getFiredTimerCount);
         addCounter("keylane.task.remote.writes", parts.epochs::getStagedEntryCount);
         addGauge("keylane.task.records.pending", parts.executor::getPendingCount);
-        addGauge("keylane.task.records.limit", parts.flow::getLimitRecordCount);
+        addGauge("keylane.task.records.limit", parts.flows::getLimitRecordCount);
         addGauge("keylane.task.keys.active", parts.executor::getActiveKeyCount);
         addGauge("keylane.task.records.blocked", parts.executor::getBlockedCount);
         addGauge("keylane.task.cache.bytes", () -> parts.cache.getByteCount() + parts.budgets.getReservedCacheBytes());

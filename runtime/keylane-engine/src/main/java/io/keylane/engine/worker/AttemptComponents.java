@@ -6,6 +6,7 @@ import io.keylane.engine.client.PageReader;
 import io.keylane.engine.client.ReplicaReader;
 import io.keylane.engine.exchange.Exchange;
 import io.keylane.engine.exchange.ExchangeReceiver;
+import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.output.Publisher;
 import io.keylane.engine.staging.EpochStager;
 import io.keylane.engine.task.TaskCheckpoint;
@@ -83,6 +84,7 @@ final class AttemptComponents {
                     exchangeIndex,
                     receivers,
                     settings.exchange(),
+                    InputFlows.countSourceFlows(context.job().graphs().get(0)),
                     outputCreditBytes));
         }
         var client = new StorageMessage.Client(assignment.jobId(), assignment.attempt(), MAIN_LOOP_CLIENT_INDEX);

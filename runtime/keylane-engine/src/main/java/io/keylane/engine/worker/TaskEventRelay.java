@@ -37,13 +37,13 @@ final class TaskEventRelay implements TaskListener {
     }
 
     @Override
-    public void returnInputCredit(int senderIndex, long byteCount) {
-        executeUnlessClosed(() -> getExchange().returnInputCredit(localIndex, senderIndex, byteCount));
+    public void returnInputCredit(int flowIndex, int senderIndex, long byteCount) {
+        executeUnlessClosed(() -> getExchange().returnInputCredit(localIndex, flowIndex, senderIndex, byteCount));
     }
 
     @Override
-    public void setInputLimit(long byteCount) {
-        executeUnlessClosed(() -> getExchange().setInputLimit(localIndex, byteCount));
+    public void setInputLimit(int flowIndex, long byteCount) {
+        executeUnlessClosed(() -> getExchange().setInputLimit(localIndex, flowIndex, byteCount));
     }
 
     @Override

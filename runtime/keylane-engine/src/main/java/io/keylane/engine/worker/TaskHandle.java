@@ -71,8 +71,8 @@ final class TaskHandle {
             }
 
             @Override
-            public void grantOutputCredit(long byteCount) {
-                callTask(target -> target.getReceiver(exchangeIndex).grantOutputCredit(byteCount), false);
+            public void grantOutputCredit(int flowIndex, long byteCount) {
+                callTask(target -> target.getReceiver(exchangeIndex).grantOutputCredit(flowIndex, byteCount), false);
             }
         };
     }
@@ -140,6 +140,7 @@ final class TaskHandle {
                 context.environment()::getEpochMillis,
                 context.isWarmUp(),
                 context.effectBudget(),
+                context.replayMarks(),
                 context.hasMadeCalls(),
                 context.caches().get(slotIndex));
         var factory = new TaskFactory(

@@ -3,6 +3,7 @@ package io.keylane.engine.worker;
 import io.keylane.api.connector.Destination;
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.flow.EffectBudget;
+import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.protocol.runtime.Environment;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -25,6 +26,7 @@ record WorkerContext(
         @Nullable Destination destination,
         List<TimedLoop> taskLoops,
         EffectBudget effectBudget,
+        ReplayMarks replayMarks,
         AtomicBoolean hasMadeCalls,
         WorkerSettings settings,
         MeterRegistry registry,
@@ -44,6 +46,7 @@ record WorkerContext(
                 destination,
                 taskLoops,
                 effectBudget,
+                new ReplayMarks(),
                 new AtomicBoolean(),
                 settings,
                 registry,

@@ -98,7 +98,7 @@ class ExchangeTest {
     @Test
     void withholdsCreditWhileReceiverIsOverItsWindowButPassesBarriers() {
         startWorkers(2, 1, 1 << 20);
-        tasks.forEach(task -> task.exchange.setInputLimit(0, 10 * CHUNK_BYTES));
+        tasks.forEach(task -> task.exchange.setInputLimit(0, 0, 10 * CHUNK_BYTES));
         FakeTask sender = tasks.get(0);
         while (sender.creditBytes > 0) {
             assertThat(sender.eventTime).as("emitted chunks").isLessThan(20);
@@ -118,16 +118,16 @@ class ExchangeTest {
     @Test
     void sharesTheSmallestAnnouncedWindowAmongLocalTasks() {
         startWorkers(2, 2, 1 << 20);
-        tasks.forEach(task -> task.exchange.setInputLimit(task.localIndex, 2 << 20));
+        tasks.forEach(task -> task.exchange.setInputLimit(task.localIndex, 0, 2 << 20));
         cluster.runFor(SETTLE_TIME);
         assertThat(tasks).allMatch(task -> task.creditBytes == 1 << 19);
 
         FakeTask slowTask = tasks.get(3);
-        slowTask.exchange.setInputLimit(slowTask.localIndex, 200);
+        slowTask.exchange.setInputLimit(slowTask.localIndex, 0, 200);
         cluster.runFor(SETTLE_TIME);
         assertThat(tasks).allMatch(task -> task.creditBytes == 50);
 
-        slowTask.exchange.setInputLimit(slowTask.localIndex, 1);
+        slowTask.exchange.setInputLimit(slowTask.localIndex, 0, 1);
         tasks.forEach(task -> task.closeEpochs(1));
         cluster.runFor(SETTLE_TIME);
         assertThat(tasks).as("credit for one record").allMatch(task -> task.creditBytes == 1);
@@ -136,7 +136,7 @@ class ExchangeTest {
     @Test
     void givesTheWholeWindowToTheOnlyLocalSender() {
         startWorkers(2, 4, 1 << 20);
-        tasks.forEach(task -> task.exchange.setInputLimit(task.localIndex, 2 << 18));
+        tasks.forEach(task -> task.exchange.setInputLimit(task.localIndex, 0, 2 << 18));
         tasks.get(0).emitChunk(tasks.get(5), 1);
         cluster.runFor(SETTLE_TIME);
 
@@ -217,7 +217,7 @@ class ExchangeTest {
                 localTasks.add(new FakeTask(taskIndex, localTasks.size(), workerCount * tasksPerWorker, budgetBytes));
             }
             SimulatedNode node = cluster.startNode("worker-" + workerIndex);
-            var exchange = new Exchange(node, assignment, workerIndex, 0, localTasks, settings, budgetBytes);
+            var exchange = new Exchange(node, assignment, workerIndex, 0, localTasks, settings, 1, budgetBytes);
             node.getTransport().setHandler(new MessageHandler() {
                 @Override
                 public void handleMessage(String senderName, Message message) {
@@ -287,7 +287,7 @@ class ExchangeTest {
             records.writeLong(eventTime);
             receiver.expectedChunks.get(taskIndex).addLast(new SentChunk(epoch, eventTime));
             creditBytes -= CHUNK_BYTES;
-            var chunk = new RecordChunk(receiver.taskIndex, epoch, records.toByteArray(), 1);
+            var chunk = new RecordChunk(receiver.taskIndex, epoch, records.toByteArray(), 1, 0);
             exchange.emitOutput(localIndex, epoch, List.of(chunk), eventTime, false);
         }
 
@@ -311,7 +311,7 @@ class ExchangeTest {
                     .filter(chunk -> chunk.epoch() <= alignedEpoch + 1)
                     .toList();
             unfinishedChunks.removeAll(chunks);
-            chunks.forEach(chunk -> exchange.returnInputCredit(localIndex, chunk.senderIndex(), CHUNK_BYTES));
+            chunks.forEach(chunk -> exchange.returnInputCredit(localIndex, 0, chunk.senderIndex(), CHUNK_BYTES));
         }
 
         @Override
@@ -341,7 +341,7 @@ class ExchangeTest {
         }
 
         @Override
-        public void grantOutputCredit(long byteCount) {
+        public void grantOutputCredit(int flowIndex, long byteCount) {
             creditBytes += byteCount;
         }
 

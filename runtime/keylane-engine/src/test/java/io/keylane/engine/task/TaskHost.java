@@ -6,6 +6,7 @@ import io.keylane.api.JobGraph;
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.chain.TaskFactory;
 import io.keylane.engine.flow.EffectBudget;
+import io.keylane.engine.flow.ReplayMarks;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.message.ControlMessage.Assignment;
@@ -50,6 +51,7 @@ final class TaskHost {
                 () -> SimulatedNode.START_EPOCH_MILLIS + cluster.simulation.getNanos() / 1_000_000,
                 false,
                 new EffectBudget(Long.MAX_VALUE, 1),
+                new ReplayMarks(),
                 new AtomicBoolean(),
                 new RetainedCaches());
         this.task = new TaskFactory(taskIndex, assignment, graph, cluster.limits, loop, environment, registry)
@@ -103,13 +105,13 @@ final class TaskHost {
         }
 
         @Override
-        public void returnInputCredit(int senderIndex, long byteCount) {
+        public void returnInputCredit(int flowIndex, int senderIndex, long byteCount) {
             cluster.getHosts().get(senderIndex).callTask(sender -> sender.getReceiver(index)
-                    .grantOutputCredit(byteCount));
+                    .grantOutputCredit(flowIndex, byteCount));
         }
 
         @Override
-        public void setInputLimit(long byteCount) {}
+        public void setInputLimit(int flowIndex, long byteCount) {}
 
         @Override
         public void acknowledgeEpoch(TaskCheckpoint checkpoint) {

@@ -14,14 +14,14 @@ public sealed interface ExchangeMessage extends Message {
     /** Identifies a worker by its index in the assignment of an attempt, and one exchange of a chained job. */
     record Sender(int jobId, int attempt, int workerIndex, int exchangeIndex) {}
 
-    /** Serialized keyed records of one epoch for one task. */
-    record RecordChunk(int task, long epoch, byte[] records, int recordCount) {}
+    /** Serialized keyed records of one epoch for one task. {@code flowIndex} names the source whose credit they use. */
+    record RecordChunk(int task, long epoch, byte[] records, int recordCount, int flowIndex) {}
 
     /**
      * One element of a stream: {@code chunks}, then the sender's watermark, then the barrier of {@code epoch} if
      * {@code closesEpoch}.
      *
-     * @param grants for each task of the sender, in task order, the pending bytes in this attempt above which the
+     * @param grants for each flow, and within it each task of the sender, the pending bytes in this attempt above which the
      *     receiver must pause its sources
      */
     record StreamElement(long epoch, List<RecordChunk> chunks, long watermark, boolean closesEpoch, long[] grants) {}

@@ -1,0 +1,158 @@
+package io.keylane.engine.flow;
+
+/**
+ * The unfinished work of one source, or of the timers, at one task, and its limit.
+ *
+ * <p>Thread ownership: the task's loop.
+ */
+public final class InputFlow {
+    /** Windows and held records let a flow reach this multiple of a constant limit. */
+    private static final int MAX_OVERDRAFT_FACTOR = 4;
+
+    /** Receives the finished bytes of one sending worker. */
+    public interface CreditConsumer {
+        void acceptCredit(int flowIndex, int senderIndex, long byteCount);
+    }
+
+    private final int index;
+    private final FlowController controller;
+    private final long[] creditBytesBySender;
+    private boolean hasCredit;
+    private long unfinishedCount;
+    private long unfinishedBytes;
+    private long heldCount;
+    private long finishedBytes;
+    private long burstFetchedBytes;
+    private boolean hasMadeCalls;
+
+    // Since the last round.
+    private long roundFinishedCount;
+    private long roundFinishedBytes;
+    private long roundWrittenBytes;
+    private long roundFetchedBytes;
+
+    InputFlow(int index, FlowController controller, int workerCount) {
+        this.index = index;
+        this.controller = controller;
+        creditBytesBySender = new long[workerCount];
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    public FlowController getController() {
+        return controller;
+    }
+
+    public void startRecord(int serializedBytes) {
+        unfinishedCount++;
+        unfinishedBytes += PendingBytes.countRecords(1, serializedBytes);
+    }
+
+    /** Counts the records that wait for the alignment of a barrier. A negative {@code recordCount} releases them. */
+    public void addHeldRecords(int recordCount) {
+        heldCount += recordCount;
+    }
+
+    /** Counts a large value that a record has read from storage. */
+    public void addFetchedBytes(long byteCount) {
+        roundFetchedBytes += byteCount;
+        burstFetchedBytes += byteCount;
+    }
+
+    public void recordCall() {
+        hasMadeCalls = true;
+    }
+
+    public boolean hasMadeCalls() {
+        return hasMadeCalls;
+    }
+
+    /** {@code senderIndex} is negative unless the record came through the exchange. */
+    public void finishRecord(int senderIndex, int serializedBytes, long writtenBytes) {
+        long byteCount = PendingBytes.countRecords(1, serializedBytes);
+        unfinishedCount--;
+        unfinishedBytes -= byteCount;
+        roundFinishedCount++;
+        roundFinishedBytes += byteCount;
+        roundWrittenBytes += writtenBytes;
+        if (senderIndex >= 0) {
+            creditBytesBySender[senderIndex] += byteCount;
+            hasCredit = true;
+        }
+    }
+
+    public long getUnfinishedCount() {
+        return unfinishedCount;
+    }
+
+    /** Returns the {@link PendingBytes} of the unfinished records, without shadows and fetched cells. */
+    public long getUnfinishedBytes() {
+        return unfinishedBytes;
+    }
+
+    /** Returns the {@link PendingBytes} that all completed rounds have finished. */
+    public long getFinishedBytes() {
+        return finishedBytes;
+    }
+
+    public long getRoundFinishedCount() {
+        return roundFinishedCount;
+    }
+
+    /** Returns the bytes of large values that were read since the flow was last near its limit or below it. */
+    public long getBurstFetchedBytes() {
+        return burstFetchedBytes;
+    }
+
+    /** Returns whether more is unfinished than a new attempt would admit at once. */
+    public boolean hasBurst() {
+        return unfinishedBytes > controller.getInitialBytes();
+    }
+
+    /** Alignment takes longer in a large cluster, and is no queue delay. So held records may take a second limit. */
+    public long getFreeBytes() {
+        long limitBytes = controller.getLimitBytes();
+        long heldBytes = heldCount == 0 ? 0 : unfinishedBytes / unfinishedCount * heldCount;
+        return limitBytes + Math.min(limitBytes, heldBytes) - unfinishedBytes;
+    }
+
+    /**
+     * Updates the limit after a round.
+     *
+     * @param addedEpochBytes what all flows have added to the task's epochs, in which an entry counts once
+     * @param replayRecordCount see {@link ReplayMarks#computeRecordLimit}
+     * @param queueRecordCount see {@link FlowController#updateLimit}
+     */
+    public void finishRound(
+            long durationNanos, long addedEpochBytes, long replayRecordCount, long queueRecordCount, long nowNanos) {
+        if (roundFinishedCount > 0) {
+            long effectBytes = Math.min(roundWrittenBytes, addedEpochBytes) + roundFetchedBytes;
+            controller.recordRound(
+                    new FlowController.Round(durationNanos, roundFinishedCount, roundFinishedBytes, effectBytes),
+                    nowNanos);
+            roundFetchedBytes = 0;
+        }
+        controller.limitGrowth(replayRecordCount);
+        controller.updateLimit(unfinishedBytes + roundFinishedBytes, queueRecordCount);
+        if (!hasBurst() || unfinishedBytes <= MAX_OVERDRAFT_FACTOR * controller.getLimitBytes()) {
+            burstFetchedBytes = 0;
+        }
+        finishedBytes += roundFinishedBytes;
+        roundFinishedCount = 0;
+        roundFinishedBytes = 0;
+        roundWrittenBytes = 0;
+    }
+
+    /** Passes on the bytes that have finished since the last call. */
+    public void returnCredit(CreditConsumer consumer) {
+        for (int senderIndex = 0; hasCredit && senderIndex < creditBytesBySender.length; senderIndex++) {
+            if (creditBytesBySender[senderIndex] > 0) {
+                consumer.acceptCredit(index, senderIndex, creditBytesBySender[senderIndex]);
+                creditBytesBySender[senderIndex] = 0;
+            }
+        }
+        hasCredit = false;
+    }
+}
