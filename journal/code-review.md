@@ -77,6 +77,8 @@ In the opposite order, a publication would commit its records with the older pro
 Now a failure is recorded under the lock, and all later calls throw it. `doesNotCommitPartialTransactionWhenStoringProgressAfterFailedPublication`
 runs the first order on a broker.
 
+Four more sequences that repeated output or stopped the job are in [kafka-publishing.md](kafka-publishing.md#sequences-of-several-faults).
+
 **A stale cell from the entry cache.**
 
 1. The cache has a key's old cell under owner 5, and the active memtable has the new one.
@@ -96,10 +98,6 @@ These follow from the code, and were not run.
 
 | Effect | Sequence | Possible fix |
 |---|---|---|
-| Repeated output | A writer crashes while it commits its switch to sequences. The takeover accepts that aborted record, publishes under its producer id, and crashes before it stores a record. Compaction removes the aborted record. The next takeover publishes the same records in a transaction. | Commit the recovered record again before publishing. |
-| Lost and repeated output | Outbox records of 0.1.0 name no partition, and those without a key get a random one. The first takeover's transaction misses a marker in one partition. The second takeover assigns other partitions, but drops records by count. | Derive their partition from the progress. |
-| Repeated output | The coordinators and their backups lose commits whose output is visible but after the stored progress. `requireNoLaterOutput` misses that in each partition to which the takeover sends nothing. Only the storage nodes then detect the loss. | Apply the lookup of `StreamRecovery` to the confirmed counts. |
-| The job stops | A stream starts with a stale partition count, so an added partition gets `searchOffset=0`. If retention has removed offset 0 before the stream's first record for it, the scan reports missing offsets although nothing was sent. | Store a high watermark before the first batch. |
 | A damaged savepoint | `savepoint create --base` checks only the sizes of the base's files, so damage passes to each successor until a merge replaces the run. Only `savepoint verify` or a restore finds it. | Verify linked files, which reads the whole base. |
 
 ### Suspected, and found correct

@@ -34,10 +34,21 @@ for replication, which was the larger part. At first, a publication also waited 
 that phase had a p50 of 52 ms. Now each broker continues by itself. Sending everything with `acks=1` and confirming it with the progress
 record would avoid the wait too, but the worker would no longer know when output is visible.
 
-**Unclean election on input topics is not refused.** The checkpointed leader epoch finds each truncation that affects the job, and
-a refusal would need the permission to read the topic's configuration.
+**Unclean election on input topics is not refused.** The checkpointed leader epoch finds each truncation of records that the job has read
+(`stopsWhenUncleanElectionTruncatesInput`). Records that Kafka loses before any read leave no trace for a consumer. A refusal would save none of
+them, and an operator can force such an election whatever the topic's setting is, as that test does.
 
-**A cluster with one registered broker is still accepted.** Fenced brokers now count, and lost writes stop the job.
+**One registered broker is accepted only if the cluster is built for one.** Kafka creates its transaction log once it has
+`transaction.state.log.replication.factor` brokers, by default 3. A sink that sees one broker waits for that log and counts again. This needs no
+further permission. A true single broker stays accepted, because development depends on it, and each write that it loses stops the job.
+
+**`read_uncommitted` readers of topics with transactions can see a record twice.** They never see a result without a checkpoint. Three ways to prevent it were considered:
+
+| Option | Why not |
+|---|---|
+| Refuse to run beside such readers | The isolation level is a field of each `Fetch` request. No group or cluster API reports it. |
+| Commit a crashed writer's transaction instead of aborting it | The coordinator aborts it by itself after `transaction.timeout.ms`, and `InitProducerId` always does. |
+| Use sequences on all topics, or set `message.timestamp.before.max.ms` for the user | Without the setting, a paused writer can repeat records for `read_committed` readers too. With it, the topic refuses old timestamps of other producers. |
 
 ## Results
 
@@ -75,14 +86,27 @@ D wins, and is used wherever a topic qualifies. E pays client CPU time for seein
 - A writer that had seen no error kept its position across a leader change, and so missed an unclean election. A changed leader
   epoch now forces a lookup.
 
+## Sequences of several faults
+
+Each was found by reading, and has a test that fails without the fix. The tests use real compaction and unclean elections. They produce different
+outcomes of one transaction with the admin API's abort marker.
+
+| Sequence | Was | Fix |
+|---|---|---|
+| A takeover publishes under an aborted progress record, which compaction then removes | Repeated output | It commits the record again first. |
+| A takeover aborts a progress record whose marker was omitted, and crashes; compaction removes it | Repeated output | It first stores a replacement outside any transaction. Committing again is not enough: that transaction can be aborted too. |
+| The last progress records are lost, and their output went only to partitions that the surviving record does not list | Repeated output | Those partitions are searched from the record's timestamp. The job stops. |
+| Two takeovers distribute stored records of 0.1.0, which name no partition | Lost and repeated output | Records without a key go to partition 0, and the progress record fixes the partition count. A custom partitioner with such records stops the job. |
+| The coordinators lose commits, and the takeover has no record for a partition | Repeated output | The takeover adopts the producer state of all partitions. The job stops. |
+| A partition is added after the stream's start, and retention removes offset 0 | A false stop | A progress record stores its high watermark before the first batch. |
+| Kafka loses all records of a producer, and others refill the log | Lost output | The position has the offset of a confirmed record. Without producer state, the log must have the producer's batch or a gap there. |
+| Two coordinators decide one transaction differently (KAFKA-21349) | Lost output | The writer reads the markers if `EndTxn` was repeated, and a takeover if their coordinator epochs differ. Reading them always would fetch the output of all streams. |
+| A savepoint of 0.1.0 is restored after its producer state has expired | The original was not retired | Its markers in the log show the topics. |
+
 ## Open risks
 
-- A loss is missed if it removes all of a producer's records in a partition, and other producers refill the log before the lookup.
 - A marker that is omitted exactly when the transactional id changes its producer id, or that 0.1.0 left missing in the progress topic,
   stops the job and needs an operator.
-- If a takeover crashes between its abort and its next progress record, and compaction then removes the aborted record, the next
-  takeover can repeat a part of one transaction.
-- A running writer takes a stable offset for a commit marker. KAFKA-21349 can put an abort marker there.
-- Progress records of 0.1.0 name no topics. A restore retires such a job only while a topic has its producer state.
+- Once retention has removed all output of a job of 0.1.0, nothing shows its topics, and a restore does not retire it.
 - An added input partition is read after the backlog of the others. That does not order a key that moves between two old
   partitions, or whose producer switches after the discovery; the log holds no trace of when that happened.

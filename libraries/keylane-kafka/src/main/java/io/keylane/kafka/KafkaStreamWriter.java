@@ -88,16 +88,27 @@ final class KafkaStreamWriter implements StreamWriter {
         OutputRecord record = decoder.decodeRecord(reader);
         int partition = decoder.getPartition();
         if (partition == RecordDecoder.NO_PARTITION) {
-            partition = partitionersByTopic
-                    .computeIfAbsent(
-                            decoder.getTopic(),
-                            topic -> new RecordPartitioner(
-                                    topic,
-                                    target.getPartitionCount(topic),
-                                    RecordPartitioner.createUserPartitioner(config)))
-                    .selectPartition(record);
+            partition = selectPartition(record, target);
         }
         target.appendRecord(decoder.getTopic(), partition, record);
+    }
+
+    /** A takeover drops published records by their count in each partition, so it must repeat the former writer's selection. */
+    private int selectPartition(OutputRecord record, StreamProducer.RecordTarget target) {
+        RecordPartitioner partitioner = partitionersByTopic.computeIfAbsent(
+                decoder.getTopic(),
+                topic -> new RecordPartitioner(
+                        topic, target.getPartitionCount(topic), RecordPartitioner.createUserPartitioner(config)));
+        if (!record.hasKey() && !partitioner.hasUserPartitioner()) {
+            return 0;
+        }
+        if (!record.hasKey() && target.hasPublishedRecords(decoder.getTopic())) {
+            throw new ConnectorException(
+                    ("Kafka has committed a part of a transaction in topic '%s', and partitioner.class may select other"
+                                    + " partitions for its records without a key. %s")
+                            .formatted(decoder.getTopic(), LOST_OUTPUT_REMEDY));
+        }
+        return partitioner.selectPartition(record);
     }
 
     private static void runAction(Runnable action) {

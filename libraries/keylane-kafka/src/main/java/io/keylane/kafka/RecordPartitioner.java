@@ -41,6 +41,10 @@ final class RecordPartitioner {
         return config.getConfiguredInstance(ProducerConfig.PARTITIONER_CLASS_CONFIG, Partitioner.class);
     }
 
+    boolean hasUserPartitioner() {
+        return partitioner != null;
+    }
+
     /** @throws IllegalArgumentException if the user's partitioner selects no partition of the topic */
     int selectPartition(OutputRecord record) {
         byte[] key = record.copyKey();

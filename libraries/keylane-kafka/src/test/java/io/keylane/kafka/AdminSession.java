@@ -8,9 +8,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -61,6 +63,12 @@ final class AdminSession implements AutoCloseable {
         return sendTopicRequest(topic, client -> client.describeTopics(List.of(topic))
                 .allTopicNames()
                 .thenApply(descriptions -> descriptions.values().iterator().next()));
+    }
+
+    List<ProducerState> describeProducers(TopicPartition partition) {
+        return sendRequest(
+                        client -> client.describeProducers(List.of(partition)).partitionResult(partition))
+                .activeProducers();
     }
 
     private static <T> T retryUnknownTopic(Supplier<T> request) {

@@ -45,4 +45,12 @@ abstract class BrokerFixture {
     TestReader openReader() {
         return new TestReader(source, source.discoverPartitions());
     }
+
+    /** Returns once {@code sink} has discovered that the test's topic has {@code partitionCount} partitions. */
+    void addPartitions(KafkaSink<?> sink, int partitionCount) throws InterruptedException {
+        broker.setPartitionCount(topic, partitionCount);
+        while (!sink.discoverPartitionCounts().containsValue(partitionCount)) {
+            Thread.sleep(20);
+        }
+    }
 }

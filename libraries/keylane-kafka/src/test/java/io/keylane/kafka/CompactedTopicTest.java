@@ -37,7 +37,7 @@ class CompactedTopicTest {
     @Test
     @Timeout(120)
     void readsSameRecordsAsKafkaConsumer(@TempDir Path directory) throws Exception {
-        try (TestBroker started = new TestBroker(directory, null, Map.of("log.cleaner.backoff.ms", "50"))) {
+        try (TestBroker started = new TestBroker(directory, null)) {
             broker = started;
             broker.createTopic(TOPIC, TOPIC_CONFIG);
             long endOffset = produceTransactions();

@@ -20,11 +20,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -234,13 +234,7 @@ class KafkaSinkTest extends BrokerFixture {
     void usesAddedPartitionsOnlyForRecordsEncodedAfterAttemptHasSetThem() throws Exception {
         sink = KafkaSink.create(cluster, topic, (text, writer) -> writer.writeKey(text));
         sink.open();
-        try (AdminSession session = broker.openAdmin()) {
-            session.sendRequest(admin -> admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3)))
-                    .all());
-        }
-        while (!sink.discoverPartitionCounts().containsValue(3)) {
-            Thread.sleep(20);
-        }
+        addPartitions(sink, 3);
         try (StreamWriter writer = openStream(0);
                 TestReader reader = openReader()) {
             publishValues(writer, 1, "a");
@@ -277,15 +271,45 @@ class KafkaSinkTest extends BrokerFixture {
             former.beginTransaction();
             former.send(new ProducerRecord<>(topic + "-progress", "keylane-" + topic + "-0", "\1open"))
                     .get();
-            ByteWriter stored = new ByteWriter();
-            stored.writeByte(1);
-            stored.writeString(topic);
-            stored.writeByte(KafkaRecordWriter.VALUE_TAG);
-            stored.writeString("a");
+
             try (StreamWriter current = openStream(0)) {
                 assertThat(current.readProgress()).asString(UTF_8).isEqualTo("\1committed");
-                current.publishRecords(consumer -> consumer.accept(new ByteReader(stored.toByteArray())), new byte[1]);
+                current.publishRecords(
+                        consumer -> consumer.accept(TestOutput.encodeVersion1(topic, null, "a")), new byte[1]);
                 assertVisibleOutput(current, "a");
+            }
+        }
+    }
+
+    @Test
+    void findsTopicsOfFormatVersion1AfterProducerStateHasExpired() throws Exception {
+        try (var former = broker.openProducer("keylane-" + topic + "-0")) {
+            former.beginTransaction();
+            former.send(new ProducerRecord<>(topic, "a")).get();
+            former.send(new ProducerRecord<>(topic + "-progress", "keylane-" + topic + "-0", "\1"))
+                    .get();
+            former.commitTransaction();
+        }
+        broker.expireProducerStates(new TopicPartition(topic, 0));
+
+        assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.SHARED);
+    }
+
+    @Test
+    void waitsWhileOnlyFirstBrokerOfReplicatedClusterIsRegistered(@TempDir Path directory) throws Exception {
+        var properties = Map.of("transaction.state.log.replication.factor", "2");
+        try (TestBroker first = new TestBroker(directory.resolve("first"), null, properties)) {
+            first.createTopic("unsafe", Map.of());
+            var interception = first.getProxy().holdNextRequest(ApiKeys.FIND_COORDINATOR);
+            var opening = CompletableFuture.runAsync(() ->
+                    openSink(createClusterBuilder(first.getProxy().getAddress()).build(), "unsafe"));
+            CompletableFuture.anyOf(interception, opening).get();
+            assertThat(opening).isNotDone();
+
+            try (TestBroker second = new TestBroker(directory.resolve("second"), first, properties)) {
+                second.createTopic(new NewTopic("replicated", 1, (short) 2));
+                interception.get().client().close();
+                assertThatThrownBy(opening::get).hasMessageContaining("replicas=1");
             }
         }
     }

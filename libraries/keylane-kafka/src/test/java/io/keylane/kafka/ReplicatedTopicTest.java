@@ -11,6 +11,7 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +21,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Node;
@@ -123,6 +123,51 @@ class ReplicatedTopicTest {
     }
 
     @Test
+    void findsLossOfAllRecordsOfProducerAfterOthersHaveRefilledLog() throws Exception {
+        KafkaCluster cluster = KafkaCluster.builder(first.getAddress())
+                .setAllowsUnsafeTopics(true)
+                .build();
+        first.createTopic(new NewTopic("refilled", Map.of(0, List.of(2, 3))));
+        first.createTopic(
+                new NewTopic("refilled-sequenced", Map.of(0, List.of(2, 3))).configs(TestOutput.SEQUENCE_CONFIG));
+        KafkaSink<String> transactional = TestOutput.openSink(cluster, "refilled");
+        KafkaSink<String> sequenced = TestOutput.openSink(cluster, "refilled-sequenced");
+        var sinksByStream = List.of(List.of(transactional), List.of(transactional, transactional), List.of(sequenced));
+        third.stopServer();
+        for (int stream = 0; stream < sinksByStream.size(); stream++) {
+            try (StreamWriter writer = cluster.getDestination().openStream("refilled", stream)) {
+                writer.startAttempt(new byte[1]);
+                sinksByStream.get(stream).forEach(sink -> TestOutput.publishRecords(sink, writer, List.of("lost"), 1));
+                if (stream == 2) {
+                    writer.storeProgress(true);
+                }
+            }
+        }
+        second.stopServer();
+        third.startServer();
+        for (String name : List.of("refilled", "refilled-sequenced")) {
+            try (AdminSession session = first.openAdmin()) {
+                session.sendRequest(
+                        admin -> admin.electLeaders(ElectionType.UNCLEAN, Set.of(new TopicPartition(name, 0)))
+                                .all());
+            }
+            first.produceRecords(Collections.nCopies(10, new ProducerRecord<>(name, "other")));
+        }
+        second.startServer();
+
+        try (StreamWriter writer = cluster.getDestination().openStream("refilled", 0)) {
+            assertThat(writer.readProgress())
+                    .as("the progress before the lost transaction")
+                    .containsExactly(0);
+        }
+        for (int stream : List.of(1, 2)) {
+            try (StreamWriter writer = cluster.getDestination().openStream("refilled", stream)) {
+                assertThatThrownBy(writer::readProgress).hasMessageContaining("lost output");
+            }
+        }
+    }
+
+    @Test
     void republishesOnlyPartitionWhoseCommitMarkerKafkaOmitted() throws Exception {
         try (var unmarked = new OpenTopic("unmarked", List.of(3), Map.of());
                 var marked = new OpenTopic("marked", List.of(1), Map.of())) {
@@ -144,13 +189,7 @@ class ReplicatedTopicTest {
                 third.stopServer();
                 unmarked.waitUntil(info -> !hasLeader(info, 3));
                 commit.client().close();
-                while (marked.session
-                                .sendRequest(admin -> admin.describeTransactions(List.of("keylane-omitting-0"))
-                                        .description("keylane-omitting-0"))
-                                .state()
-                        != TransactionState.COMPLETE_COMMIT) {
-                    LockSupport.parkNanos(POLL_INTERVAL_NANOS);
-                }
+                first.awaitCommit("keylane-omitting-0");
                 third.startServer();
                 assertThatThrownBy(publication::get).hasMessageContaining("omitted a commit marker");
             }

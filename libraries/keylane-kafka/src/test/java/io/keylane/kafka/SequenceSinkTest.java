@@ -1,17 +1,21 @@
 package io.keylane.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.EncodedRecords;
+import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.StreamWriter;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -98,11 +102,8 @@ class SequenceSinkTest extends BrokerFixture {
     @Test
     void stopsIfStateHasExpiredAndRecordsWereDeleted() throws Exception {
         publishAndExpireState();
-        try (AdminSession session = broker.openAdmin();
-                StreamWriter current = openStream()) {
-            session.sendRequest(
-                    admin -> admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
-                            .all());
+        broker.deleteRecords(new TopicPartition(topic, 0), 2);
+        try (StreamWriter current = openStream()) {
             assertThatThrownBy(() -> publishValues(current, 1, "a", "b", "c"))
                     .isInstanceOf(ConnectorException.class)
                     .hasMessageContainingAll("Cannot tell", "--repeat-output");
@@ -171,22 +172,51 @@ class SequenceSinkTest extends BrokerFixture {
         assertThat(storeFailure).isInstanceOf(ConnectorException.class);
     }
 
+    @Test
+    void stopsIfTakeoverIsGivenNoneOfPublishedRecords() {
+        try (StreamWriter former = startAttempt()) {
+            publishValues(former, 1, "a");
+        }
+        try (StreamWriter current = openStream()) {
+            assertThatThrownBy(() -> current.startAttempt(new byte[1]))
+                    .isInstanceOf(ConnectorException.class)
+                    .hasMessageContaining("output beyond the last checkpoint");
+        }
+    }
+
+    @Test
+    void publishesOnceToAddedPartitionWhoseFirstOffsetsWereDeleted() throws Exception {
+        EncodedRecords records = consumer -> {
+            ByteWriter stored = new ByteWriter();
+            var writer = new KafkaRecordWriter(topic.getBytes(UTF_8), stored);
+            writer.writeValue("a");
+            writer.writePartition(1);
+            consumer.accept(new ByteReader(stored.toByteArray()));
+        };
+        try (StreamWriter former = startAttempt()) {
+            broker.setPartitionCount(topic, 2);
+            broker.produceRecords(List.of(new ProducerRecord<>(topic, 1, null, "deleted")));
+            broker.deleteRecords(new TopicPartition(topic, 1), 1);
+            former.publishRecords(records, new byte[] {1});
+        }
+        try (StreamWriter current = openStream()) {
+            assertThat(current.readProgress()).containsExactly(0);
+            current.publishRecords(records, new byte[] {1});
+        }
+        broker.produceRecords(List.of(new ProducerRecord<>(topic, 1, null, "last")));
+        try (TestReader reader = new TestReader(
+                source,
+                List.of(new PartitionOffset(
+                        1, source.discoverPartitions().get(0).identity(), 1)))) {
+            assertThat(reader.readThrough("last")).containsExactly("a", "last");
+        }
+    }
+
     private void publishAndExpireState() throws InterruptedException {
         try (StreamWriter former = startAttempt()) {
             publishValues(former, 1, "a", "b");
         }
-        var resource = new ConfigResource(ConfigResource.Type.BROKER, "1");
-        var partition = new TopicPartition(topic, 0);
-        broker.changeConfig(resource, "producer.id.expiration.ms", "1");
-        try (AdminSession session = broker.openAdmin()) {
-            while (!session.sendRequest(
-                            admin -> admin.describeProducers(List.of(partition)).partitionResult(partition))
-                    .activeProducers()
-                    .isEmpty()) {
-                Thread.sleep(20);
-            }
-        }
-        broker.changeConfig(resource, "producer.id.expiration.ms", "86400000");
+        broker.expireProducerStates(new TopicPartition(topic, 0));
     }
 
     private StreamWriter openStream() {

@@ -12,13 +12,19 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.ExecutionException;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
@@ -57,6 +63,7 @@ final class TestBroker implements AutoCloseable {
         properties.put("listener.security.protocol.map", "PLAINTEXT:PLAINTEXT,PROXIED:PLAINTEXT,CONTROLLER:PLAINTEXT");
         properties.put(
                 "log.dirs", Files.createDirectories(directory).resolve("log").toString());
+        properties.put("log.cleaner.backoff.ms", "50");
         properties.put("auto.create.topics.enable", "false");
         properties.put("broker.heartbeat.interval.ms", "200");
         properties.put("log.cleaner.dedupe.buffer.size", "2097152");
@@ -128,6 +135,55 @@ final class TestBroker implements AutoCloseable {
                     .equals(value)) {
                 Thread.sleep(10);
             }
+        }
+    }
+
+    void setPartitionCount(String topic, int partitionCount) {
+        try (AdminSession session = openAdmin()) {
+            session.sendRequest(admin -> admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitionCount)))
+                    .all());
+        }
+    }
+
+    void deleteRecords(TopicPartition partition, long endOffset) {
+        try (AdminSession session = openAdmin()) {
+            session.sendRequest(admin -> admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(endOffset)))
+                    .all());
+        }
+    }
+
+    void expireProducerStates(TopicPartition partition) throws InterruptedException {
+        var resource = new ConfigResource(ConfigResource.Type.BROKER, "1");
+        changeConfig(resource, "producer.id.expiration.ms", "1");
+        try (AdminSession session = openAdmin()) {
+            while (!session.describeProducers(partition).isEmpty()) {
+                Thread.sleep(20);
+            }
+        }
+        changeConfig(resource, "producer.id.expiration.ms", "86400000");
+    }
+
+    /** Returns once the coordinator has written or omitted all commit markers of {@code transactionalId}. */
+    void awaitCommit(String transactionalId) throws InterruptedException {
+        try (AdminSession session = openAdmin()) {
+            while (session.sendRequest(admin -> admin.describeTransactions(List.of(transactionalId))
+                                    .description(transactionalId))
+                            .state()
+                    != TransactionState.COMPLETE_COMMIT) {
+                Thread.sleep(20);
+            }
+        }
+    }
+
+    /** Sends {@code records} with a new producer and without a transaction, and returns the offset of the last. */
+    long produceRecords(List<ProducerRecord<String, String>> records) throws ExecutionException, InterruptedException {
+        try (var producer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", address), new StringSerializer(), new StringSerializer())) {
+            long offset = -1;
+            for (var result : records.stream().map(producer::send).toList()) {
+                offset = result.get().offset();
+            }
+            return offset;
         }
     }
 

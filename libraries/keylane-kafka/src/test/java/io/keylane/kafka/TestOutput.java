@@ -45,4 +45,18 @@ final class TestOutput {
                 }),
                 new byte[] {(byte) progress});
     }
+
+    /** Returns a stored record that names no partition. {@code key} may be null. */
+    static ByteReader encodeVersion1(String topic, String key, String value) {
+        ByteWriter stored = new ByteWriter();
+        stored.writeByte(1);
+        stored.writeString(topic);
+        if (key != null) {
+            stored.writeByte(KafkaRecordWriter.KEY_TAG);
+            stored.writeString(key);
+        }
+        stored.writeByte(KafkaRecordWriter.VALUE_TAG);
+        stored.writeString(value);
+        return new ByteReader(stored.toByteArray());
+    }
 }

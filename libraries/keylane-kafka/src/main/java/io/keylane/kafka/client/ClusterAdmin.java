@@ -20,6 +20,7 @@ import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.apache.kafka.common.requests.DescribeClusterResponse;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,17 @@ public final class ClusterAdmin {
                 retries.callAnyBroker(request, DescribeClusterResponse.class).data();
         Errors.forCode(response.errorCode()).maybeThrow();
         return response.brokers().size();
+    }
+
+    /** Kafka creates that log only once it has {@code transaction.state.log.replication.factor} brokers. */
+    public void awaitTransactionLog() {
+        var coordinator = new CoordinatorClient(FindCoordinatorRequest.CoordinatorType.TRANSACTION, "keylane-");
+        while (coordinator.findCoordinator(retries) == null) {
+            retries.recordError(
+                    Errors.COORDINATOR_NOT_AVAILABLE,
+                    "the transaction log is unavailable; it needs transaction.state.log.replication.factor brokers");
+            retries.waitBeforeRetry();
+        }
     }
 
     public int getFeatureLevel(String feature) {

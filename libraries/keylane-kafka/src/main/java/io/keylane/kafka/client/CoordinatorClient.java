@@ -43,7 +43,8 @@ public final class CoordinatorClient {
         }
     }
 
-    private @Nullable Node findCoordinator(RetryLoop retries) {
+    @Nullable
+    Node findCoordinator(RetryLoop retries) {
         var request = new FindCoordinatorRequest.Builder(
                 new FindCoordinatorRequestData().setKeyType(type.id()).setCoordinatorKeys(List.of(key)));
         var result = retries.callAnyBroker(request, FindCoordinatorResponse.class)

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -14,6 +15,7 @@ import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Reads ranges of a partition's batches with blocking calls, including markers and uncommitted batches. */
@@ -48,7 +50,7 @@ public final class LogScanner {
                     offset = batch.nextOffset();
                 }
             } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
-                offset = Math.max(offset, findStartOffset(retries, partition));
+                offset = Math.max(offset, findOffset(retries, partition, ListOffsetsRequest.EARLIEST_TIMESTAMP));
             } else {
                 retries.recordError(error, "partition %s: %s".formatted(partition, error.message()));
             }
@@ -67,10 +69,11 @@ public final class LogScanner {
         return records.hasNext() && ControlRecordType.parse(records.next().key()) == type;
     }
 
-    private static long findStartOffset(RetryLoop retries, TopicPartition partition) {
-        return Objects.requireNonNull(
-                OffsetQuery.listLowerBounds(retries, List.of(partition), OffsetQuery.Target.LOG_START)
-                        .get(partition));
+    /** Returns the first offset whose timestamp is at least {@code timestamp}, or -1. */
+    public static long findOffset(RetryLoop retries, TopicPartition partition, long timestamp) {
+        return Objects.requireNonNull(OffsetQuery.listLowerBounds(
+                        retries, List.of(partition), new OffsetQuery.Target(timestamp, IsolationLevel.READ_UNCOMMITTED))
+                .get(partition));
     }
 
     private static FetchResponseData.@Nullable PartitionData fetchBatches(

@@ -122,6 +122,10 @@ public final class RetryLoop {
         client.pollForDuration(Math.min(client.computeBackoffMillis(++failureCount), getRemainingMillis()));
     }
 
+    public boolean hasRetried() {
+        return failureCount > 0;
+    }
+
     public long getElapsedMillis() {
         return BrokerClient.getMonotonicMillis() - startMillis;
     }

@@ -88,12 +88,16 @@ final class BatchSender {
         if (invalid.isEmpty()) {
             return true;
         }
-        invalid.forEach(output -> requirePartition(output.getPartition(), output.getTopicId(), retries));
+        requirePartitions(invalid, retries);
         var states = ProducerStates.lookUpStates(
-                retries, invalid.stream().map(PartitionOutput::getPartition).toList(), catalog::getMinInSyncReplicas);
+                retries, PartitionOutput.listPartitions(invalid), catalog::getMinInSyncReplicas);
         invalid.forEach(output ->
                 output.applyLookup(retries, Objects.requireNonNull(states.get(output.getPartition())), epochMillis));
         return false;
+    }
+
+    static void requirePartitions(List<PartitionOutput> outputs, RetryLoop retries) {
+        outputs.forEach(output -> requirePartition(output.getPartition(), output.getTopicId(), retries));
     }
 
     private static void requirePartition(TopicPartition partition, Uuid topicId, RetryLoop retries) {

@@ -39,6 +39,10 @@ public final class OutputRecord {
         headers.add(header);
     }
 
+    public boolean hasKey() {
+        return keyLength != NULL_LENGTH;
+    }
+
     public int getValueLength() {
         return valueLength;
     }

@@ -3,9 +3,9 @@ package io.keylane.kafka.publish;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.kafka.client.ClusterView;
-import io.keylane.kafka.client.LogScanner;
 import io.keylane.kafka.client.ProducerStates;
 import io.keylane.kafka.client.RetryLoop;
+import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -50,6 +50,7 @@ final class PartitionOutput {
     /** The number of the record with sequence 0. */
     private long sequenceBase;
 
+    private long confirmedOffset;
     private long searchOffset;
     private int transactionEpoch;
     private long lookupEpochMillis = INVALID_POSITION;
@@ -71,6 +72,7 @@ final class PartitionOutput {
         previousCount = position.previousCount();
         confirmedCount = position.confirmedCount();
         sentCount = confirmedCount;
+        confirmedOffset = position.confirmedOffset();
         searchOffset = position.searchOffset();
         transactionEpoch = position.transactionEpoch();
     }
@@ -80,6 +82,10 @@ final class PartitionOutput {
                 ("Kafka has lost output that it had acknowledged in partition %s, as after a power loss"
                                 + " of an unreplicated broker or an unclean election. %s")
                         .formatted(partition, StreamWriter.LOST_OUTPUT_REMEDY));
+    }
+
+    static List<TopicPartition> listPartitions(List<PartitionOutput> outputs) {
+        return outputs.stream().map(PartitionOutput::getPartition).toList();
     }
 
     TopicPartition getPartition() {
@@ -101,8 +107,13 @@ final class PartitionOutput {
                 includesPublication ? recordCount : previousCount,
                 previousCount,
                 confirmedCount,
+                confirmedOffset,
                 Math.max(searchOffset, highWatermark),
                 transactionEpoch);
+    }
+
+    boolean hasSearchOffset() {
+        return searchOffset != ProgressRecord.Position.NO_OFFSET;
     }
 
     void advanceSearchOffset(long highWatermark) {
@@ -132,6 +143,7 @@ final class PartitionOutput {
     /** The epochs of a transactional id start again when it gets another producer id. */
     void forgetTransactionEpoch() {
         transactionEpoch = -1;
+        confirmedOffset = ProgressRecord.Position.NO_OFFSET;
         hasReplicatedBatch = false;
     }
 
@@ -167,8 +179,11 @@ final class PartitionOutput {
         }
     }
 
-    /** A new leader may lack confirmed records, which only a lookup shows. */
+    /** A new or restarted leader may lack confirmed records, which only a lookup shows. */
     void observeLeader(ClusterView view) {
+        if (view.responsiveBrokers().isEmpty()) {
+            invalidatePosition();
+        }
         ClusterView.Partition replicas = view.findPartition(partition);
         if (replicas != null && replicas.leaderEpoch() != leaderEpoch) {
             if (leaderEpoch != RecordBatch.NO_PARTITION_LEADER_EPOCH) {
@@ -184,32 +199,34 @@ final class PartitionOutput {
 
     /** Continues after the records that a lookup has found, which began at {@code epochMillis}. */
     void applyLookup(RetryLoop retries, ProducerStates states, long epochMillis) {
-        checkConfirmedRecords(states);
-        var state = states.findState(producer.producerId);
-        int lastSequence = state != null && state.producerEpoch() == producer.epoch
-                ? state.lastSequence()
-                : RecordBatch.NO_SEQUENCE;
+        checkConfirmedRecords(retries, states);
+        int lastSequence = findLastSequence(states);
         if (lastSequence == RecordBatch.NO_SEQUENCE && usesSequences) {
-            lastSequence = scanLastSequence(retries, states.endOffset());
+            // The state may have expired, so only the log shows whether unconfirmed records were published.
+            lastSequence = openHistory(retries, states).findLastSequence(searchOffset);
         }
-        long foundCount = lastSequence == RecordBatch.NO_SEQUENCE
-                ? confirmedCount
-                : Math.max(confirmedCount, toRecordCount(lastSequence));
+        confirmSequence(lastSequence);
         // With sequences, another writer may have appended between the state and endOffset.
         if (!usesSequences) {
             searchOffset = states.endOffset();
         }
-        confirmRecords(foundCount);
+
         lookupEpochMillis = epochMillis;
         hasReplicatedBatch = false;
     }
 
+    /** Adopts what former writers have published, so that output beyond the last checkpoint is noticed even if no record follows. */
+    void recoverConfirmedCount(RetryLoop retries, ProducerStates states) {
+        checkConfirmedRecords(retries, states);
+        confirmSequence(findLastSequence(states));
+    }
+
     /** @throws ConnectorException if the partition lacks records that were confirmed */
-    void checkConfirmedRecords(ProducerStates states) {
+    private void checkConfirmedRecords(RetryLoop retries, ProducerStates states) {
         var state = states.findState(producer.producerId);
         boolean isLost;
         if (state == null) {
-            isLost = confirmedCount > 0 && states.endOffset() < searchOffset;
+            isLost = confirmedOffset >= 0 && openHistory(retries, states).hasOnlyOtherProducers(confirmedOffset);
         } else if (state.producerEpoch() == producer.epoch && state.lastSequence() != RecordBatch.NO_SEQUENCE) {
             isLost = toRecordCount(state.lastSequence()) < confirmedCount;
         } else {
@@ -258,6 +275,7 @@ final class PartitionOutput {
         intervalRecordCount += batchRecordCount;
         if (isReplicated) {
             hasReplicatedBatch = true;
+            confirmedOffset = baseOffset;
             searchOffset = baseOffset + batchRecordCount;
             confirmRecords(sentCount);
         }
@@ -275,28 +293,22 @@ final class PartitionOutput {
         return confirmedCount + ((distance << 1) >> 1);
     }
 
-    /** Missing producer state may have expired, so only the log shows whether unconfirmed records were published. */
-    private int scanLastSequence(RetryLoop retries, long endOffset) {
-        var scan = new Object() {
-            long nextOffset = searchOffset;
-            int lastSequence = RecordBatch.NO_SEQUENCE;
-            boolean hasGap;
-        };
-        LogScanner.scanBatches(retries, partition, searchOffset, endOffset, batch -> {
-            scan.hasGap |= batch.baseOffset() > scan.nextOffset;
-            scan.nextOffset = batch.nextOffset();
-            if (batch.producerId() == producer.producerId) {
-                scan.lastSequence = batch.lastSequence();
-                scan.hasGap = false;
-            }
-            return true;
-        });
-        if (scan.hasGap || scan.nextOffset < endOffset) {
-            throw new ConnectorException(
-                    ("Cannot tell which output partition %s has received: retention or compaction has removed"
-                                    + " records after offset=%d. %s")
-                            .formatted(partition, searchOffset, StreamWriter.LOST_OUTPUT_REMEDY));
+    private int findLastSequence(ProducerStates states) {
+        var state = states.findState(producer.producerId);
+        return state != null && state.producerEpoch() == producer.epoch
+                ? state.lastSequence()
+                : RecordBatch.NO_SEQUENCE;
+    }
+
+    private void confirmSequence(int lastSequence) {
+        long foundCount = lastSequence == RecordBatch.NO_SEQUENCE ? confirmedCount : toRecordCount(lastSequence);
+        if (foundCount > confirmedCount) {
+            confirmedOffset = searchOffset;
         }
-        return scan.lastSequence;
+        confirmRecords(Math.max(confirmedCount, foundCount));
+    }
+
+    private ProducerHistory openHistory(RetryLoop retries, ProducerStates states) {
+        return new ProducerHistory(retries, partition, producer.producerId, states.endOffset());
     }
 }

@@ -1,52 +1,73 @@
 package io.keylane.kafka.publish;
 
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
 import io.keylane.kafka.client.LogScanner;
 import io.keylane.kafka.client.RetryLoop;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One stream's records in partition 0 of the progress topic. Their key is the stream's transactional id. It reads uncommitted batches and
  * their markers, so the open transactions of other streams do not delay it.
+ *
+ * <p>Compaction removes aborted records. A takeover that must abort a record whose output may be committed first stores a
+ * <b>replacement</b> outside any transaction. Its key is the transactional id, {@code @} and the offset of the replaced record, and its
+ * value is that record's producer id and epoch, followed by a progress record. It is valid until the stream has a record at a higher offset.
  */
 final class ProgressLog {
     private static final long INITIAL_RANGE_LENGTH = 128;
     private static final int RANGE_GROWTH_FACTOR = 8;
 
-    /** The marker that has ended a transaction. */
-    record Marker(int producerEpoch, boolean isCommit) {}
+    private static final String REPLACEMENT_SEPARATOR = "@";
 
     /** A progress record, with the producer of its transaction. {@code value} is empty if the record was deleted. */
     record Entry(
             byte[] value,
+            long offset,
+            long timestamp,
             long producerId,
             int producerEpoch,
-            @Nullable Marker marker) {
+            @Nullable TransactionMarker marker) {
         boolean isCommitted() {
-            return marker != null && marker.isCommit;
+            return marker != null && marker.isCommit();
         }
     }
 
     private final TopicPartition partition;
-    private final byte[] key;
+    private final String transactionalId;
 
     ProgressLog(String topic, String transactionalId) {
         this.partition = new TopicPartition(topic, 0);
-        this.key = transactionalId.getBytes(StandardCharsets.UTF_8);
+        this.transactionalId = transactionalId;
     }
 
     TopicPartition getPartition() {
         return partition;
     }
 
-    OutputRecord createRecord(byte[] value) {
+    OutputRecord createRecord(ProgressRecord record) {
+        return createRecord(transactionalId, record.encodeRecord());
+    }
+
+    OutputRecord createReplacement(Entry entry, ProgressRecord record) {
+        ByteWriter value = new ByteWriter();
+        value.writeLong(entry.producerId);
+        value.writeInt(entry.producerEpoch);
+        value.writeBytes(record.encodeRecord());
+        return createRecord(transactionalId + REPLACEMENT_SEPARATOR + entry.offset, value.toByteArray());
+    }
+
+    private static OutputRecord createRecord(String keyText, byte[] value) {
+        byte[] key = Utils.utf8(keyText);
         OutputRecord record = new OutputRecord();
         record.resetRecord(ByteBuffer.allocate(key.length + value.length)
                 .put(key)
@@ -63,44 +84,75 @@ final class ProgressLog {
      */
     @Nullable
     Entry findLastEntry(RetryLoop retries, long endOffset) {
-        Map<Long, Marker> nextMarkers = new HashMap<>();
+        Map<Long, TransactionMarker> nextMarkers = new HashMap<>();
+        List<Entry> candidates = new ArrayList<>();
         long end = endOffset;
         for (long length = INITIAL_RANGE_LENGTH; end > 0; length *= RANGE_GROWTH_FACTOR) {
             long start = Math.max(0, end - length);
-            for (Entry entry : readBackwards(retries, start, end)) {
+            for (Entry entry : readBackwards(retries, start, end, candidates)) {
                 if (entry.marker != null) {
                     nextMarkers.put(entry.producerId, entry.marker);
                     continue;
                 }
-                Marker marker = nextMarkers.get(entry.producerId);
-                if (marker == null || marker.isCommit || !ProgressRecord.isVersion1(entry.value)) {
-                    return new Entry(entry.value, entry.producerId, entry.producerEpoch, marker);
+                TransactionMarker marker = nextMarkers.get(entry.producerId);
+                if (marker == null || marker.isCommit() || !ProgressRecord.isVersion1(entry.value)) {
+                    candidates.add(new Entry(
+                            entry.value, entry.offset, entry.timestamp, entry.producerId, entry.producerEpoch, marker));
+                    return selectLastEntry(candidates);
                 }
             }
             end = start;
         }
-        return null;
+        return selectLastEntry(candidates);
     }
 
-    /** Returns an entry without a value for each marker, and one without a marker for each of the stream's records. */
-    private ArrayDeque<Entry> readBackwards(RetryLoop retries, long startOffset, long endOffset) {
+    /** Of equal offsets it returns the first, which is the replacement. */
+    private static @Nullable Entry selectLastEntry(List<Entry> candidates) {
+        return candidates.stream()
+                .reduce((first, second) -> second.offset > first.offset ? second : first)
+                .orElse(null);
+    }
+
+    /**
+     * Returns an entry without a value for each marker, and one without a marker for each of the stream's records. Adds the
+     * stream's replacements to {@code replacements}.
+     */
+    private ArrayDeque<Entry> readBackwards(
+            RetryLoop retries, long startOffset, long endOffset, List<Entry> replacements) {
         ArrayDeque<Entry> entries = new ArrayDeque<>();
-        ByteBuffer expectedKey = ByteBuffer.wrap(key);
+        String replacementPrefix = transactionalId + REPLACEMENT_SEPARATOR;
         byte[] empty = {};
         LogScanner.scanBatches(retries, partition, startOffset, endOffset, batch -> {
             if (batch.isControlBatch()) {
-                var marker = new Marker(batch.producerEpoch(), LogScanner.isMarker(batch, ControlRecordType.COMMIT));
-                entries.addFirst(new Entry(empty, batch.producerId(), batch.producerEpoch(), marker));
-            } else {
-                for (var record : batch) {
-                    if (expectedKey.equals(record.key())) {
-                        byte[] value = record.hasValue() ? Utils.toArray(record.value()) : empty;
-                        entries.addFirst(new Entry(value, batch.producerId(), batch.producerEpoch(), null));
-                    }
+                entries.addFirst(createEntry(batch, empty, TransactionMarker.parseBatch(batch)));
+                return true;
+            }
+            for (var record : batch) {
+                String key = record.hasKey() ? Utils.utf8(record.key()) : "";
+                if (key.equals(transactionalId)) {
+                    entries.addFirst(
+                            createEntry(batch, record.hasValue() ? Utils.toArray(record.value()) : empty, null));
+                } else if (key.startsWith(replacementPrefix) && record.hasValue()) {
+                    var value = new ByteReader(Utils.toArray(record.value()));
+                    long producerId = value.readLong();
+                    int producerEpoch = value.readInt();
+                    long offset = Long.parseLong(key.substring(replacementPrefix.length()));
+                    replacements.add(new Entry(
+                            value.readBytes(value.getRemainingBytes()),
+                            offset,
+                            record.timestamp(),
+                            producerId,
+                            producerEpoch,
+                            null));
                 }
             }
             return true;
         });
         return entries;
+    }
+
+    private static Entry createEntry(RecordBatch batch, byte[] value, @Nullable TransactionMarker marker) {
+        return new Entry(
+                value, batch.baseOffset(), batch.maxTimestamp(), batch.producerId(), batch.producerEpoch(), marker);
     }
 }

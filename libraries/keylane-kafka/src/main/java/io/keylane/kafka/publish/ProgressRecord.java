@@ -25,8 +25,12 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 record ProgressRecord(byte[] progress, byte[] previousProgress, long producerId, boolean isSealed, List<Topic> topics) {
     private static final byte FORMAT_VERSION = 2;
 
-    /** A topic that the stream has had a sink for. */
-    record Topic(String name, Uuid id, boolean usesSequences, List<Position> positions) {}
+    /**
+     * A topic that the stream has had a sink for.
+     *
+     * @param partitionCount distributes the stored records that name no partition, so that all writers agree on them
+     */
+    record Topic(String name, Uuid id, boolean usesSequences, int partitionCount, List<Position> positions) {}
 
     /**
      * How far the stream has written one partition. Counts start at 0 with each {@code producerId}.
@@ -34,7 +38,8 @@ record ProgressRecord(byte[] progress, byte[] previousProgress, long producerId,
      * @param recordCount the records before {@code progress}
      * @param previousCount the records before {@code previousProgress}
      * @param confirmedCount the records that were visible before this transaction
-     * @param searchOffset follows the confirmed records, and precedes all others
+     * @param confirmedOffset is at or shortly before a confirmed record of the current producer id, or {@link #NO_OFFSET}
+     * @param searchOffset precedes all unconfirmed records; {@link #NO_OFFSET} until a high watermark was read
      * @param transactionEpoch the producer epoch of the last earlier transaction that wrote the partition, or -1
      */
     record Position(
@@ -42,10 +47,13 @@ record ProgressRecord(byte[] progress, byte[] previousProgress, long producerId,
             long recordCount,
             long previousCount,
             long confirmedCount,
+            long confirmedOffset,
             long searchOffset,
             int transactionEpoch) {
+        static final long NO_OFFSET = -1;
+
         static Position createInitial(int partition) {
-            return new Position(partition, 0, 0, 0, 0, -1);
+            return new Position(partition, 0, 0, 0, NO_OFFSET, NO_OFFSET, -1);
         }
 
         boolean isInTransaction() {
@@ -95,13 +103,15 @@ record ProgressRecord(byte[] progress, byte[] previousProgress, long producerId,
             writer.writeLong(topic.id.getMostSignificantBits());
             writer.writeLong(topic.id.getLeastSignificantBits());
             writer.writeByte(topic.usesSequences ? 1 : 0);
+            writer.writeVarLong(topic.partitionCount);
             writer.writeVarLong(topic.positions.size());
             for (Position position : topic.positions) {
                 writer.writeVarLong(position.partition);
                 writer.writeVarLong(position.recordCount);
                 writer.writeSignedVarLong(position.previousCount - position.recordCount);
                 writer.writeSignedVarLong(position.confirmedCount - position.recordCount);
-                writer.writeVarLong(position.searchOffset);
+                writer.writeVarLong(position.confirmedOffset + 1);
+                writer.writeVarLong(position.searchOffset + 1);
                 writer.writeVarLong(position.transactionEpoch + 1L);
             }
         }
@@ -113,6 +123,7 @@ record ProgressRecord(byte[] progress, byte[] previousProgress, long producerId,
                 reader.readString(),
                 new Uuid(reader.readLong(), reader.readLong()),
                 reader.readByte() != 0,
+                reader.readVarInt(),
                 readList(reader, ProgressRecord::readPosition));
     }
 
@@ -124,7 +135,8 @@ record ProgressRecord(byte[] progress, byte[] previousProgress, long producerId,
                 recordCount,
                 recordCount + reader.readSignedVarLong(),
                 recordCount + reader.readSignedVarLong(),
-                reader.readVarLong(),
+                reader.readVarLong() - 1,
+                reader.readVarLong() - 1,
                 reader.readVarInt() - 1);
     }
 

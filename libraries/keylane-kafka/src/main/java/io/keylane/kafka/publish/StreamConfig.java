@@ -5,6 +5,7 @@ import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.ClientPool;
 import io.keylane.kafka.client.ClusterAdmin;
 import io.keylane.kafka.client.ClusterView;
+import io.keylane.kafka.client.LogScanner;
 import io.keylane.kafka.client.ProducerStates;
 import io.keylane.kafka.client.RetryLoop;
 import java.util.ArrayList;
@@ -27,6 +28,8 @@ public record StreamConfig(
         ClientPool clients,
         TopicCatalog catalog,
         ProducerSettings settings) {
+    private static final long SEARCHED_OFFSET_COUNT = 4096;
+
     /** Reads the stream's last progress record without fencing its writer. Returns null if there is none. */
     public @Nullable StreamSnapshot inspectStream() {
         try (BrokerClient client = clients.openClient()) {
@@ -46,7 +49,7 @@ public record StreamConfig(
         }
     }
 
-    /** Version 1 does not name its topics, so only producer state that has not yet expired shows them. */
+    /** Version 1 does not name its topics, so only the state or the batches of its producer show them. */
     private StreamSnapshot.Overlap findOverlap(RetryLoop retries, ProgressLog.Entry entry, ProgressRecord record) {
         List<TopicPartition> partitions = new ArrayList<>();
         for (String name : topics) {
@@ -60,9 +63,23 @@ public record StreamConfig(
         if (!ProgressRecord.isVersion1(entry.value())) {
             return StreamSnapshot.Overlap.NONE;
         }
-        boolean hasState =
-                ProducerStates.lookUpStates(retries, partitions, catalog::getMinInSyncReplicas).values().stream()
-                        .anyMatch(states -> states.findState(entry.producerId()) != null);
-        return hasState ? StreamSnapshot.Overlap.SHARED : StreamSnapshot.Overlap.UNKNOWN;
+        var states = ProducerStates.lookUpStates(retries, partitions, catalog::getMinInSyncReplicas);
+        boolean isShared = states.values().stream().anyMatch(found -> found.findState(entry.producerId()) != null)
+                || states.entrySet().stream()
+                        .anyMatch(found -> hasBatchBeforeEntry(
+                                retries, found.getKey(), found.getValue().endOffset(), entry));
+        return isShared ? StreamSnapshot.Overlap.SHARED : StreamSnapshot.Overlap.UNKNOWN;
+    }
+
+    /** Searches the last offsets that {@code partition} had when the transaction of {@code entry} ended. */
+    private boolean hasBatchBeforeEntry(
+            RetryLoop retries, TopicPartition partition, long endOffset, ProgressLog.Entry entry) {
+        long laterOffset = endOffset == 0
+                ? 0
+                : LogScanner.findOffset(retries, partition, entry.timestamp() + settings.transactionTimeoutMillis());
+        long searchEnd = laterOffset < 0 ? endOffset : Math.min(laterOffset, endOffset);
+        return !new ProducerHistory(retries, partition, entry.producerId(), searchEnd)
+                .listMarkers(Math.max(0, searchEnd - SEARCHED_OFFSET_COUNT), 0, 0)
+                .isEmpty();
     }
 }

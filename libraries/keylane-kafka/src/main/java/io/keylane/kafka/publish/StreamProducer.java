@@ -13,11 +13,8 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +32,11 @@ public final class StreamProducer implements AutoCloseable {
     public interface RecordTarget {
         void appendRecord(String topic, int partition, OutputRecord record);
 
+        /** Returns the count with which all writers of this stream distribute the records that name no partition. */
         int getPartitionCount(String topic);
+
+        /** Returns whether a former writer has published some of the following records of {@code topic}. */
+        boolean hasPublishedRecords(String topic);
     }
 
     private final StreamConfig config;
@@ -58,7 +59,7 @@ public final class StreamProducer implements AutoCloseable {
     private final ReentrantLock sessionLock = new ReentrantLock(true);
 
     private final BrokerClient transactionClient;
-    private final BatchSender transactionSender;
+    private final TransactionCommitter committer;
     private final TransactionSession session;
 
     private final AtomicInteger announcedCount = new AtomicInteger();
@@ -77,9 +78,9 @@ public final class StreamProducer implements AutoCloseable {
         dataClient = config.clients().openClient();
         sequenceSender = new BatchSender(dataClient, config.settings(), config.catalog(), null);
         transactionClient = config.clients().openClient();
-        transactionSender =
-                new BatchSender(transactionClient, config.settings(), config.catalog(), config.transactionalId());
+
         session = new TransactionSession(transactionClient, config.transactionalId(), config.settings());
+        committer = new TransactionCommitter(transactionClient, session, log, config);
         dataClient.watchTopic(config.progressTopic());
     }
 
@@ -135,7 +136,7 @@ public final class StreamProducer implements AutoCloseable {
             records.accept(new StateTarget());
             List<PartitionOutput> sequenced =
                     current.selectOutputs(output -> output.usesSequences() && output.hasUnconfirmedRecords());
-            if (!sequenced.isEmpty() && current.isSealed()) {
+            if (sequenced.stream().anyMatch(output -> current.isSealed() || !output.hasSearchOffset())) {
                 unsealStream();
             }
             List<PartitionOutput> transactional =
@@ -144,13 +145,9 @@ public final class StreamProducer implements AutoCloseable {
             if (sequenced.isEmpty() || !transactional.isEmpty()) {
                 current.completePublications();
                 runLocked(sessionLock, () -> {
-                    transactional.forEach(output -> output.beginTransaction(session.getProducer()));
-                    // The progress record needs the offsets from which a takeover searches for these records.
-                    transactionSender.validatePositions(
-                            transactional,
-                            System.currentTimeMillis(),
-                            session.beginOperation("look up output positions"));
-                    commitTransaction(createRecord(progress, Map.of()), transactional);
+                    observeProducerId();
+                    committer.beginTransaction(transactional);
+                    committer.commitTransaction(createRecord(progress, Map.of()), transactional);
                 });
             }
             current.addPublication(progress);
@@ -169,7 +166,7 @@ public final class StreamProducer implements AutoCloseable {
                 () -> highWatermarks.putAll(OffsetQuery.sampleOffsets(
                         session.beginOperation("read end offsets"),
                         transactionClient.getView(),
-                        listPartitions(outputs),
+                        PartitionOutput.listPartitions(outputs),
                         OffsetQuery.Target.HIGH_WATERMARK)));
 
         // Records are stored in the order of their creation, but publications continue during the transaction.
@@ -181,7 +178,7 @@ public final class StreamProducer implements AutoCloseable {
                 requireNoFailure();
                 List<PartitionOutput> unconfirmed = getState().selectOutputs(PartitionOutput::hasUnconfirmedRecords);
                 // Their batches may be below the high watermarks.
-                listPartitions(unconfirmed).forEach(highWatermarks::remove);
+                PartitionOutput.listPartitions(unconfirmed).forEach(highWatermarks::remove);
                 getState()
                         .setSealed((sealsStream && unconfirmed.isEmpty())
                                 || getState().isSealed());
@@ -189,15 +186,12 @@ public final class StreamProducer implements AutoCloseable {
             } finally {
                 stateLock.unlock();
             }
-            runLocked(sessionLock, () -> commitTransaction(record, List.of()));
+            runLocked(sessionLock, () -> committer.commitTransaction(record, List.of()));
         } finally {
             sessionLock.unlock();
         }
         // The commit proves that no successor had written before the high watermarks were read.
-        runLocked(
-                stateLock,
-                () -> outputs.forEach(
-                        output -> output.advanceSearchOffset(highWatermarks.getOrDefault(output.getPartition(), 0L))));
+        runLocked(stateLock, () -> advanceSearchOffsets(outputs, highWatermarks));
     }
 
     /** Makes the current and each later blocking call fail. */
@@ -220,7 +214,7 @@ public final class StreamProducer implements AutoCloseable {
         if (state == null) {
             runLocked(sessionLock, () -> {
                 stateProducerId = session.getProducer().producerId;
-                state = new StreamRecovery(session, log, config.catalog())
+                state = new StreamRecovery(session, committer, log, config.catalog())
                         .recoverStream(config.topics(), config.settings());
             });
             defersProgress = !getState().isSealed();
@@ -255,73 +249,50 @@ public final class StreamProducer implements AutoCloseable {
             if (usesSequences) {
                 unsealStream();
             } else {
-                commitTransaction(createRecord(null, Map.of()), List.of());
+                committer.commitTransaction(createRecord(null, Map.of()), List.of());
             }
         });
     }
 
-    /** No writer sends to a sealed stream, so the current high watermarks precede all unconfirmed records. */
+    /**
+     * Commits a record that permits batches with sequences. No writer sends them to a sealed stream, or to a partition without a
+     * stored search offset, so the current high watermarks of those partitions precede all unconfirmed records.
+     */
     private void unsealStream() {
         runLocked(sessionLock, () -> {
             long epochMillis = System.currentTimeMillis();
-            List<PartitionOutput> outputs = getState().selectOutputs(PartitionOutput::usesSequences);
+            List<PartitionOutput> outputs = getState()
+                    .selectOutputs(
+                            output -> output.usesSequences() && (getState().isSealed() || !output.hasSearchOffset()));
+            BatchSender.requirePartitions(outputs, session.beginOperation("find the output partitions"));
             var highWatermarks = OffsetQuery.listLowerBounds(
                     session.beginOperation("read end offsets"),
-                    listPartitions(outputs),
+                    PartitionOutput.listPartitions(outputs),
                     OffsetQuery.Target.HIGH_WATERMARK);
             getState().setSealed(false);
-            commitTransaction(createRecord(null, highWatermarks), List.of());
-            for (PartitionOutput output : outputs) {
-                output.advanceSearchOffset(highWatermarks.getOrDefault(output.getPartition(), 0L));
-                output.assumeInitialPosition(epochMillis);
-            }
+            committer.commitTransaction(createRecord(null, highWatermarks), List.of());
+            advanceSearchOffsets(outputs, highWatermarks);
+            outputs.forEach(output -> output.assumeInitialPosition(epochMillis));
         });
+    }
+
+    private static void advanceSearchOffsets(List<PartitionOutput> outputs, Map<TopicPartition, Long> highWatermarks) {
+        outputs.forEach(output -> output.advanceSearchOffset(
+                highWatermarks.getOrDefault(output.getPartition(), ProgressRecord.Position.NO_OFFSET)));
     }
 
     /** Needs both locks. With a null {@code progress}, the record ends at the last completed publication. */
     private ProgressRecord createRecord(byte @Nullable [] progress, Map<TopicPartition, Long> highWatermarks) {
-        if (stateProducerId != session.getProducer().producerId) {
-            stateProducerId = session.getProducer().producerId;
-            getState()
-                    .selectOutputs(output -> !output.usesSequences())
-                    .forEach(PartitionOutput::forgetTransactionEpoch);
-        }
+        observeProducerId();
         defersProgress = !getState().isSealed();
         return getState().createRecord(progress, highWatermarks);
     }
 
-    private void commitTransaction(ProgressRecord record, List<PartitionOutput> outputs) {
-        Uuid topicId = new ClusterAdmin(session.beginOperation("find the progress topic"))
-                .describeTopic(config.progressTopic())
-                .id();
-        var progressOutput = new PartitionOutput(
-                config.progressTopic(),
-                topicId,
-                RecordBatch.NO_PRODUCER_ID,
-                ProgressRecord.Position.createInitial(0),
-                config.settings());
-        progressOutput.appendRecord(log.createRecord(record.encodeRecord()));
-        progressOutput.assumeInitialPosition(System.currentTimeMillis());
-        List<PartitionOutput> allOutputs =
-                Stream.concat(Stream.of(progressOutput), outputs.stream()).toList();
-        ProducerIdAndEpoch producer = session.getProducer();
-        progressOutput.beginTransaction(producer);
-        List<TopicPartition> partitions = listPartitions(allOutputs);
-        if (partitions.stream()
-                        .map(transactionClient.getView()::findLeader)
-                        .distinct()
-                        .count()
-                > 1) {
-            session.addPartitions(partitions);
+    private void observeProducerId() {
+        if (stateProducerId != session.getProducer().producerId) {
+            stateProducerId = session.getProducer().producerId;
+            getState().forgetTransactionEpochs();
         }
-        transactionSender.sendRecords(allOutputs);
-        session.endTransaction(true);
-        session.awaitMarkers(outputs, producer.producerId, config.catalog());
-        outputs.forEach(PartitionOutput::endTransaction);
-    }
-
-    private static List<TopicPartition> listPartitions(List<PartitionOutput> outputs) {
-        return outputs.stream().map(PartitionOutput::getPartition).toList();
     }
 
     private void requireNoFailure() {
@@ -363,13 +334,23 @@ public final class StreamProducer implements AutoCloseable {
 
         @Override
         public int getPartitionCount(String topic) {
-            return describeTopic(topic).partitions().size();
+            registerTopic(topic);
+            return getState().getPartitionCount(topic);
+        }
+
+        @Override
+        public boolean hasPublishedRecords(String topic) {
+            return !getState()
+                    .selectOutputs(output -> output.isAheadOfRecords()
+                            && output.getPartition().topic().equals(topic))
+                    .isEmpty();
         }
     }
 
     private void registerTopic(String name) {
         if (!getState().hasTopic(name)) {
-            getState().addTopic(name, describeTopic(name).id(), false);
+            ClusterView.Topic topic = describeTopic(name);
+            getState().addTopic(name, topic.id(), false, topic.partitions().size());
         }
     }
 

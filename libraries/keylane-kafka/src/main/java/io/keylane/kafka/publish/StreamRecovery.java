@@ -15,10 +15,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,16 +27,20 @@ import org.jspecify.annotations.Nullable;
  * <p>A writer sees the markers of a transaction before it begins the next, so only the last one is in doubt. Its records are
  * aborted wherever the marker is missing. If they are not committed in all partitions, the stream continues before that transaction
  * and drops the records that a partition already has.
+ *
+ * <p>Compaction may remove an uncommitted progress record at any time, so it is committed again before a writer relies on it.
  */
 final class StreamRecovery {
     private final TransactionSession session;
+    private final TransactionCommitter committer;
     private final ProgressLog log;
     private final TopicCatalog catalog;
     private final RetryLoop retries;
     private final Map<TopicPartition, ProducerStates> states = new HashMap<>();
 
-    StreamRecovery(TransactionSession session, ProgressLog log, TopicCatalog catalog) {
+    StreamRecovery(TransactionSession session, TransactionCommitter committer, ProgressLog log, TopicCatalog catalog) {
         this.session = session;
+        this.committer = committer;
         this.log = log;
         this.catalog = catalog;
         retries = session.beginOperation("read the progress of an output stream");
@@ -53,6 +57,7 @@ final class StreamRecovery {
         Set<TopicPartition> uncommitted = new HashSet<>();
         for (ProgressRecord.Topic topic : record.topics()) {
             if (entry != null && !topic.usesSequences() && topic.id().equals(topicIds.get(topic.name()))) {
+                checkUnlistedPartitions(entry, topic);
                 for (ProgressRecord.Position position : topic.positions()) {
                     var partition = new TopicPartition(topic.name(), position.partition());
                     if (!checkTransactions(entry, partition, position)) {
@@ -62,7 +67,6 @@ final class StreamRecovery {
             }
         }
         boolean hasSameProducer = entry != null && entry.producerId() == session.getProducer().producerId;
-        endOpenTransactions(entry);
 
         List<ProgressRecord.Topic> resolvedTopics = new ArrayList<>();
         for (ProgressRecord.Topic topic : record.topics()) {
@@ -73,12 +77,35 @@ final class StreamRecovery {
             }
         }
         byte[] progress = uncommitted.isEmpty() ? record.progress() : record.previousProgress();
-        var state = new StreamState(
-                new ProgressRecord(progress, progress, record.producerId(), record.isSealed(), resolvedTopics),
-                settings);
+        var resolved = new ProgressRecord(progress, progress, record.producerId(), record.isSealed(), resolvedTopics);
+        var state = new StreamState(resolved, settings);
         state.selectOutputs(PartitionOutput::usesSequences)
-                .forEach(output -> output.checkConfirmedRecords(getStates(output.getPartition())));
+                .forEach(output -> output.recoverConfirmedCount(retries, getStates(output.getPartition())));
+
+        boolean isUncommitted =
+                entry != null && !entry.isCommitted() && !record.topics().isEmpty();
+        if (entry != null && isUncommitted && (entry.marker() == null || hasCommittedOutput(record, uncommitted))) {
+            committer.storeReplacement(
+                    entry, resolved, getStates(log.getPartition()).endOffset());
+        }
+        long producerId = session.getProducer().producerId;
+        endOpenTransactions(entry);
+        // A sealed stream is not written before its next committed record.
+        if (isUncommitted && !record.isSealed()) {
+            if (producerId != session.getProducer().producerId) {
+                state.forgetTransactionEpochs();
+            }
+            committer.commitTransaction(state.createRecord(null, Map.of()), List.of());
+        }
         return state;
+    }
+
+    private static boolean hasCommittedOutput(ProgressRecord record, Set<TopicPartition> uncommitted) {
+        return record.topics().stream()
+                        .flatMap(topic -> topic.positions().stream())
+                        .filter(ProgressRecord.Position::isInTransaction)
+                        .count()
+                > uncommitted.size();
     }
 
     /** Looks up all partitions that the stream may have written, and returns the current ids of their topics. */
@@ -116,50 +143,81 @@ final class StreamRecovery {
      */
     private boolean checkTransactions(
             ProgressLog.Entry entry, TopicPartition partition, ProgressRecord.Position position) {
-        ProducerStates partitionStates = getStates(partition);
-        var state = partitionStates.findState(entry.producerId());
+        ProducerHistory history = openHistory(entry, partition);
+        var state = getStates(partition).findState(entry.producerId());
         if (state == null
-                ? position.confirmedCount() > 0 && partitionStates.endOffset() < position.searchOffset()
+                ? position.confirmedOffset() >= 0 && history.hasOnlyOtherProducers(position.confirmedOffset())
                 : state.producerEpoch() <= position.transactionEpoch()) {
             throw PartitionOutput.createLossException(partition);
         }
         int markerEpoch = entry.producerEpoch() + 1;
-        if (state == null && (entry.isCommitted() || !position.isInTransaction())) {
-            // The state has expired, unless the log ends before the transaction.
-            return !position.isInTransaction() || partitionStates.endOffset() > position.searchOffset();
-        } else if (state != null && state.producerEpoch() <= markerEpoch && !position.isInTransaction()) {
+        TransactionMarker marker = entry.marker();
+        if (state == null) {
+            if (!position.isInTransaction()) {
+                return true;
+            } else if (history.hasOnlyOtherProducers(position.searchOffset())) {
+                return false;
+            } else if (entry.isCommitted()) {
+                // The state has expired.
+                return true;
+            }
+        } else if (state.producerEpoch() <= markerEpoch && !position.isInTransaction()) {
             return true;
-        } else if (state != null && state.producerEpoch() < markerEpoch) {
+        } else if (state.producerEpoch() < markerEpoch) {
             return false;
-        } else if (state != null && state.producerEpoch() == markerEpoch && entry.isCommitted()) {
+        } else if (new TransactionMarker(state.producerEpoch(), state.coordinatorEpoch(), true).equals(marker)) {
+            // One coordinator has written both markers. Two may disagree (KAFKA-21349).
             return true;
         }
-        return scanOutcome(
-                        entry, partition, position.searchOffset(), state == null ? markerEpoch : state.producerEpoch())
-                || !position.isInTransaction();
+        List<TransactionMarker> markers = listMarkers(
+                entry, partition, position.searchOffset(), state == null ? markerEpoch : state.producerEpoch());
+        if (markers.isEmpty() && marker == null && state == null) {
+            throw history.createDeletionException(position.searchOffset());
+        }
+        return !position.isInTransaction()
+                || (markers.isEmpty() ? entry.isCommitted() : markers.get(0).isCommit());
     }
 
-    /** Reads the producer's batches up to its marker of {@code lastEpoch}, and returns whether those of {@code entry} are committed. */
-    private boolean scanOutcome(ProgressLog.Entry entry, TopicPartition partition, long startOffset, int lastEpoch) {
-        List<ProgressLog.Marker> markers = new ArrayList<>();
-        LogScanner.scanBatches(
-                retries, partition, startOffset, getStates(partition).endOffset(), batch -> {
-                    if (batch.producerId() != entry.producerId()
-                            || !batch.isControlBatch()
-                            || batch.producerEpoch() <= entry.producerEpoch()) {
-                        return true;
-                    }
-                    markers.add(new ProgressLog.Marker(
-                            batch.producerEpoch(), LogScanner.isMarker(batch, ControlRecordType.COMMIT)));
-                    return batch.producerEpoch() < lastEpoch;
-                });
+    /** Looks for later transactions in the partitions of {@code topic} that the stream had not written at {@code entry}. */
+    private void checkUnlistedPartitions(ProgressLog.Entry entry, ProgressRecord.Topic topic) {
+        Set<Integer> listed = topic.positions().stream()
+                .map(ProgressRecord.Position::partition)
+                .collect(Collectors.toSet());
+        states.forEach((partition, partitionStates) -> {
+            var state = partition.topic().equals(topic.name()) && !listed.contains(partition.partition())
+                    ? partitionStates.findState(entry.producerId())
+                    : null;
+            if (state != null && state.producerEpoch() > entry.producerEpoch() + 1) {
+                long startOffset =
+                        LogScanner.findOffset(retries, partition, Math.min(entry.timestamp(), state.lastTimestamp()));
+                if (startOffset >= 0) {
+                    listMarkers(entry, partition, startOffset, state.producerEpoch());
+                }
+            }
+        });
+    }
+
+    private ProducerHistory openHistory(ProgressLog.Entry entry, TopicPartition partition) {
+        return new ProducerHistory(
+                retries, partition, entry.producerId(), getStates(partition).endOffset());
+    }
+
+    /**
+     * Returns the markers of the transaction of {@code entry} and of later ones, through {@code lastEpoch}.
+     *
+     * @throws ConnectorException if a later transaction has committed
+     */
+    private List<TransactionMarker> listMarkers(
+            ProgressLog.Entry entry, TopicPartition partition, long startOffset, int lastEpoch) {
+        List<TransactionMarker> markers =
+                openHistory(entry, partition).listMarkers(startOffset, entry.producerEpoch() + 1, lastEpoch);
         if (markers.stream()
                 .anyMatch(marker -> marker.isCommit() && marker.producerEpoch() > entry.producerEpoch() + 1)) {
             throw new ConnectorException(
                     "Kafka has lost the last records of progress topic '%s': partition %s has later output. %s"
                             .formatted(log.getPartition().topic(), partition, StreamWriter.LOST_OUTPUT_REMEDY));
         }
-        return markers.isEmpty() ? entry.isCommitted() : markers.get(0).isCommit();
+        return markers;
     }
 
     /** A writer of version 1 did not wait for markers, so its committed records may be the only copy. They are never aborted. */
@@ -197,15 +255,18 @@ final class StreamRecovery {
             long recordCount = uncommitted.isEmpty() ? position.recordCount() : position.previousCount();
             boolean isCommitted = position.isInTransaction()
                     && !uncommitted.contains(new TopicPartition(topic.name(), position.partition()));
+            long confirmedOffset = isCommitted ? position.searchOffset() : position.confirmedOffset();
             positions.add(new ProgressRecord.Position(
                     position.partition(),
                     recordCount,
                     recordCount,
                     isCommitted ? position.recordCount() : position.confirmedCount(),
+                    hasSameProducer || topic.usesSequences() ? confirmedOffset : ProgressRecord.Position.NO_OFFSET,
                     position.searchOffset(),
                     hasSameProducer ? position.transactionEpoch() : -1));
         }
-        return new ProgressRecord.Topic(topic.name(), topic.id(), topic.usesSequences(), positions);
+        return new ProgressRecord.Topic(
+                topic.name(), topic.id(), topic.usesSequences(), topic.partitionCount(), positions);
     }
 
     private void lookUpStates(List<TopicPartition> partitions) {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** A stream's progress and its position in each partition: what a {@link ProgressRecord} stores. Not thread-safe. */
 final class StreamState {
     /** {@code outputs} is indexed by partition, and null where the stream has no position. */
-    private record TopicOutput(String name, Uuid id, boolean usesSequences, List<@Nullable PartitionOutput> outputs) {}
+    private record TopicOutput(
+            String name, Uuid id, boolean usesSequences, int partitionCount, List<@Nullable PartitionOutput> outputs) {}
 
     /** A publication that is not yet visible, with the record counts after it. */
     private record Publication(byte[] progress, Map<PartitionOutput, Long> recordCounts) {}
@@ -36,7 +37,7 @@ final class StreamState {
         progress = record.progress();
         isSealed = record.isSealed();
         for (ProgressRecord.Topic topic : record.topics()) {
-            addTopic(topic.name(), topic.id(), topic.usesSequences());
+            addTopic(topic.name(), topic.id(), topic.usesSequences(), topic.partitionCount());
             topic.positions()
                     .forEach(position -> addOutput(Objects.requireNonNull(topics.get(topic.name())), position));
         }
@@ -47,10 +48,10 @@ final class StreamState {
         requireNoLaterOutput();
         var successor =
                 new StreamState(new ProgressRecord(progress, progress, newProducerId, true, List.of()), settings);
-        topics.values().forEach(topic -> successor.addTopic(topic.name, topic.id, false));
+        topics.values().forEach(topic -> successor.addTopic(topic.name, topic.id, false, topic.partitionCount));
         for (TopicSettings topic : currentTopics) {
             boolean usesSequences = topic.sequenceProblem().isEmpty();
-            successor.addTopic(topic.name(), topic.id(), usesSequences);
+            successor.addTopic(topic.name(), topic.id(), usesSequences, topic.partitionCount());
             for (int index = 0; usesSequences && index < topic.partitionCount(); index++) {
                 successor.getOutput(topic.name(), index);
             }
@@ -74,6 +75,11 @@ final class StreamState {
         isSealed = isNowSealed;
     }
 
+    /** Must follow a change of the transactional id's producer id. */
+    void forgetTransactionEpochs() {
+        selectOutputs(output -> !output.usesSequences()).forEach(PartitionOutput::forgetTransactionEpoch);
+    }
+
     boolean hasTopic(String name) {
         return topics.containsKey(name);
     }
@@ -83,8 +89,13 @@ final class StreamState {
         return topic != null && topic.usesSequences;
     }
 
-    void addTopic(String name, Uuid id, boolean usesSequences) {
-        topics.put(name, new TopicOutput(name, id, usesSequences, new ArrayList<>()));
+    void addTopic(String name, Uuid id, boolean usesSequences, int partitionCount) {
+        topics.put(name, new TopicOutput(name, id, usesSequences, partitionCount, new ArrayList<>()));
+    }
+
+    /** See {@link ProgressRecord.Topic#partitionCount}. */
+    int getPartitionCount(String name) {
+        return Objects.requireNonNull(topics.get(name)).partitionCount;
     }
 
     PartitionOutput getOutput(String name, int partition) {
@@ -109,10 +120,12 @@ final class StreamState {
             for (PartitionOutput output : topic.outputs) {
                 if (output != null) {
                     positions.add(output.getPosition(
-                            newProgress != null, highWatermarks.getOrDefault(output.getPartition(), 0L)));
+                            newProgress != null,
+                            highWatermarks.getOrDefault(output.getPartition(), ProgressRecord.Position.NO_OFFSET)));
                 }
             }
-            storedTopics.add(new ProgressRecord.Topic(topic.name, topic.id, topic.usesSequences, positions));
+            storedTopics.add(new ProgressRecord.Topic(
+                    topic.name, topic.id, topic.usesSequences, topic.partitionCount, positions));
         }
         return new ProgressRecord(
                 newProgress == null ? progress : newProgress, progress, producerId, isSealed, storedTopics);

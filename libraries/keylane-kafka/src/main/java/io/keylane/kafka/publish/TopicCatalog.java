@@ -38,6 +38,10 @@ public final class TopicCatalog {
 
     /** Creates the progress topic if it is missing, and reads its settings. */
     public TopicSettings prepareProgressTopic(ClusterAdmin admin, String topic) {
+        if (admin.countBrokers() == 1) {
+            // The other brokers of a new cluster may not have registered yet.
+            admin.awaitTransactionLog();
+        }
         int replicaCount = Math.min(admin.countBrokers(), MAX_PROGRESS_REPLICA_COUNT);
         admin.createTopic(
                 topic,

@@ -2,14 +2,11 @@ package io.keylane.kafka.publish;
 
 import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.CoordinatorClient;
-import io.keylane.kafka.client.OffsetQuery;
 import io.keylane.kafka.client.ProducerStates;
 import io.keylane.kafka.client.RetryLoop;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.TransactionState;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
@@ -34,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * requests.
  */
 final class TransactionSession {
-    /** Markers usually arrive sooner. A later one may be missing, or another producer's transaction hides it. */
-    private static final long MARKER_DELAY_MILLIS = 50;
 
     private final BrokerClient client;
     private final String transactionalId;
@@ -91,8 +86,8 @@ final class TransactionSession {
         coordinator.callCoordinator(beginOperation("begin a transaction"), request, AddPartitionsToTxnResponse.class);
     }
 
-    /** Before a commit, every batch of the transaction must have been confirmed. */
-    void endTransaction(boolean isCommitted) {
+    /** Returns whether the request had to be repeated. Before a commit, every batch of the transaction must have been confirmed. */
+    boolean endTransaction(boolean isCommitted) {
         var request = new EndTxnRequest.Builder(
                 new EndTxnRequestData()
                         .setTransactionalId(transactionalId)
@@ -100,13 +95,15 @@ final class TransactionSession {
                         .setProducerEpoch(producer.epoch)
                         .setCommitted(isCommitted),
                 true);
+        RetryLoop retries = beginOperation("end a transaction");
         var data = coordinator
-                .callCoordinator(beginOperation("end a transaction"), request, EndTxnResponse.class)
+                .callCoordinator(retries, request, EndTxnResponse.class)
                 .data();
         if (data.producerId() == RecordBatch.NO_PRODUCER_ID) {
             throw new UnsupportedVersionException("The transaction coordinator lacks transaction.version 2");
         }
         producer = new ProducerIdAndEpoch(data.producerId(), data.producerEpoch());
+        return retries.hasRetried();
     }
 
     /** Ends the transactions that lack a marker in {@code partitions}: the marker of an empty transaction decides their records. */
@@ -123,35 +120,7 @@ final class TransactionSession {
         }
     }
 
-    /**
-     * Returns once the last transaction has a replicated marker in all {@code outputs}. Kafka acknowledges a commit before it writes the markers, and
-     * omits them in partitions without a leader. The next transaction would then decide those records too.
-     *
-     * @throws KafkaException if a marker was omitted; the next writer publishes that partition's records again
-     */
-    void awaitMarkers(List<PartitionOutput> outputs, long producerId, TopicCatalog catalog) {
-        RetryLoop retries = beginOperation("see the markers of a transaction");
-        List<PartitionOutput> pending = new ArrayList<>(outputs);
-        while (!pending.isEmpty()) {
-            retries.waitBeforeRetry();
-            List<TopicPartition> partitions =
-                    pending.stream().map(PartitionOutput::getPartition).toList();
-            if (retries.getElapsedMillis() > MARKER_DELAY_MILLIS && !isWritingMarkers(retries)) {
-                List<TopicPartition> open = findOpenPartitions(retries, partitions, producerId, catalog);
-                if (!open.isEmpty()) {
-                    throw new KafkaException("Kafka omitted a commit marker of transactional.id=%s in %s"
-                            .formatted(transactionalId, open));
-                }
-                return;
-            }
-            var stableOffsets =
-                    OffsetQuery.sampleOffsets(retries, client.getView(), partitions, OffsetQuery.Target.LAST_STABLE);
-            pending.removeIf(
-                    output -> stableOffsets.getOrDefault(output.getPartition(), -1L) >= output.getSearchOffset());
-        }
-    }
-
-    private boolean isWritingMarkers(RetryLoop retries) {
+    boolean isWritingMarkers(RetryLoop retries) {
         var request = new DescribeTransactionsRequest.Builder(
                 new DescribeTransactionsRequestData().setTransactionalIds(List.of(transactionalId)));
         TransactionState state = TransactionState.parse(coordinator
