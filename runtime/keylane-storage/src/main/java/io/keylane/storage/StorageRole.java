@@ -10,7 +10,7 @@ import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.runtime.FileDisk;
 import io.keylane.storage.runtime.StorageSettings;
-import io.keylane.store.StoreMemory;
+
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -23,15 +23,15 @@ import java.util.concurrent.TimeUnit;
 
 /** Runs a {@link StorageNode} on the node's data directory. */
 public final class StorageRole implements NodeRole {
-    public static final Setting<Long> CACHE = new Setting<>(
+    public static final Setting<Optional<Long>> CACHE = new Setting<>(
             "storage.cache",
-            "680MiB",
-            "Heap memory for the store's memtables, and for the filters and indexes of its first gigabytes.",
-            SettingParsers.createByteSizeParser("16MiB", "4096GiB"));
+            "auto",
+            "Heap memory for memtables, and for the filters and indexes of a small store; auto is 680MiB, or less with under 4.3 GiB of memory.",
+            SettingParsers.createOptionalParser("auto", SettingParsers.createByteSizeParser("16MiB", "4096GiB")));
     public static final Setting<Optional<Long>> OFF_HEAP_CACHE = new Setting<>(
             "storage.off-heap-cache",
             "auto",
-            "The most memory outside the heap for entries, filters and indexes; auto is 80% of what the JVM leaves of the memory limit.",
+            "The most memory outside the heap for entries, filters and indexes; auto is 7/8 of what the JVM leaves of the memory limit.",
             SettingParsers.createOptionalParser("auto", SettingParsers.createByteSizeParser("16MiB", "4096GiB")));
     public static final Setting<LatencyProfile> LATENCY = new Setting<>(
             "storage.latency",
@@ -126,17 +126,16 @@ public final class StorageRole implements NodeRole {
     }
 
     private static StorageNode startNode(NodeContext context, Configuration configuration, FileDisk disk) {
+        StorageMemory memory = new StorageMemory(configuration);
         StorageNode node = new StorageNode(
                 context.getEnvironment(),
                 context.getCoordinators(),
                 configuration.get(CommonSettings.ZONE),
-                createSettings(configuration),
+                createSettings(configuration, memory),
                 disk,
                 new DirectoryStoreProvider(
                         context.getDataDirectory().resolve("store"),
-                        new StoreMemory(
-                                configuration.get(CACHE),
-                                configuration.get(OFF_HEAP_CACHE).orElseGet(StoreMemory::deriveOffHeapBytes)),
+                        memory.planStoreMemory(Runtime.getRuntime().maxMemory()),
                         UUID.nameUUIDFromBytes(context.getClusterId().getBytes(StandardCharsets.UTF_8))
                                 .getLeastSignificantBits(),
                         context.getMeterRegistry()),
@@ -146,15 +145,21 @@ public final class StorageRole implements NodeRole {
         return node;
     }
 
-    private static StorageSettings createSettings(Configuration configuration) {
+    private static StorageSettings createSettings(Configuration configuration, StorageMemory memory) {
         StorageSettings defaults = StorageSettings.DEFAULT;
         long flushBytes = configuration.get(LOG_FLUSH_SIZE);
+        StorageSettings.Staging staging = defaults.staging();
         StorageSettings.Reads reads = defaults.reads();
         StorageSettings.Repair repair = defaults.repair();
         return defaults.withLog(new StorageSettings.Log(
                         Math.min(defaults.log().fileBytes(), flushBytes / 4),
                         flushBytes,
                         configuration.get(LOG_RETENTION_SIZE)))
+                .withStaging(new StorageSettings.Staging(
+                        memory.scaleBufferBudget(staging.memoryBytes()),
+                        memory.scaleBufferBudget(staging.orphanBytes()),
+                        memory.scaleBufferBudget(staging.backlogBytes()),
+                        staging.pinWaitNanos()))
                 .withScrub(new StorageSettings.Scrub(
                         configuration.get(SCRUB_INTERVAL).toNanos(), configuration.get(SCRUB_RATE)))
                 .withRunCopies(configuration.get(COPY_RUNS))
@@ -162,7 +167,7 @@ public final class StorageRole implements NodeRole {
                         configuration.get(LATENCY_TICK).toNanos(),
                         reads.floorWaitNanos(),
                         configuration.get(READER_THREADS),
-                        reads.queuedBytes(),
+                        memory.scaleBufferBudget(reads.queuedBytes()),
                         reads.responseBytes()))
                 .withRepair(new StorageSettings.Repair(
                         repair.delayNanos(),

@@ -2,7 +2,7 @@ package io.keylane.launcher.process;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.keylane.node.config.Configuration;
-import io.keylane.storage.StorageRole;
+import io.keylane.storage.StorageMemory;
 import io.keylane.worker.WorkerConfiguration;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ final class JvmOptions {
     /** Eight local nodes then use at most a tenth of the memory for their young generations. */
     private static final int MEMORY_PER_YOUNG_GENERATION = 48;
 
-    private static final long STORAGE_YOUNG_MEBIBYTES = 256;
+    
     private static final long WORKER_YOUNG_MEBIBYTES = 1024;
 
     private JvmOptions() {}
@@ -80,14 +80,12 @@ final class JvmOptions {
     private static List<String> selectHeap(Role role, Configuration configuration, int localNodeCount) {
         return switch (role) {
             case COORDINATOR -> List.of("-Xms128m", "-Xmx1g", "-Xmn48m");
-            // Beside the cache: staged segments, repair pages and responses.
-            // G1 needs free regions during its marking. With a fixed young generation, it also keeps reusing the same
+            // With a fixed young generation, G1 keeps reusing the same
             // regions: the first access to a page can take longer than the rest of a pause.
-            case STORAGE ->
-                sizeHeap(
-                        configuration.get(StorageRole.CACHE) * 5 / 4 + 768 * MEBIBYTE,
-                        STORAGE_YOUNG_MEBIBYTES,
-                        localNodeCount);
+            case STORAGE -> {
+                StorageMemory memory = new StorageMemory(configuration);
+                yield formatHeap(memory.getOldGenerationBytes(), memory.getYoungGenerationBytes() / MEBIBYTE, localNodeCount);
+            }
             // Beside the cache: evicted entries until a full collection, pending records, segments and outboxes.
             case WORKER ->
                 sizeHeap(
@@ -103,10 +101,16 @@ final class JvmOptions {
      * grows (journal/latency.md), so the heap is made resident at the start if the machine has the memory.
      */
     private static List<String> sizeHeap(long oldGenerationBytes, long maxYoungMebibytes, int localNodeCount) {
-        long memoryBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        long youngMebibytes =
-                Math.max(64, Math.min(maxYoungMebibytes, memoryBytes / MEMORY_PER_YOUNG_GENERATION / MEBIBYTE));
+        long youngMebibytes = Math.min(maxYoungMebibytes, getMemoryBytes() / MEMORY_PER_YOUNG_GENERATION / MEBIBYTE);
+        return formatHeap(oldGenerationBytes, Math.max(64, youngMebibytes), localNodeCount);
+    }
+
+    private static long getMemoryBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
+    private static List<String> formatHeap(long oldGenerationBytes, long youngMebibytes, int localNodeCount) {
+        long memoryBytes = getMemoryBytes();
         long heapMebibytes = youngMebibytes + Math.min(oldGenerationBytes, memoryBytes / 4 * 3) / MEBIBYTE;
         List<String> options = new ArrayList<>(
                 List.of("-Xms" + heapMebibytes + "m", "-Xmx" + heapMebibytes + "m", "-Xmn" + youngMebibytes + "m"));

@@ -1,0 +1,74 @@
+package io.keylane.storage;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.keylane.node.config.Configuration;
+import io.keylane.store.StoreMemory;
+import java.lang.management.ManagementFactory;
+
+/**
+ * Divides the memory of a storage node. The launcher sizes the heap with it, and the node its budgets. Each part of the
+ * heap grows with {@code limitBytes} up to a maximum, and the off-heap cache gets most of the rest.
+ *
+ * @param limitBytes the memory of the machine or cgroup
+ */
+public record StorageMemory(long limitBytes, Configuration configuration) {
+    private static final long MEBIBYTE = 1 << 20;
+
+    /** Compiled code, classes, thread stacks, mapped libraries and direct buffers, under load. */
+    private static final long NON_HEAP_BYTES = 192 * MEBIBYTE;
+    /** The collector's tables. */
+    private static final int HEAP_BYTES_PER_NON_HEAP_BYTE = 16;
+
+    private static final long MIN_YOUNG_BYTES = 32 * MEBIBYTE;
+    private static final long MAX_YOUNG_BYTES = 256 * MEBIBYTE;
+    private static final long MIN_BUFFER_BYTES = 64 * MEBIBYTE;
+    private static final long MAX_BUFFER_BYTES = 768 * MEBIBYTE;
+    private static final long MIN_CACHE_BYTES = 16 * MEBIBYTE;
+    private static final long MAX_CACHE_BYTES = 680 * MEBIBYTE;
+
+    /** The resident size of the smallest node under load, without any memtable, filter, index or cached entry. */
+    public static final long EMPTY_NODE_BYTES = NON_HEAP_BYTES + MIN_YOUNG_BYTES + MIN_BUFFER_BYTES;
+
+    /** Uses the memory limit of this process. */
+    public StorageMemory(Configuration configuration) {
+        this(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(), configuration);
+    }
+
+    public long getYoungGenerationBytes() {
+        return Math.min(MAX_YOUNG_BYTES, Math.max(MIN_YOUNG_BYTES, getSpareBytes() / 16));
+    }
+
+    /** G1 needs free regions during its marking. */
+    public long getOldGenerationBytes() {
+        return getCacheBytes(Long.MAX_VALUE) / 4 * 5 + getBufferBytes();
+    }
+
+    /** Returns this node's part of a budget for staged segments or responses, which is {@code maxBytes} on a large node. */
+    long scaleBufferBudget(long maxBytes) {
+        return maxBytes * (getBufferBytes() / MEBIBYTE) / (MAX_BUFFER_BYTES / MEBIBYTE);
+    }
+
+    /** {@code heapBytes} differs from the sum of the generations if the operator has set it. */
+    StoreMemory planStoreMemory(long heapBytes) {
+        long freeBytes = limitBytes - NON_HEAP_BYTES - heapBytes - heapBytes / HEAP_BYTES_PER_NON_HEAP_BYTE;
+        return new StoreMemory(
+                getCacheBytes(heapBytes),
+                configuration.get(StorageRole.OFF_HEAP_CACHE).orElse(Math.max(MIN_CACHE_BYTES, freeBytes / 8 * 7)));
+    }
+
+    private long getCacheBytes(long heapBytes) {
+        long maxBytes = Math.min(MAX_CACHE_BYTES, heapBytes / 2);
+        return configuration
+                .get(StorageRole.CACHE)
+                .orElse(Math.min(maxBytes, Math.max(MIN_CACHE_BYTES, getSpareBytes() / 6)));
+    }
+
+    /** Returns the heap for staged segments, repair pages and responses. */
+    private long getBufferBytes() {
+        return Math.min(MAX_BUFFER_BYTES, Math.max(MIN_BUFFER_BYTES, getSpareBytes() / 6));
+    }
+
+    private long getSpareBytes() {
+        return limitBytes - EMPTY_NODE_BYTES;
+    }
+}
