@@ -17,6 +17,7 @@ import io.keylane.node.transport.NetworkFaults;
 import io.keylane.protocol.message.RaftMessage;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -252,6 +253,21 @@ class NodeProcessTest {
         assertThat(dataFile).doesNotExist();
         assertThat(directory.resolve("data")).isDirectoryRecursivelyContaining("glob:**/corrupt-*/log");
         assertStartupError("node-name=echo-0, expected other", "node.name=other");
+    }
+
+    @Test
+    void refusesToStartWithCorruptIdentityAndNoSpaceForOldContent() throws IOException {
+        startNode().close();
+        Path dataFile = directory.resolve("data/log");
+        try (var sparseFile = new RandomAccessFile(dataFile.toFile(), "rw")) {
+            sparseFile.setLength(directory.toFile().getUsableSpace() / 2);
+        }
+        for (String name : DataDirectory.IDENTITY_COPIES) {
+            corruptIdentity(name);
+        }
+
+        assertStartupError("no space to keep its content");
+        assertThat(dataFile).exists();
     }
 
     @ParameterizedTest

@@ -4,14 +4,17 @@ import com.sun.management.OperatingSystemMXBean;
 import io.keylane.node.config.Configuration;
 import io.keylane.store.StoreMemory;
 import java.lang.management.ManagementFactory;
+import java.util.Optional;
 
 /**
  * Divides the memory of a storage node. The launcher sizes the heap with it, and the node its budgets. Each part of the
  * heap grows with {@code limitBytes} up to a maximum, and the off-heap cache gets most of the rest.
  *
  * @param limitBytes the memory of the machine or cgroup
+ * @param cacheBytes {@code storage.cache}, unless it is automatic
+ * @param offHeapBytes {@code storage.off-heap-cache}, unless it is automatic
  */
-public record StorageMemory(long limitBytes, Configuration configuration) {
+public record StorageMemory(long limitBytes, Optional<Long> cacheBytes, Optional<Long> offHeapBytes) {
     private static final long MEBIBYTE = 1 << 20;
 
     /** Compiled code, classes, thread stacks, mapped libraries and direct buffers, under load. */
@@ -21,7 +24,7 @@ public record StorageMemory(long limitBytes, Configuration configuration) {
 
     private static final long MIN_YOUNG_BYTES = 32 * MEBIBYTE;
     private static final long MAX_YOUNG_BYTES = 256 * MEBIBYTE;
-    private static final long MIN_BUFFER_BYTES = 64 * MEBIBYTE;
+    private static final long MIN_BUFFER_BYTES = 96 * MEBIBYTE;
     private static final long MAX_BUFFER_BYTES = 768 * MEBIBYTE;
     private static final long MIN_CACHE_BYTES = 16 * MEBIBYTE;
     private static final long MAX_CACHE_BYTES = 680 * MEBIBYTE;
@@ -31,7 +34,10 @@ public record StorageMemory(long limitBytes, Configuration configuration) {
 
     /** Uses the memory limit of this process. */
     public StorageMemory(Configuration configuration) {
-        this(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(), configuration);
+        this(
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+                configuration.get(StorageRole.CACHE),
+                configuration.get(StorageRole.OFF_HEAP_CACHE));
     }
 
     public long getYoungGenerationBytes() {
@@ -52,15 +58,12 @@ public record StorageMemory(long limitBytes, Configuration configuration) {
     StoreMemory planStoreMemory(long heapBytes) {
         long freeBytes = limitBytes - NON_HEAP_BYTES - heapBytes - heapBytes / HEAP_BYTES_PER_NON_HEAP_BYTE;
         return new StoreMemory(
-                getCacheBytes(heapBytes),
-                configuration.get(StorageRole.OFF_HEAP_CACHE).orElse(Math.max(MIN_CACHE_BYTES, freeBytes / 8 * 7)));
+                getCacheBytes(heapBytes), offHeapBytes.orElse(Math.max(MIN_CACHE_BYTES, freeBytes / 8 * 7)));
     }
 
     private long getCacheBytes(long heapBytes) {
         long maxBytes = Math.min(MAX_CACHE_BYTES, heapBytes / 2);
-        return configuration
-                .get(StorageRole.CACHE)
-                .orElse(Math.min(maxBytes, Math.max(MIN_CACHE_BYTES, getSpareBytes() / 6)));
+        return cacheBytes.orElse(Math.min(maxBytes, Math.max(MIN_CACHE_BYTES, getSpareBytes() / 6)));
     }
 
     /** Returns the heap for staged segments, repair pages and responses. */

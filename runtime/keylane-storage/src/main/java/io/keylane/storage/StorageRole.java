@@ -10,7 +10,6 @@ import io.keylane.protocol.runtime.EventLoop;
 import io.keylane.storage.latency.LatencyProfile;
 import io.keylane.storage.runtime.FileDisk;
 import io.keylane.storage.runtime.StorageSettings;
-
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

@@ -1,7 +1,5 @@
 package io.keylane.store;
 
-
-
 /**
  * The memory of a store.
  *

@@ -27,6 +27,7 @@ public final class Report {
             Map.entry("window-p99", Metric.WINDOW_P99_MS),
             Map.entry("recovery-s", Metric.RECOVERY_SECONDS),
             Map.entry("memory-%", Metric.STORAGE_MEMORY_PERCENT),
+            Map.entry("device-reads", Metric.DEVICE_READS_PER_EVENT),
             Map.entry("checkpoint-p99", Metric.CHECKPOINT_P99_MS),
             Map.entry("watermark-p99", Metric.WATERMARK_P99_MS),
             Map.entry("in-flight", Metric.PEAK_READS_IN_FLIGHT),

@@ -65,4 +65,9 @@ public record RunPlan(
     LatencyWindow findDisturbance() {
         return load.findDisturbance(benchmarkCase.getFault());
     }
+
+    /** Returns 0 if memory is not limited. */
+    long getStateMemoryBytes() {
+        return benchmarkCase.getStateMemoryBytes(load);
+    }
 }

@@ -48,7 +48,7 @@ public final class SlotRunner {
                             .formatted(requiredBytes / 1e9, slot.diskBytes() / 1e9),
                     Map.of());
         }
-        if (plan.benchmarkCase().getStorageMemoryShare() > 0) {
+        if (plan.getStateMemoryBytes() > 0) {
             try {
                 keylaneOptions.createCgroup(slot.basePort(), 1L << 30).deleteGroup();
             } catch (IOException exception) {
@@ -100,13 +100,24 @@ public final class SlotRunner {
         if (benchmarkCase.getEngine() == Case.Engine.KEYLANE) {
             var keylane =
                     new KeylaneSystem(plan.distribution(), benchmarkCase.getJobName(), keylaneOptions, deployment);
-            prepareKeylane(plan, checker, keylane, figures);
+            prepareKeylane(plan, checker, keylane);
             watch = new MeasuredPhase(plan, checker, keylane, figures).measurePhase(keylane::injectFault);
         } else {
             var flink = new FlinkSystem(
                     tools.getFlinkPeer(), benchmarkCase.getEngine() == Case.Engine.FLINK_REMOTE, deployment);
+            if (plan.getStateMemoryBytes() > 0) {
+                flink.limitStateMemory(
+                        keylaneOptions.createCgroup(slot.basePort(), Long.MAX_VALUE), plan.getStateMemoryBytes());
+            }
             preloadSystem(checker, flink, benchmarkCase.getSystemArguments());
+            flink.limitPageCache();
             watch = new MeasuredPhase(plan, checker, flink, figures).measurePhase(fault -> {});
+        }
+        Double storedMebibytes = figures.get(Metric.STORED_MIB);
+        if (storedMebibytes != null && plan.getStateMemoryBytes() > 0) {
+            figures.put(
+                    Metric.STORAGE_MEMORY_PERCENT,
+                    100.0 * plan.getStateMemoryBytes() / (1 << 20) / Math.max(1, storedMebibytes));
         }
         if (!watch.complete()) {
             throw new StartupException(
@@ -123,10 +134,17 @@ public final class SlotRunner {
     }
 
     /** Returns when the broker and the preloaded cluster run with the case's arguments. */
-    private void prepareKeylane(
-            RunPlan plan, CheckerCommands checker, KeylaneSystem keylane, Map<Metric, Double> figures)
+    private void prepareKeylane(RunPlan plan, CheckerCommands checker, KeylaneSystem keylane)
             throws IOException, InterruptedException {
         Case benchmarkCase = plan.benchmarkCase();
+        if (plan.getStateMemoryBytes() > 0) {
+            // The runs of the preload must have the layout that this memory gives them.
+            checker.startBroker();
+            keylane.startJob(benchmarkCase.getSystemArguments());
+            keylane.limitStorageMemory(plan.getStateMemoryBytes());
+            checker.completePreload();
+            return;
+        }
         if (!plan.reusesPreload() && !benchmarkCase.restartsAfterPreload()) {
             preloadSystem(checker, keylane, benchmarkCase.getSystemArguments());
             return;
@@ -147,12 +165,7 @@ public final class SlotRunner {
                 checker.startBroker();
             }
         }
-        if (benchmarkCase.getStorageMemoryShare() > 0) {
-            figures.putAll(keylane.startWithMemoryLimit(
-                    benchmarkCase.getSystemArguments(), benchmarkCase.getStorageMemoryShare()));
-        } else {
-            keylane.startJob(benchmarkCase.getSystemArguments());
-        }
+        keylane.startJob(benchmarkCase.getSystemArguments());
     }
 
     private Path getSystemDirectory() {

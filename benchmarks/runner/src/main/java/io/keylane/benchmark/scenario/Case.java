@@ -26,6 +26,8 @@ public final class Case {
         }
     }
 
+    private static final int REPLICA_COUNT = 3;
+
     private final String name;
     private final Map<String, Object> workloadOverrides = new TreeMap<>();
     private final List<String> systemArguments = new ArrayList<>();
@@ -37,7 +39,8 @@ public final class Case {
     private Fault fault = Fault.NONE;
     private long rate;
     private long seconds;
-    private double storageMemoryShare;
+    private double stateMemoryShare;
+    private int liveBytesPerPreloadEvent;
     private boolean measuresTimers;
     private boolean restartsAfterPreload;
 
@@ -108,9 +111,11 @@ public final class Case {
         return this;
     }
 
-    Case limitStorageMemory(double shareOfStoredBytes) {
-        storageMemoryShare = shareOfStoredBytes;
-        return restartAfterPreload();
+    /** The limit applies from the start, so it derives from an estimate of one replica's live bytes. */
+    Case limitStateMemory(double shareOfLiveBytes, int newLiveBytesPerPreloadEvent) {
+        stateMemoryShare = shareOfLiveBytes;
+        liveBytesPerPreloadEvent = newLiveBytesPerPreloadEvent;
+        return this;
     }
 
     public String getName() {
@@ -141,9 +146,12 @@ public final class Case {
         return List.copyOf(jobArguments);
     }
 
-    /** Returns 0 if storage memory is not limited. */
-    public double getStorageMemoryShare() {
-        return storageMemoryShare;
+    /** Returns the memory for the state of all three replicas, page cache included, or 0 if it is not limited. */
+    public long getStateMemoryBytes(Load load) {
+        return Math.round(stateMemoryShare
+                * REPLICA_COUNT
+                * liveBytesPerPreloadEvent
+                * load.workload().getPreloadEventCount());
     }
 
     public boolean measuresTimers() {

@@ -11,6 +11,9 @@ import java.util.List;
 public final class Catalog {
     private static final long HEADLINE_RATE = 300_000;
     private static final double FAULT_SHARE_OF_PEAK = 0.7;
+    private static final long SCALE_MODEL_RATE = 200_000;
+    private static final int SCALE_MODEL_LIVE_BYTES_PER_EVENT = 38;
+    private static final int FAVORITES_LIVE_BYTES_PER_EVENT = 27;
     private static final long HOUR_MS = 3_600_000;
 
     /** The median of {@code metric} in one case, divided by that in {@code referenceName}. */
@@ -27,6 +30,7 @@ public final class Catalog {
         addStallCases();
         addFaultCases(Math.round(FAULT_SHARE_OF_PEAK * peakRate));
         addLargeStateCases();
+        addScaleModelCases();
         addAblationCases();
     }
 
@@ -181,21 +185,62 @@ public final class Catalog {
 
     private void addLargeStateCases() {
         for (int percent : List.of(10, 2)) {
-            addLargeStateCase("many-cards", percent).setProperty("cards", 100_000_000);
-            addLargeStateCase("long-history", percent)
+            addLargeStateCase("many-cards", percent, 110).setProperty("cards", 100_000_000);
+            addLargeStateCase("long-history", percent, 44)
                     .setProperty("cards", 200_000)
                     .setProperty("preload", 1000);
         }
     }
 
-    private Case addLargeStateCase(String variant, int percent) {
+    private Case addLargeStateCase(String variant, int percent, int liveBytesPerPreloadEvent) {
         String name = "large-state/%s-%d".formatted(variant, percent);
         addRatio(name, "headline", Metric.EVENTS_PER_CPU_SECOND, percent == 10 ? ">= 0.7" : "");
         return addCase(name)
                 .setRate(HEADLINE_RATE)
                 .setSeconds(1200)
-                .limitStorageMemory(percent / 100.0)
+                .limitStateMemory(percent / 100.0, liveBytesPerPreloadEvent)
                 .setTarget("no decline");
+    }
+
+    private void addScaleModelCases() {
+        addScaleModelCase("unlimited", 0);
+        addScaleModelCase("5-percent", 0.05).setTarget("device reads per event <= 0.2");
+        addScaleModelCase("2-percent", 0.02).setTarget("p99 <= 250 ms, device reads per event <= 0.45");
+        addScaleModelCase("favorites", 0.02)
+                .setProperty("favorite_merchant_share", 0.8)
+                .limitStateMemory(0.02, FAVORITES_LIVE_BYTES_PER_EVENT);
+        addScaleModelCase("storage-killed", 0.02)
+                .setRate(Math.round(FAULT_SHARE_OF_PEAK * SCALE_MODEL_RATE))
+                .setFault(Case.Fault.STORAGE_KILLED)
+                .setTarget("window p99 <= 500 ms");
+        for (int count : List.of(96, 1032)) {
+            addScaleModelCase(count + "-key-groups", 0.02, count).setRate(0).setProperty("events", 10_000_000);
+        }
+        addScaleModelLoad("flink-local", 0.02)
+                .setEngine(Case.Engine.FLINK_LOCAL)
+                .setRate(0)
+                .setProperty("events", 5_000_000);
+        addRatio("scale-model/unlimited", "scale-model/2-percent", Metric.STORAGE_EVENTS_PER_CPU_SECOND, "<= 1.6");
+        addRatio("scale-model/2-percent", "scale-model/flink-local", Metric.EVENTS_PER_CPU_SECOND, ">= 2");
+        addRatio("scale-model/1032-key-groups", "scale-model/96-key-groups", Metric.EVENTS_PER_SECOND, ">= 0.85");
+    }
+
+    private Case addScaleModelCase(String variant, double memoryShare) {
+        return addScaleModelCase(variant, memoryShare, 24);
+    }
+
+    /** The default cache of the workers would hold all profiles and much of the other state, which it cannot at 30 TB. */
+    private Case addScaleModelCase(String variant, double memoryShare, int keyGroupCount) {
+        return addScaleModelLoad(variant, memoryShare)
+                .addArguments("--set", "job.key-groups=" + keyGroupCount, "--set", "worker.state-cache=4MiB");
+    }
+
+    private Case addScaleModelLoad(String variant, double memoryShare) {
+        return addCase("scale-model/" + variant)
+                .setWorkload("scale-model")
+                .setRate(SCALE_MODEL_RATE)
+                .setSeconds(90)
+                .limitStateMemory(memoryShare, SCALE_MODEL_LIVE_BYTES_PER_EVENT);
     }
 
     private void addAblationCases() {

@@ -68,6 +68,8 @@ public record Load(Path workloadFile, Map<String, String> overrides, Workload wo
                 workload.merchantZipfExponent(),
                 workload.zipfRankOffset(),
                 workload.hotMerchantShare(),
+                workload.favoriteMerchantShare(),
+                workload.favoriteMerchantCount(),
                 workload.preloadPurchasesPerCard(),
                 workload.preloadHotCardPurchases(),
                 workload.eventTimeRate(),

@@ -20,7 +20,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Samples the workers' metrics, the storage nodes' disk I/O and the checkpoint history. */
+/** Samples the nodes' metrics, the storage nodes' disk I/O and the checkpoint history. */
 final class ClusterMonitor implements MeasuredSystem.Monitor {
     private static final Pattern SAMPLE = Pattern.compile("(\\w+)(\\{.*})? (\\S+)");
     private static final Pattern DISK_COUNTER = Pattern.compile("(read_bytes|write_bytes): (\\d+)");
@@ -36,6 +36,7 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
     private final CounterIncreases counters = new CounterIncreases();
     private final Map<Metric, Double> peaks = new EnumMap<>(Metric.class);
     private final Map<String, Double> initialPeakGauges = new HashMap<>();
+    private final Map<String, Double> storedBytes = new HashMap<>();
     private final List<CheckpointSummary> checkpoints = new ArrayList<>();
     private final List<Double> inFlightCounts = new ArrayList<>();
     private final TaskHistograms watermarkLatencies = new TaskHistograms();
@@ -76,11 +77,21 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
                         "keylane_task_remote_writes_total",
                         Metric.HEDGES_PER_EVENT,
                         "keylane_task_read_hedges_total",
+                        Metric.BLOCK_READS_PER_EVENT,
+                        "keylane_store_disk_reads_total",
+                        Metric.DEVICE_READS_PER_EVENT,
+                        "keylane_store_device_reads_total",
                         Metric.DISK_READ_BYTES_PER_EVENT,
                         "read_bytes",
                         Metric.DISK_WRITE_BYTES_PER_EVENT,
                         "write_bytes")
                 .forEach((metric, name) -> figures.put(metric, counters.getIncrease(name) / eventCount));
+        figures.put(Metric.WRITE_STALL_SECONDS, counters.getIncrease("keylane_store_write_stall_seconds_total"));
+        figures.put(
+                Metric.STORED_MIB,
+                storedBytes.values().stream()
+                        .mapToDouble(bytes -> bytes / MEBIBYTE)
+                        .sum());
         inFlightCounts.stream()
                 .sorted()
                 .skip(inFlightCounts.size() / 2)
@@ -105,22 +116,23 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
 
         for (LocalNode node : cluster.readManifest().findLiveNodes()) {
             if (node.role() == Role.WORKER) {
-                sampleWorker(node);
+                sampleMetrics(node);
             } else if (node.role() == Role.STORAGE) {
+                sampleMetrics(node);
                 sampleDisk(node);
             }
         }
     }
 
-    private void sampleWorker(LocalNode worker) {
-        for (String line : client.callNode("GET", worker.toAdminAddress(), "/metrics", Map.of())
+    private void sampleMetrics(LocalNode node) {
+        for (String line : client.callNode("GET", node.toAdminAddress(), "/metrics", Map.of())
                 .lines()
                 .toList()) {
             Matcher sample = SAMPLE.matcher(line);
             if (sample.matches() && sample.group(3).matches("[0-9.E+-]+")) {
                 addSample(
                         sample.group(1),
-                        worker.pid() + String.valueOf(sample.group(2)),
+                        node.role().toString() + node.pid() + String.valueOf(sample.group(2)),
                         Double.parseDouble(sample.group(3)));
             }
         }
@@ -141,8 +153,9 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
                 }
             }
             case "keylane_task_cache_bytes" -> peaks.merge(Metric.PEAK_TASK_CACHE_MIB, value / MEBIBYTE, Math::max);
+            case "keylane_store_disk_used_bytes" -> storedBytes.put(seriesId, value);
             case "jvm_memory_used_bytes" -> {
-                if (seriesId.matches(".*(Old|Tenured) Gen.*")) {
+                if (seriesId.matches(".*(Old|Tenured) Gen.*") && seriesId.startsWith(Role.WORKER.toString())) {
                     peaks.merge(Metric.PEAK_WORKER_OLD_HEAP_MIB, value / MEBIBYTE, Math::max);
                 }
             }

@@ -2,8 +2,10 @@ package io.keylane.benchmark.system;
 
 import io.keylane.admin.Polling;
 import io.keylane.benchmark.process.ChildProcess;
+import io.keylane.benchmark.process.MemoryCgroup;
 import io.keylane.benchmark.report.Figures;
 import io.keylane.benchmark.report.Metric;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** The Flink peer, which is one process. Its figures come from its log. */
 public final class FlinkSystem implements MeasuredSystem {
     private static final int PARALLELISM = 8;
+    /** The share of limited memory for RocksDB's block cache and memtables. The page cache has the rest. */
+    private static final double BLOCK_CACHE_SHARE = 0.8;
+
+    /** The process may grow after the preload. What it does not use is additional page cache. */
+    private static final long GROWTH_RESERVE_BYTES = 128 << 20;
+
     private static final Pattern CHECKPOINT = Pattern.compile("checkpointDuration=(\\d+) ms");
     private static final Pattern COUNTER = Pattern.compile("(\\w+_reads|write_requests)=(\\d+)");
 
@@ -24,11 +32,30 @@ public final class FlinkSystem implements MeasuredSystem {
     private final boolean isRemote;
     private final Deployment deployment;
     private @Nullable ChildProcess peer;
+    private @Nullable MemoryCgroup cgroup;
+    private long stateMemoryBytes;
 
     public FlinkSystem(Path script, boolean isRemote, Deployment deployment) {
         this.script = script;
         this.isRemote = isRemote;
         this.deployment = deployment;
+    }
+
+    /** Precedes {@link #startJob}. The JVM's heap and network buffers do not count toward {@code newStateMemoryBytes}. */
+    public void limitStateMemory(MemoryCgroup newCgroup, long newStateMemoryBytes) {
+        cgroup = newCgroup;
+        stateMemoryBytes = newStateMemoryBytes;
+        deployment.processes().addCleanup(newCgroup::deleteGroup);
+    }
+
+    /** Follows the preload, which an unlimited page cache shortens. */
+    public void limitPageCache() throws IOException {
+        // The first limit also frees the kernel's metadata of the cached pages.
+        for (int round = 0; cgroup != null && round < 2; round++) {
+            cgroup.setLimit(cgroup.readUnreclaimableBytes()
+                    + GROWTH_RESERVE_BYTES
+                    + (long) ((1 - BLOCK_CACHE_SHARE) * stateMemoryBytes));
+        }
     }
 
     @Override
@@ -39,6 +66,14 @@ public final class FlinkSystem implements MeasuredSystem {
                 "--data-directory=" + deployment.directory()));
         command.addAll(deployment.jobArguments());
         command.addAll(arguments);
+        if (cgroup != null) {
+            command.add("-Dstate.backend.rocksdb.memory.fixed-per-tm=" + (long) (BLOCK_CACHE_SHARE * stateMemoryBytes));
+            // Whole filters of a state that is far larger than the cache would be read again for each lookup.
+            command.add("-Dstate.backend.rocksdb.memory.partitioned-index-filters=true");
+            String javaOptions = "-XX:+AlwaysPreTouch " + System.getenv().getOrDefault("FLINK_PEER_JAVA_OPTIONS", "");
+            command.addAll(0, List.of("env", "FLINK_PEER_JAVA_OPTIONS=" + javaOptions));
+            command = cgroup.wrapCommand(command);
+        }
         ChildProcess process = deployment.processes().startProcess("flink", deployment.cores(), command);
         peer = process;
         boolean hasStarted = Polling.waitUntil(

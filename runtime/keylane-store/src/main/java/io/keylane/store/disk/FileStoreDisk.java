@@ -110,11 +110,16 @@ public final class FileStoreDisk implements StoreDisk {
         }
         if (!readChannel.isOpen()) {
             try {
-                readChannel = FileChannel.open(dataPath);
+                openReadChannel(dataPath);
             } catch (IOException e) {
                 throw createFailure("reopen", e);
             }
         }
+    }
+
+    void openReadChannel(Path path) throws IOException {
+        readChannel.close();
+        readChannel = FileChannel.open(path);
     }
 
     @Override

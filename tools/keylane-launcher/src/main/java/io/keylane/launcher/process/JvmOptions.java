@@ -16,7 +16,6 @@ final class JvmOptions {
     /** Eight local nodes then use at most a tenth of the memory for their young generations. */
     private static final int MEMORY_PER_YOUNG_GENERATION = 48;
 
-    
     private static final long WORKER_YOUNG_MEBIBYTES = 1024;
 
     private JvmOptions() {}
@@ -84,7 +83,8 @@ final class JvmOptions {
             // regions: the first access to a page can take longer than the rest of a pause.
             case STORAGE -> {
                 StorageMemory memory = new StorageMemory(configuration);
-                yield formatHeap(memory.getOldGenerationBytes(), memory.getYoungGenerationBytes() / MEBIBYTE, localNodeCount);
+                yield formatHeap(
+                        memory.getOldGenerationBytes(), memory.getYoungGenerationBytes() / MEBIBYTE, localNodeCount);
             }
             // Beside the cache: evicted entries until a full collection, pending records, segments and outboxes.
             case WORKER ->
