@@ -10,6 +10,8 @@ import io.keylane.engine.flow.InputFlow;
  * <p>Thread ownership: the task's loop.
  */
 final class InputLimits {
+    private static final int MAX_UNMEASURED_BLOCKED_COUNT = 4;
+
     private final TaskComponents parts;
     private final Runnable scheduleRound;
     private final InputFlow.CreditConsumer creditConsumer;
@@ -86,7 +88,9 @@ final class InputLimits {
         long oldFinishedBytes = flow.getFinishedBytes();
         parts.loop.schedule(parts.limits.drainTimeNanos() / 2, () -> {
             isStallCheckScheduled[flow.getIndex()] = false;
-            if (flow.getFinishedBytes() - oldFinishedBytes < flow.getUnfinishedBytes()) {
+            // Blocked records may belong to a slow key, whose bound is not yet known.
+            if (flow.getFinishedBytes() - oldFinishedBytes < flow.getUnfinishedBytes()
+                    && parts.executor.getBlockedCount() < MAX_UNMEASURED_BLOCKED_COUNT) {
                 flow.getController().handleStall();
             }
             scheduleRound.run();
