@@ -1,5 +1,6 @@
 package io.keylane.coordinator;
 
+import io.keylane.protocol.message.TrafficClass;
 import io.keylane.coordinator.monitoring.JobMeters;
 import io.keylane.coordinator.raft.RatisLog;
 import io.keylane.node.NodeContext;
@@ -72,7 +73,12 @@ public final class CoordinatorRole implements NodeRole {
             @Override
             public void handleDisconnect(String nodeName) {
                 coordinator.handleDisconnect(nodeName);
-            }
+}
+
+@Override
+public void handleSessionReset(String nodeName, TrafficClass trafficClass) {
+if (trafficClass == TrafficClass.CONTROL) { log.handleSessionReset(nodeName); }
+}
         });
         Gauge.builder("keylane.coordinator.verified", () -> log.isVerified() ? 1 : 0)
                 .description("1 once this coordinator has caught up after its start, so that its vote counts")

@@ -110,7 +110,7 @@ public final class Leader implements MessageHandler {
     @Override
     public void handleDisconnect(String nodeName) {
         storage.handleDisconnect(nodeName);
-        controllers.forEachController(controller -> controller.workers.handleDisconnect(nodeName));
+        controllers.forEachController(controller -> { if (controller.workers.handleDisconnect(nodeName)) { controller.update(); } });
     }
 
     /** Reacts to a command that has just taken effect. */

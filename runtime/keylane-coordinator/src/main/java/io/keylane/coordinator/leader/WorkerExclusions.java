@@ -73,7 +73,7 @@ final class WorkerExclusions {
         Map<String, Symptom> connectivity = findConnectivitySymptoms(job, sessions);
         Duration confirmation =
                 2 * connectivity.size() > sessions.size() ? MAJORITY_CONFIRMATION : CONNECTIVITY_CONFIRMATION;
-        boolean isDelayExplained = connectivity.keySet().stream().anyMatch(name -> isMemberName(job, name));
+        boolean isDelayExplained = connectivity.keySet().stream().anyMatch(name -> job.attempt().hasWorkerName(name));
         WorkerSpeeds speeds = collectSpeeds(job, sessions);
         List<WorkerSession> waiting = new ArrayList<>();
         for (WorkerSession session : sessions) {
@@ -144,7 +144,7 @@ final class WorkerExclusions {
 
     private @Nullable Symptom findReadmissionWait(JobRecord job, WorkerSession session, WorkerSpeeds speeds) {
         String name = session.getName();
-        Incident incident = isMemberName(job, name)
+        Incident incident = job.attempt().hasWorkerName(name)
                 ? createIncident(job, name, LOST)
                 : context.state.getIncidents(job.name()).findLastIncident(name);
         if (incident == null) {
@@ -217,11 +217,6 @@ final class WorkerExclusions {
                 context.sendMessage(session.getName(), new ProbeTargets(targetsId, peers, storageNodes));
             }
         }
-    }
-
-    private static boolean isMemberName(JobRecord job, String workerName) {
-        return job.attempt().workers().stream()
-                .anyMatch(worker -> worker.endpoint().name().equals(workerName));
     }
 
     private Incident createIncident(JobRecord job, String workerName, Symptom symptom) {

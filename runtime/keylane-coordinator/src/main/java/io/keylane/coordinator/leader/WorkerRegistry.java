@@ -100,11 +100,10 @@ final class WorkerRegistry {
         }
     }
 
-    void handleDisconnect(String name) {
+    /** Returns whether the hint has made a worker dead. */
+boolean handleDisconnect(String name) {
         WorkerSession session = sessions.get(name);
-        if (session != null) {
-            session.detector.recordDisconnect();
-        }
+        return session != null && session.detector.recordDisconnect();
     }
 
     /** Forgets a node that now runs another job. */

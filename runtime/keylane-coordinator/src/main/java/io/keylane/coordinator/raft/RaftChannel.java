@@ -1,5 +1,6 @@
 package io.keylane.coordinator.raft;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.protocol.message.RaftMessage;
 import io.keylane.protocol.message.TrafficClass;
@@ -22,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Blocking calls between coordinators, which repeat a request until it is answered: a restarted peer ignores
- * requests until it has reached all others. Requests are served in order on one thread, so a reply follows the fsync of all earlier appends.
+ * Blocking calls between coordinators. A request is repeated after a session reset, and after a refusal: a restarted peer
+ * refuses requests until it has reached all others. Requests are served in order on one thread, so a reply follows the fsync of all earlier appends.
  */
 final class RaftChannel implements AutoCloseable {
     /** The ordinals are on the wire. */
@@ -37,22 +38,28 @@ final class RaftChannel implements AutoCloseable {
 
     /** Serves the calls of peers. It may block. */
     interface Service {
-        /** Returns the reply, or null to leave the request unanswered. */
+        /** Returns the reply, or null to refuse the request. */
         byte @Nullable [] serveCall(CallType type, byte[] request) throws IOException;
     }
 
-    private static final Logger LOG = LoggerFactory.getLogger(RaftChannel.class);
+    private record Call(String peerName, CompletableFuture<byte[]> reply, AtomicBoolean needsSend) {}
+
+private static final Logger LOG = LoggerFactory.getLogger(RaftChannel.class);
     private static final int REPLY_TYPE = -1;
-    private static final long RESEND_INTERVAL_MILLIS = 100;
-    private static final int MAX_SEND_COUNT = 50;
-    private static final int MAX_RESEND_BACKLOG_BYTES = 256 << 10;
+    private static final int REFUSAL_TYPE = -2;
+private static final long MIN_RESEND_DELAY_MILLIS = 100;
+
+/** The caller is not told if a session reset at the peer has discarded the reply. */
+private static final long MAX_RESEND_DELAY_MILLIS = 1000;
+
+private static final long CALL_TIMEOUT_MILLIS = 5000;
     private static final int MAX_QUEUED_REQUEST_COUNT = 64;
 
     private final Transport transport;
     /** Starts at random, so that no reply to an earlier process matches a call of this one. */
     private final AtomicLong nextCallId;
 
-    private final Map<Long, CompletableFuture<byte[]>> pendingCalls = new ConcurrentHashMap<>();
+    private final Map<Long, Call> pendingCalls = new ConcurrentHashMap<>();
     /** Answers a repeated request without serving it again. Only the executor uses it. */
     private final Map<String, RaftMessage> lastReplyByPeer = new HashMap<>();
 
@@ -77,32 +84,30 @@ final class RaftChannel implements AutoCloseable {
         return thread;
     }
 
-    /** Until this is called, the channel sends and answers nothing. */
+    /** Until this is called, the channel sends no request and refuses all. */
     void open(Service newService) {
         service = newService;
     }
 
     byte[] callPeer(String peerName, CallType type, byte[] request) throws IOException {
         RaftMessage message = new RaftMessage(type.ordinal(), nextCallId.getAndIncrement(), request);
-        CompletableFuture<byte[]> reply = new CompletableFuture<>();
-        pendingCalls.put(message.callId(), reply);
+        Call call = new Call(peerName, new CompletableFuture<>(), new AtomicBoolean(true));
+pendingCalls.put(message.callId(), call);
         try {
-            for (int sendCount = 0; sendCount < MAX_SEND_COUNT; sendCount++) {
-                // The previous copy of a large request may still be on its way.
-                if (service != null
-                        && (sendCount == 0
-                                || transport.getBacklogBytes(peerName, TrafficClass.CONTROL)
-                                        < MAX_RESEND_BACKLOG_BYTES)) {
-                    transport.sendMessage(peerName, message);
+            long sendMillis = 0;
+for (long elapsedMillis = 0; elapsedMillis < CALL_TIMEOUT_MILLIS; elapsedMillis += MIN_RESEND_DELAY_MILLIS) {
+if (service != null && (call.needsSend.getAndSet(false) || elapsedMillis - sendMillis >= MAX_RESEND_DELAY_MILLIS)) {
+sendMillis = elapsedMillis;
+transport.sendMessage(peerName, message);
                 }
                 try {
-                    return reply.get(RESEND_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                    return call.reply.get(MIN_RESEND_DELAY_MILLIS, TimeUnit.MILLISECONDS);
                 } catch (TimeoutException e) {
-                    LOG.trace("Repeating {} to '{}'", type, peerName);
+                    LOG.trace("No reply yet to {} from '{}'", type, peerName);
                 }
             }
             throw new IOException("Coordinator '%s' did not answer %s within %d ms"
-                    .formatted(peerName, type, MAX_SEND_COUNT * RESEND_INTERVAL_MILLIS));
+                    .formatted(peerName, type, CALL_TIMEOUT_MILLIS));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("Interrupted in %s to '%s'".formatted(type, peerName));
@@ -115,11 +120,9 @@ final class RaftChannel implements AutoCloseable {
 
     /** Does not block. */
     void handleMessage(String peerName, RaftMessage message) {
-        if (message.type() == REPLY_TYPE) {
-            CompletableFuture<byte[]> reply = pendingCalls.get(message.callId());
-            if (reply != null) {
-                reply.complete(message.payload());
-            }
+        if (message.type() == REPLY_TYPE || message.type() == REFUSAL_TYPE) {
+Call call = pendingCalls.get(message.callId());
+if (call != null && message.type() == REPLY_TYPE) { call.reply.complete(message.payload()); } else if (call != null) { call.needsSend.set(true); }
         } else if (message.type() >= 0 && message.type() < CallType.values().length) {
             executor.execute(() -> serveRequest(peerName, message));
         } else {
@@ -127,7 +130,11 @@ final class RaftChannel implements AutoCloseable {
         }
     }
 
-    /** Runs {@code action} on the serving thread, or drops it if that thread is overloaded or the channel is closed. */
+    void handleSessionReset(String peerName) {
+pendingCalls.values().stream().filter(call -> call.peerName.equals(peerName)).forEach(call -> call.needsSend.set(true));
+}
+
+/** Runs {@code action} on the serving thread, or drops it if that thread is overloaded or the channel is closed. */
     void executeAction(Runnable action) {
         executor.execute(action);
     }
@@ -138,26 +145,24 @@ final class RaftChannel implements AutoCloseable {
         executor.shutdown();
     }
 
-    private void serveRequest(String peerName, RaftMessage request) {
-        Service currentService = service;
-        if (currentService == null) {
-            return;
-        }
-        RaftMessage reply = lastReplyByPeer.get(peerName);
-        if (reply == null || reply.callId() != request.callId()) {
-            CallType type = CallType.values()[request.type()];
-            try {
-                byte[] payload = currentService.serveCall(type, request.payload());
-                if (payload == null) {
-                    return;
-                }
-                reply = new RaftMessage(REPLY_TYPE, request.callId(), payload);
-                lastReplyByPeer.put(peerName, reply);
-            } catch (IOException | RuntimeException e) {
-                LOG.warn("Cannot serve {} from '{}': {}", type, peerName, e.toString());
-                return;
-            }
-        }
-        transport.sendMessage(peerName, reply);
-    }
+private void serveRequest(String peerName, RaftMessage request) {
+RaftMessage reply = lastReplyByPeer.get(peerName);
+if (reply == null || reply.callId() != request.callId() || reply.type() == REFUSAL_TYPE) {
+byte[] payload = callService(peerName, request);
+reply = payload == null ? new RaftMessage(REFUSAL_TYPE, request.callId(), new byte[0]) : new RaftMessage(REPLY_TYPE, request.callId(), payload);
+lastReplyByPeer.put(peerName, reply);
+}
+transport.sendMessage(peerName, reply);
+}
+
+private byte @Nullable [] callService(String peerName, RaftMessage request) {
+Service currentService = service;
+CallType type = CallType.values()[request.type()];
+try {
+return currentService == null ? null : currentService.serveCall(type, request.payload());
+} catch (IOException | RuntimeException e) {
+LOG.warn("Cannot serve {} from '{}': {}", type, peerName, e.toString());
+return null;
+}
+}
 }

@@ -30,7 +30,11 @@ public record Attempt(
         return new Attempt(newNumber, "", false, List.of(), new int[0], List.of(), streamCount, sinkPartitionCounts);
     }
 
-    public int getTaskCount() {
+    public boolean hasWorkerName(String workerName) {
+return workers.stream().anyMatch(worker -> worker.endpoint().name().equals(workerName));
+}
+
+public int getTaskCount() {
         return workers.stream().mapToInt(worker -> worker.tasks().length).sum();
     }
 
