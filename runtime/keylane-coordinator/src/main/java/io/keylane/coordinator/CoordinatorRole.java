@@ -1,6 +1,5 @@
 package io.keylane.coordinator;
 
-import io.keylane.protocol.message.TrafficClass;
 import io.keylane.coordinator.monitoring.JobMeters;
 import io.keylane.coordinator.raft.RatisLog;
 import io.keylane.node.NodeContext;
@@ -12,6 +11,7 @@ import io.keylane.node.security.ClusterCredentials;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RaftMessage;
+import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.MessageHandler;
 import io.micrometer.core.instrument.Gauge;
@@ -73,12 +73,14 @@ public final class CoordinatorRole implements NodeRole {
             @Override
             public void handleDisconnect(String nodeName) {
                 coordinator.handleDisconnect(nodeName);
-}
+            }
 
-@Override
-public void handleSessionReset(String nodeName, TrafficClass trafficClass) {
-if (trafficClass == TrafficClass.CONTROL) { log.handleSessionReset(nodeName); }
-}
+            @Override
+            public void handleSessionReset(String nodeName, TrafficClass trafficClass) {
+                if (trafficClass == TrafficClass.CONTROL) {
+                    log.handleSessionReset(nodeName);
+                }
+            }
         });
         Gauge.builder("keylane.coordinator.verified", () -> log.isVerified() ? 1 : 0)
                 .description("1 once this coordinator has caught up after its start, so that its vote counts")

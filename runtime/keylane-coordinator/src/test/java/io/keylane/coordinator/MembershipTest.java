@@ -35,31 +35,31 @@ final class MembershipTest {
     }
 
     @Test
-void replacesWorkerAsSoonAsItRefusesConnections() {
-cluster.crashNode("worker-1");
-cluster.runUntil(() -> workers.get(0).assignment.attempt() == 2, 120);
-}
+    void replacesWorkerAsSoonAsItRefusesConnections() {
+        cluster.crashNode("worker-1");
+        cluster.runUntil(() -> workers.get(0).assignment.attempt() == 2, 120);
+    }
 
-@Test
-void rejoinsWorkersThatWereLostTogetherInOneHandover() {
-List<String> zone = List.of("worker-2", "worker-3");
-zone.forEach(cluster::startWorker);
-cluster.runUntilState(JobState.RUNNING, 2);
-zone.forEach(name -> cluster.simulation.findRunningNode(name).setPaused(true));
-cluster.runForMillis(70_000);
-int attempt = cluster.getJob().attempt().number();
+    @Test
+    void rejoinsWorkersThatWereLostTogetherInOneHandover() {
+        List<String> zone = List.of("worker-2", "worker-3");
+        zone.forEach(cluster::startWorker);
+        cluster.runUntilState(JobState.RUNNING, 2);
+        zone.forEach(name -> cluster.simulation.findRunningNode(name).setPaused(true));
+        cluster.runForMillis(70_000);
+        int attempt = cluster.getJob().attempt().number();
 
-for (String name : zone) {
-cluster.simulation.findRunningNode(name).setPaused(false);
-cluster.runForMillis(6000);
-}
+        for (String name : zone) {
+            cluster.simulation.findRunningNode(name).setPaused(false);
+            cluster.runForMillis(6000);
+        }
 
-cluster.runUntilState(JobState.RUNNING, attempt + 1);
-assertThat(cluster.getJob().attempt().workers()).hasSize(4);
-}
+        cluster.runUntilState(JobState.RUNNING, attempt + 1);
+        assertThat(cluster.getJob().attempt().workers()).hasSize(4);
+    }
 
-@Test
-void replacesPausedWorkerAndLetsItRejoin() {
+    @Test
+    void replacesPausedWorkerAndLetsItRejoin() {
         SimulatedNode paused = cluster.simulation.findRunningNode("worker-1");
         paused.setPaused(true);
         cluster.runForMillis(1300);

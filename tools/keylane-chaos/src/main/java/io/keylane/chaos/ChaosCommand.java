@@ -162,7 +162,12 @@ public final class ChaosCommand implements Subcommand {
         requireRange(
                 "--storage-nodes",
                 getStorageNodeCount(),
-                cases != null && listCases().contains(FaultCase.KILLS_DURING_SHARD_MOVE) ? 4 : 3,
+                cases == null
+                        ? 3
+                        : listCases().stream()
+                                .mapToInt(FaultCase::getMinStorageNodeCount)
+                                .max()
+                                .orElseThrow(),
                 16);
         requireRange("--workers", getWorkerCount(), cases == null ? 1 : 3, 16);
         if (cases != null) {

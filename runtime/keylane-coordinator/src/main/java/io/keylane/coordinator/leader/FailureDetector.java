@@ -1,16 +1,17 @@
 package io.keylane.coordinator.leader;
 
 import java.time.Duration;
+
 /** Decides whether one process is alive. It starts with a full timeout. */
 final class FailureDetector {
     /** A live peer reconnects within this time, after which a further hint is a refused connection. */
-private static final Duration RECONNECT_TIME = Duration.ofMillis(30);
+    private static final Duration RECONNECT_TIME = Duration.ofMillis(30);
 
-private final LeaderContext context;
+    private final LeaderContext context;
     private long lastMessageNanos;
     private long deadlineNanos;
     private boolean isSuspected;
-private long suspicionNanos;
+    private long suspicionNanos;
 
     FailureDetector(LeaderContext context) {
         this.context = context;
@@ -28,17 +29,19 @@ private long suspicionNanos;
     }
 
     /** Returns whether the hint has made the process dead. */
-boolean recordDisconnect() {
-boolean wasAlive = isAlive();
-long nowNanos = context.clock.getNanos();
-if (!isSuspected) {
-isSuspected = true;
-suspicionNanos = nowNanos;
-}
-long timeoutNanos = context.clock.hasElapsed(suspicionNanos, RECONNECT_TIME) ? 0 : context.timeouts.disconnect().toNanos();
-deadlineNanos = Math.min(deadlineNanos, nowNanos + timeoutNanos);
-return wasAlive && !isAlive();
-}
+    boolean recordDisconnect() {
+        boolean wasAlive = isAlive();
+        long nowNanos = context.clock.getNanos();
+        if (!isSuspected) {
+            isSuspected = true;
+            suspicionNanos = nowNanos;
+        }
+        long timeoutNanos = context.clock.hasElapsed(suspicionNanos, RECONNECT_TIME)
+                ? 0
+                : context.timeouts.disconnect().toNanos();
+        deadlineNanos = Math.min(deadlineNanos, nowNanos + timeoutNanos);
+        return wasAlive && !isAlive();
+    }
 
     boolean isAlive() {
         return context.clock.getNanos() < deadlineNanos;

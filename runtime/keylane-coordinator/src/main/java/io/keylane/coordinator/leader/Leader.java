@@ -110,7 +110,11 @@ public final class Leader implements MessageHandler {
     @Override
     public void handleDisconnect(String nodeName) {
         storage.handleDisconnect(nodeName);
-        controllers.forEachController(controller -> { if (controller.workers.handleDisconnect(nodeName)) { controller.update(); } });
+        controllers.forEachController(controller -> {
+            if (controller.workers.handleDisconnect(nodeName)) {
+                controller.update();
+            }
+        });
     }
 
     /** Reacts to a command that has just taken effect. */

@@ -16,9 +16,9 @@ final class RescalePolicy {
     private static final int MAX_JOIN_DELAY_FACTOR = 60;
 
     /** The workers of a zone return one by one, and before its brokers and storage nodes have caught up. */
-private static final int GROUP_JOIN_DELAY_FACTOR = 10;
+    private static final int GROUP_JOIN_DELAY_FACTOR = 10;
 
-final LoadMonitor load;
+    final LoadMonitor load;
     private final LeaderContext context;
     private final WorkerRegistry workers;
 
@@ -85,7 +85,9 @@ final LoadMonitor load;
         if (changing.isEmpty()) {
             return load.findRebalanceCause(job);
         }
-        boolean isSettled = changing.stream().allMatch(session -> hasWaited(session, returnsWithOthers(session, job) ? GROUP_JOIN_DELAY_FACTOR : 1) && !isWarmingUp(session, job));
+        boolean isSettled = changing.stream()
+                .allMatch(session -> hasWaited(session, returnsWithOthers(session, job) ? GROUP_JOIN_DELAY_FACTOR : 1)
+                        && !isWarmingUp(session, job));
         return changing.stream()
                 .filter(session -> isSettled
                         || hasWaited(session, session.isLeaving() ? MAX_LEAVE_DELAY_FACTOR : MAX_JOIN_DELAY_FACTOR))
@@ -103,12 +105,16 @@ final LoadMonitor load;
     }
 
     /** Returns whether {@code session} is one of several absent workers that were lost together, up to half of all. */
-private boolean returnsWithOthers(WorkerSession session, JobRecord job) {
-long absentCount = context.state.getIncidents(job.name()).listNodesLostWith(session.getName()).stream().filter(name -> !job.attempt().hasWorkerName(name)).count();
-return !session.isLeaving() && absentCount > 1 && absentCount <= job.attempt().workers().size();
-}
+    private boolean returnsWithOthers(WorkerSession session, JobRecord job) {
+        long absentCount = context.state.getIncidents(job.name()).listNodesLostWith(session.getName()).stream()
+                .filter(name -> !job.attempt().hasWorkerName(name))
+                .count();
+        return !session.isLeaving()
+                && absentCount > 1
+                && absentCount <= job.attempt().workers().size();
+    }
 
-private boolean hasWaited(WorkerSession session, int joinDelayCount) {
+    private boolean hasWaited(WorkerSession session, int joinDelayCount) {
         return context.clock.hasElapsed(
                 session.isLeaving() ? session.leaveNanos : session.arrivalNanos,
                 context.timeouts.joinDelay().multipliedBy(joinDelayCount));

@@ -73,7 +73,8 @@ final class WorkerExclusions {
         Map<String, Symptom> connectivity = findConnectivitySymptoms(job, sessions);
         Duration confirmation =
                 2 * connectivity.size() > sessions.size() ? MAJORITY_CONFIRMATION : CONNECTIVITY_CONFIRMATION;
-        boolean isDelayExplained = connectivity.keySet().stream().anyMatch(name -> job.attempt().hasWorkerName(name));
+        boolean isDelayExplained =
+                connectivity.keySet().stream().anyMatch(name -> job.attempt().hasWorkerName(name));
         WorkerSpeeds speeds = collectSpeeds(job, sessions);
         List<WorkerSession> waiting = new ArrayList<>();
         for (WorkerSession session : sessions) {

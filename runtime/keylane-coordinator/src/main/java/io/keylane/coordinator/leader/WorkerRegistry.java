@@ -101,7 +101,7 @@ final class WorkerRegistry {
     }
 
     /** Returns whether the hint has made a worker dead. */
-boolean handleDisconnect(String name) {
+    boolean handleDisconnect(String name) {
         WorkerSession session = sessions.get(name);
         return session != null && session.detector.recordDisconnect();
     }

@@ -1,9 +1,7 @@
 package io.keylane.coordinator.raft;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.protocol.message.RaftMessage;
-import io.keylane.protocol.message.TrafficClass;
 import io.keylane.protocol.runtime.Transport;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -16,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,15 +43,15 @@ final class RaftChannel implements AutoCloseable {
 
     private record Call(String peerName, CompletableFuture<byte[]> reply, AtomicBoolean needsSend) {}
 
-private static final Logger LOG = LoggerFactory.getLogger(RaftChannel.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RaftChannel.class);
     private static final int REPLY_TYPE = -1;
     private static final int REFUSAL_TYPE = -2;
-private static final long MIN_RESEND_DELAY_MILLIS = 100;
+    private static final long MIN_RESEND_DELAY_MILLIS = 100;
 
-/** The caller is not told if a session reset at the peer has discarded the reply. */
-private static final long MAX_RESEND_DELAY_MILLIS = 1000;
+    /** The caller is not told if a session reset at the peer has discarded the reply. */
+    private static final long MAX_RESEND_DELAY_MILLIS = 1000;
 
-private static final long CALL_TIMEOUT_MILLIS = 5000;
+    private static final long CALL_TIMEOUT_MILLIS = 5000;
     private static final int MAX_QUEUED_REQUEST_COUNT = 64;
 
     private final Transport transport;
@@ -92,13 +91,16 @@ private static final long CALL_TIMEOUT_MILLIS = 5000;
     byte[] callPeer(String peerName, CallType type, byte[] request) throws IOException {
         RaftMessage message = new RaftMessage(type.ordinal(), nextCallId.getAndIncrement(), request);
         Call call = new Call(peerName, new CompletableFuture<>(), new AtomicBoolean(true));
-pendingCalls.put(message.callId(), call);
+        pendingCalls.put(message.callId(), call);
         try {
             long sendMillis = 0;
-for (long elapsedMillis = 0; elapsedMillis < CALL_TIMEOUT_MILLIS; elapsedMillis += MIN_RESEND_DELAY_MILLIS) {
-if (service != null && (call.needsSend.getAndSet(false) || elapsedMillis - sendMillis >= MAX_RESEND_DELAY_MILLIS)) {
-sendMillis = elapsedMillis;
-transport.sendMessage(peerName, message);
+            for (long elapsedMillis = 0;
+                    elapsedMillis < CALL_TIMEOUT_MILLIS;
+                    elapsedMillis += MIN_RESEND_DELAY_MILLIS) {
+                if (service != null
+                        && (call.needsSend.getAndSet(false) || elapsedMillis - sendMillis >= MAX_RESEND_DELAY_MILLIS)) {
+                    sendMillis = elapsedMillis;
+                    transport.sendMessage(peerName, message);
                 }
                 try {
                     return call.reply.get(MIN_RESEND_DELAY_MILLIS, TimeUnit.MILLISECONDS);
@@ -106,8 +108,8 @@ transport.sendMessage(peerName, message);
                     LOG.trace("No reply yet to {} from '{}'", type, peerName);
                 }
             }
-            throw new IOException("Coordinator '%s' did not answer %s within %d ms"
-                    .formatted(peerName, type, CALL_TIMEOUT_MILLIS));
+            throw new IOException(
+                    "Coordinator '%s' did not answer %s within %d ms".formatted(peerName, type, CALL_TIMEOUT_MILLIS));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("Interrupted in %s to '%s'".formatted(type, peerName));
@@ -121,8 +123,12 @@ transport.sendMessage(peerName, message);
     /** Does not block. */
     void handleMessage(String peerName, RaftMessage message) {
         if (message.type() == REPLY_TYPE || message.type() == REFUSAL_TYPE) {
-Call call = pendingCalls.get(message.callId());
-if (call != null && message.type() == REPLY_TYPE) { call.reply.complete(message.payload()); } else if (call != null) { call.needsSend.set(true); }
+            Call call = pendingCalls.get(message.callId());
+            if (call != null && message.type() == REPLY_TYPE) {
+                call.reply.complete(message.payload());
+            } else if (call != null) {
+                call.needsSend.set(true);
+            }
         } else if (message.type() >= 0 && message.type() < CallType.values().length) {
             executor.execute(() -> serveRequest(peerName, message));
         } else {
@@ -131,10 +137,12 @@ if (call != null && message.type() == REPLY_TYPE) { call.reply.complete(message.
     }
 
     void handleSessionReset(String peerName) {
-pendingCalls.values().stream().filter(call -> call.peerName.equals(peerName)).forEach(call -> call.needsSend.set(true));
-}
+        pendingCalls.values().stream()
+                .filter(call -> call.peerName.equals(peerName))
+                .forEach(call -> call.needsSend.set(true));
+    }
 
-/** Runs {@code action} on the serving thread, or drops it if that thread is overloaded or the channel is closed. */
+    /** Runs {@code action} on the serving thread, or drops it if that thread is overloaded or the channel is closed. */
     void executeAction(Runnable action) {
         executor.execute(action);
     }
@@ -145,24 +153,26 @@ pendingCalls.values().stream().filter(call -> call.peerName.equals(peerName)).fo
         executor.shutdown();
     }
 
-private void serveRequest(String peerName, RaftMessage request) {
-RaftMessage reply = lastReplyByPeer.get(peerName);
-if (reply == null || reply.callId() != request.callId() || reply.type() == REFUSAL_TYPE) {
-byte[] payload = callService(peerName, request);
-reply = payload == null ? new RaftMessage(REFUSAL_TYPE, request.callId(), new byte[0]) : new RaftMessage(REPLY_TYPE, request.callId(), payload);
-lastReplyByPeer.put(peerName, reply);
-}
-transport.sendMessage(peerName, reply);
-}
+    private void serveRequest(String peerName, RaftMessage request) {
+        RaftMessage reply = lastReplyByPeer.get(peerName);
+        if (reply == null || reply.callId() != request.callId() || reply.type() == REFUSAL_TYPE) {
+            byte[] payload = callService(peerName, request);
+            reply = payload == null
+                    ? new RaftMessage(REFUSAL_TYPE, request.callId(), new byte[0])
+                    : new RaftMessage(REPLY_TYPE, request.callId(), payload);
+            lastReplyByPeer.put(peerName, reply);
+        }
+        transport.sendMessage(peerName, reply);
+    }
 
-private byte @Nullable [] callService(String peerName, RaftMessage request) {
-Service currentService = service;
-CallType type = CallType.values()[request.type()];
-try {
-return currentService == null ? null : currentService.serveCall(type, request.payload());
-} catch (IOException | RuntimeException e) {
-LOG.warn("Cannot serve {} from '{}': {}", type, peerName, e.toString());
-return null;
-}
-}
+    private byte @Nullable [] callService(String peerName, RaftMessage request) {
+        Service currentService = service;
+        CallType type = CallType.values()[request.type()];
+        try {
+            return currentService == null ? null : currentService.serveCall(type, request.payload());
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Cannot serve {} from '{}': {}", type, peerName, e.toString());
+            return null;
+        }
+    }
 }

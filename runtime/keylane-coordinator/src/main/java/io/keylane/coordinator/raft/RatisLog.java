@@ -166,11 +166,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     /** Must follow each session reset of the traffic class of {@link RaftMessage}. Does not block. */
-public void handleSessionReset(String nodeName) {
-channel.handleSessionReset(nodeName);
-}
+    public void handleSessionReset(String nodeName) {
+        channel.handleSessionReset(nodeName);
+    }
 
-/** Returns whether this coordinator has caught up since its start, so that its vote counts in a majority. */
+    /** Returns whether this coordinator has caught up since its start, so that its vote counts in a majority. */
     public boolean isVerified() {
         return guard.isVerified();
     }

@@ -31,10 +31,10 @@ public record Attempt(
     }
 
     public boolean hasWorkerName(String workerName) {
-return workers.stream().anyMatch(worker -> worker.endpoint().name().equals(workerName));
-}
+        return workers.stream().anyMatch(worker -> worker.endpoint().name().equals(workerName));
+    }
 
-public int getTaskCount() {
+    public int getTaskCount() {
         return workers.stream().mapToInt(worker -> worker.tasks().length).sum();
     }
 

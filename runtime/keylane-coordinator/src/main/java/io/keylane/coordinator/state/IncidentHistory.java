@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record IncidentHistory(List<Incident> incidents, long visibleEpoch, long outputEpochMillis) {
     static final IncidentHistory EMPTY = new IncidentHistory(List.of(), 0, 0);
     static final int MAX_INCIDENT_COUNT = 128;
-private static final long COMMON_FAILURE_MILLIS = 5000;
+    private static final long COMMON_FAILURE_MILLIS = 5000;
 
     public @Nullable Incident findLastIncident(String nodeName) {
         for (int index = incidents.size() - 1; index >= 0; index--) {
@@ -25,15 +25,18 @@ private static final long COMMON_FAILURE_MILLIS = 5000;
     }
 
     /** Returns the nodes whose last incident has the cause and about the time of that of {@code nodeName}, itself included. */
-public List<String> listNodesLostWith(String nodeName) {
-Incident last = findLastIncident(nodeName);
-return incidents.stream()
-.filter(incident -> last != null && incident.cause() == last.cause() && Math.abs(incident.epochMillis() - last.epochMillis()) <= COMMON_FAILURE_MILLIS
-&& incident.equals(findLastIncident(incident.node())))
-.map(Incident::node).toList();
-}
+    public List<String> listNodesLostWith(String nodeName) {
+        Incident last = findLastIncident(nodeName);
+        return incidents.stream()
+                .filter(incident -> last != null
+                        && incident.cause() == last.cause()
+                        && Math.abs(incident.epochMillis() - last.epochMillis()) <= COMMON_FAILURE_MILLIS
+                        && incident.equals(findLastIncident(incident.node())))
+                .map(Incident::node)
+                .toList();
+    }
 
-IncidentHistory applyChange(Change change) {
+    IncidentHistory applyChange(Change change) {
         if (change instanceof Change.StartAttempt start) {
             return addIncidents(start.incidents());
         } else if (change instanceof Change.RecordIncident addition) {

@@ -261,11 +261,13 @@ final class RaftCluster implements AutoCloseable {
             Node receiver = nodes.get(receiverName);
             if (receiver != null && nodes.get(name) == this && !isDropped.test(name, receiverName)) {
                 receiver.execute(() -> receiver.log.handleMessage(name, raftMessage));
-return;
-}
-// A channel loses messages only with its session.
-execute(() -> log.handleSessionReset(receiverName));
-if (receiver != null) { receiver.execute(() -> receiver.log.handleSessionReset(name)); }
+                return;
+            }
+            // A channel loses messages only with its session.
+            execute(() -> log.handleSessionReset(receiverName));
+            if (receiver != null) {
+                receiver.execute(() -> receiver.log.handleSessionReset(name));
+            }
         }
 
         @Override

@@ -1,6 +1,8 @@
 package io.keylane.chaos.cases;
 
+import fraudchecker.broker.ReplicatedKafka;
 import io.keylane.admin.Polling;
+import io.keylane.chaos.cluster.Action;
 import io.keylane.chaos.cluster.KafkaUnderTest;
 import io.keylane.chaos.fault.Fault;
 import io.keylane.chaos.fault.FaultType;
@@ -8,11 +10,13 @@ import io.keylane.chaos.probe.ProbedFraudJob;
 import io.keylane.coordinator.admin.Finding;
 import io.keylane.launcher.process.Role;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A broker fails without closing its connections, and workers then take over each other's input and output. */
 final class BrokerCases {
     private static final long MAX_RESUMPTION_MILLIS = 2000;
+    private static final Duration OUTAGE_DURATION = Duration.ofSeconds(25);
 
     private BrokerCases() {}
 
@@ -40,8 +44,24 @@ final class BrokerCases {
         kafka.endFault(brokerId, KafkaUnderTest.BrokerFault.DEPOSED);
     }
 
+    /** A worker restarts while no broker answers. */
+    static void pauseAllBrokers(Trial trial) throws Exception {
+        KafkaUnderTest kafka = trial.getSystem().getKafka();
+        List<Action> actions = new ArrayList<>();
+        actions.add(() -> trial.runFaults(Fault.createFault(FaultType.KILL, trial.getWorkerName(), Duration.ZERO)));
+        for (int brokerId : ReplicatedKafka.BROKER_IDS) {
+            kafka.startFault(brokerId, KafkaUnderTest.BrokerFault.PAUSED);
+            actions.add(() -> {
+                trial.sleepUntil(OUTAGE_DURATION);
+                kafka.endFault(brokerId, KafkaUnderTest.BrokerFault.PAUSED);
+            });
+        }
+        Action.runConcurrently(actions);
+        trial.requireCondition("all workers wait for Kafka, and the job resumes", trial.waitForRecovery());
+    }
+
     static void requireGapAfterFailover(Trial trial, long failoverMillis) {
-        trial.requireGap(failoverMillis + trial.getSystem().getKafka().getMarkerDelayMillis() + MAX_RESUMPTION_MILLIS);
+        trial.requireGap(failoverMillis + MAX_RESUMPTION_MILLIS);
     }
 
     private static void failBroker(Trial trial, int brokerId, KafkaUnderTest.BrokerFault fault) throws Exception {

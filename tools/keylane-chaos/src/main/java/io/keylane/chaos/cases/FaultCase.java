@@ -27,7 +27,11 @@ public enum FaultCase {
     PAUSED_BROKER(trial -> BrokerCases.failInputLeader(trial, KafkaUnderTest.BrokerFault.PAUSED)),
     DEPOSED_INPUT_LEADER(trial -> BrokerCases.failInputLeader(trial, KafkaUnderTest.BrokerFault.DEPOSED)),
     DEPOSED_PROGRESS_LEADER(BrokerCases::deposeProgressLeader),
+    KAFKA_OUTAGE(BrokerCases::pauseAllBrokers),
     ZONE_CUT(NetworkCases::cutZone),
+    REBOOTED_STORAGE_NODE(ShardMoveCases::rebootNode),
+    MOVES_BESIDE_FULL_DISK(ShardMoveCases::moveShardsBesideFullDisk),
+    MOVES_UNDER_LOAD(ShardMoveCases::moveShardsUnderLoad),
     SLOW_STORAGE_NODE(StorageCases::delayNode),
     FULL_DISK(StorageCases::fillDisk),
     WIPED_STORAGE_NODE(StorageCases::wipeNode),
@@ -60,6 +64,14 @@ public enum FaultCase {
             case WIPED_STORAGE_NODE -> Map.of("storage.log-flush-size", "32MiB", "storage.log-retention-size", "4MiB");
             case FLIPPED_BITS -> Map.of("storage.log-flush-size", "8MiB", "storage.scrub-interval", "20s");
             default -> Map.of();
+        };
+    }
+
+    public int getMinStorageNodeCount() {
+        return switch (this) {
+            case MOVES_BESIDE_FULL_DISK -> 6;
+            case MOVES_UNDER_LOAD, KILLS_DURING_SHARD_MOVE -> 4;
+            default -> 3;
         };
     }
 

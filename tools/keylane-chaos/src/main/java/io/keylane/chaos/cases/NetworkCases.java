@@ -48,7 +48,7 @@ final class NetworkCases {
         KafkaUnderTest kafka = system.getKafka();
         List<String> zoneNames = listNodeNames(system, true);
         List<String> otherNames = listNodeNames(system, false);
-        int placementVersion = trial.getStatus().placementVersion();
+
         int brokerId = kafka.findLeader(kafka.getTopics().getPayments());
 
         long startMillis = trial.getElapsedMillis();
@@ -61,7 +61,8 @@ final class NetworkCases {
 
         BrokerCases.requireGapAfterFailover(trial, failoverMillis);
         trial.requireLatency(Duration.ofSeconds(30), normalMillis -> 1000);
-        trial.requireCondition("no shard moves", trial.getStatus().placementVersion() == placementVersion);
+        trial.requireNoShardMove();
+        trial.requireOneHandover();
         trial.requireFinding(zoneNames, Finding.Cause.WORKER_DOWN);
         trial.requireFinding(zoneNames, Finding.Cause.STORAGE_DOWN);
         trial.requireFinding(zoneNames, Finding.Cause.COORDINATOR_DOWN);

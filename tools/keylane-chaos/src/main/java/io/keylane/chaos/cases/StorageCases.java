@@ -9,7 +9,6 @@ import io.keylane.chaos.fault.FaultType;
 import io.keylane.coordinator.admin.Finding;
 import io.keylane.coordinator.admin.StatusResponse;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +18,7 @@ import java.util.Random;
 final class StorageCases {
     private static final String NODE_NAME = "storage-0";
     private static final Duration TIMEOUT = Duration.ofMinutes(4);
-    private static final int DISK_MEBIBYTES = 2048;
+
     private static final int FLIPPED_BIT_COUNT = 50;
 
     private StorageCases() {}
@@ -36,27 +35,14 @@ final class StorageCases {
     /** Only the node itself frees space, by trimming its log. */
     static void fillDisk(Trial trial) throws Exception {
         SystemUnderTest system = trial.getSystem();
-        Path dataDirectory = system.getDataDirectory(NODE_NAME);
-        try (SmallDisk disk =
-                new SmallDisk(system.getCommands().getOutputDirectory().resolve("disk"), DISK_MEBIBYTES)) {
-            Path movedDirectory = disk.getRoot().resolve(NODE_NAME);
-            system.killNodes(List.of(NODE_NAME));
-            DataDirectories.copyDirectory(dataDirectory, movedDirectory);
-            system.wipeDisk(NODE_NAME);
-            Files.createSymbolicLink(dataDirectory, movedDirectory);
-            system.startNode(NODE_NAME);
+        SmallDisk.runOnSmallDisk(system, NODE_NAME, system.getDataDirectory(NODE_NAME), disk -> {
             Polling.sleepFor(Duration.ofSeconds(30));
 
             disk.fillDisk();
             Polling.sleepFor(Duration.ofSeconds(5));
             trial.requireCondition("the node recovers on its full disk", trial.waitForRecovery());
             trial.requireAttempts(0);
-
-            system.killNodes(List.of(NODE_NAME));
-            Files.delete(dataDirectory);
-            DataDirectories.copyDirectory(movedDirectory, dataDirectory);
-            system.startNode(NODE_NAME);
-        }
+        });
     }
 
     static void wipeNode(Trial trial) throws Exception {

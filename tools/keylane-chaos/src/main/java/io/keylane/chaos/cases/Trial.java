@@ -29,6 +29,7 @@ final class Trial {
     static final Duration BASELINE_DURATION = Duration.ofSeconds(10);
 
     private static final long TARGET_P99_MILLIS = 250;
+    private static final long MAX_HANDOVER_GAP_MILLIS = 2000;
 
     private final Scenario.Context context;
     private final ProbeClient probes;
@@ -123,7 +124,27 @@ final class Trial {
     /** Limits the gaps that have started since the start of the case. */
     void requireGap(long maxMillis) {
         long endEpochMillis = System.currentTimeMillis();
-        requireAtMost("output gap in ms", status -> findLongestGapMillis(endEpochMillis), () -> maxMillis);
+        requireAtMost(
+                "output gap in ms", status -> findLongestGapMillis(startEpochMillis, endEpochMillis), () -> maxMillis);
+    }
+
+    /** Requires that the absent workers rejoin in one short handover, between now and the recovery. */
+    void requireOneHandover() {
+        long nowMillis = System.currentTimeMillis();
+        int attempt = getStatus().attempt();
+        requireAtMost("attempts for the return", status -> (long) status.attempt() - attempt, () -> 1);
+        requireAtMost(
+                "output gap of the return in ms",
+                status -> findLongestGapMillis(nowMillis, Long.MAX_VALUE),
+                () -> MAX_HANDOVER_GAP_MILLIS);
+    }
+
+    /** Applies until the recovery. */
+    void requireNoShardMove() {
+        requireAtMost(
+                "placement changes",
+                status -> (long) status.placementVersion() - initialStatus.placementVersion(),
+                () -> 0);
     }
 
     /** Limits the p99 of the events that were sent from {@code delay} after the start of the case until now. */
@@ -167,7 +188,7 @@ final class Trial {
         long nowMillis = System.currentTimeMillis();
         return new CaseResult(
                 faultCase,
-                findLongestGapMillis(nowMillis),
+                findLongestGapMillis(startEpochMillis, nowMillis),
                 computeNormalP99Millis(),
                 context.latencies().computeP99Millis(startEpochMillis, nowMillis),
                 finalStatus.attempt() - initialStatus.attempt(),
@@ -187,8 +208,8 @@ final class Trial {
         });
     }
 
-    private long findLongestGapMillis(long endEpochMillis) {
-        return context.gaps().findLongestGapMillis(startEpochMillis, endEpochMillis, System.currentTimeMillis());
+    private long findLongestGapMillis(long fromEpochMillis, long endEpochMillis) {
+        return context.gaps().findLongestGapMillis(fromEpochMillis, endEpochMillis, System.currentTimeMillis());
     }
 
     private long computeNormalP99Millis() {

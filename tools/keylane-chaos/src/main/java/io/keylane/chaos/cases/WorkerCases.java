@@ -13,7 +13,7 @@ import java.util.List;
 
 /** Workers that are slow or fail. */
 final class WorkerCases {
-    private static final Duration SLOWDOWN_DURATION = Duration.ofSeconds(45);
+    private static final Duration SLOWDOWN_DURATION = Duration.ofSeconds(90);
     private static final Duration FLAPPING_DURATION = Duration.ofSeconds(60);
 
     /** Longer than {@code coordinator.failure-timeout}. */
@@ -49,6 +49,7 @@ final class WorkerCases {
         trial.requireGap(1000);
         trial.requireNormalLatency(Duration.ofSeconds(5));
         trial.requireFinding(names, Finding.Cause.WORKER_DOWN);
+        trial.requireOneHandover();
         trial.getSystem().startNode(trial.getWorkerName());
     }
 

@@ -15,11 +15,9 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A Kafka of three brokers, with the primitive faults. At most one broker may be faulty at a time. */
+/** A Kafka of three brokers, with the primitive faults. */
 public final class KafkaUnderTest implements AutoCloseable {
     public static final int PORT_COUNT = 10;
-
-    private static final long BROKER_REQUEST_TIMEOUT_MILLIS = 4000;
 
     /** How a broker fails. */
     public enum BrokerFault {
@@ -83,11 +81,6 @@ public final class KafkaUnderTest implements AutoCloseable {
         return isIsolable ? zoneListener.getBootstrapServers() : kafka.getBootstrapServers();
     }
 
-    /** Returns for how long after a failover Kafka may be unable to end the job's transactions. */
-    public long getMarkerDelayMillis() {
-        return usesTransactions ? BROKER_REQUEST_TIMEOUT_MILLIS : 0;
-    }
-
     public void setIsolated(boolean isIsolated) {
         zoneListener.setSuspended(isIsolated);
     }
@@ -121,7 +114,7 @@ public final class KafkaUnderTest implements AutoCloseable {
         checkerListener.setConnected(brokerId, false);
     }
 
-    /** Returns when the broker is active again. */
+    /** Returns when all brokers are active again. */
     public void endFault(int brokerId, BrokerFault fault) throws IOException, InterruptedException {
         switch (fault) {
             case KILLED -> kafka.startNode(brokerId);

@@ -1,19 +1,28 @@
 package io.keylane.chaos.cluster;
 
+import io.keylane.launcher.local.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * A file system of limited size, which needs no privileges: a child process mounts it in its own user namespace, and others
  * reach it through that process's root. It ends with that process's standard input.
  */
 public final class SmallDisk implements AutoCloseable {
+    private static final int SIZE_MEBIBYTES = 2048;
+
+    /** What happens while a node uses the disk. */
+    public interface DiskAction {
+        void runAction(SmallDisk disk) throws IOException;
+    }
+
     private final Process owner;
     private final Path root;
 
-    public SmallDisk(Path mountPoint, int mebibytes) throws IOException {
-        String script = "mount -t tmpfs -o size=%dm none \"$0\" && echo mounted && exec cat".formatted(mebibytes);
+    private SmallDisk(Path mountPoint) throws IOException {
+        String script = "mount -t tmpfs -o size=%dm none \"$0\" && echo mounted && exec cat".formatted(SIZE_MEBIBYTES);
         String path = Files.createDirectories(mountPoint).toRealPath().toString();
         owner = new ProcessBuilder("unshare", "--map-root-user", "--mount", "sh", "-c", script, path)
                 .redirectErrorStream(true)
@@ -25,8 +34,23 @@ public final class SmallDisk implements AutoCloseable {
         root = Path.of("/proc", Long.toString(owner.pid()), "root", path);
     }
 
-    public Path getRoot() {
-        return root;
+    /** Restarts the node with {@code directory} on a small disk, runs {@code action}, and restarts it with the files moved back. */
+    public static void runOnSmallDisk(SystemUnderTest system, String nodeName, Path directory, DiskAction action)
+            throws IOException {
+        try (SmallDisk disk =
+                new SmallDisk(system.getCommands().getOutputDirectory().resolve("disk"))) {
+            Path movedDirectory = disk.root.resolve(nodeName);
+            system.killNodes(List.of(nodeName));
+            DataDirectories.copyDirectory(directory, movedDirectory);
+            ClusterDirectory.deleteRecursively(directory);
+            Files.createSymbolicLink(directory, movedDirectory);
+            system.startNode(nodeName);
+            action.runAction(disk);
+            system.killNodes(List.of(nodeName));
+            Files.delete(directory);
+            DataDirectories.copyDirectory(movedDirectory, directory);
+            system.startNode(nodeName);
+        }
     }
 
     /** Writes a file that takes all free space. */
