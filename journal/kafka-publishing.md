@@ -103,10 +103,25 @@ outcomes of one transaction with the admin API's abort marker.
 | Two coordinators decide one transaction differently (KAFKA-21349) | Lost output | The writer reads the markers if `EndTxn` was repeated, and a takeover if their coordinator epochs differ. Reading them always would fetch the output of all streams. |
 | A savepoint of 0.1.0 is restored after its producer state has expired | The original was not retired | Its markers in the log show the topics. |
 
+## Keys that added input partitions move
+
+Reading added partitions after the backlog of the others did not order a key that moves between two old ones. A log shows the time of the addition only
+as the first timestamp of an added partition, and each producer switches up to `metadata.max.age.ms` later.
+
+| Option | Verdict |
+|---|---|
+| One task merges all partitions by timestamp | Exact up to the producers' clocks, but 5 minutes of 2 million events/s would take one task half an hour. |
+| One attempt per step | Hundreds of restarts |
+| A barrier at the switch | Exact for producers that switch together, and for no others |
+| That barrier, and steps of 1 s around it, paced by checkpoints | Chosen. It needs one number per source in reports and directives, and holds no reader of a job without lag for more than the barrier. |
+
+A few moved records reach old partitions just before the first reaches an added one. The key's hash identifies them, and they count as behind the switch.
+A reader's progress is published only after the next checkpoint's acknowledgment, because the exchange does not order two senders within an epoch.
+
 ## Open risks
 
 - A marker that is omitted exactly when the transactional id changes its producer id, or that 0.1.0 left missing in the progress topic,
   stops the job and needs an operator.
 - Once retention has removed all output of a job of 0.1.0, nothing shows its topics, and a restore does not retire it.
-- An added input partition is read after the backlog of the others. That does not order a key that moves between two old
-  partitions, or whose producer switches after the discovery; the log holds no trace of when that happened.
+- A new job, or a restore in the middle of an alignment, does not know of earlier additions. A producer that switches within half a second of the addition can
+  precede a reader's metadata.

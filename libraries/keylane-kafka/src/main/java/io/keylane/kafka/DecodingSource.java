@@ -2,6 +2,7 @@ package io.keylane.kafka;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
@@ -40,8 +41,8 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
     }
 
     @Override
-    public List<PartitionOffset> discoverEndOffsets() {
-        return source.discoverEndOffsets();
+    public boolean setAlignment(ReaderAlignment alignment) {
+        return source.setAlignment(alignment);
     }
 
     @Override

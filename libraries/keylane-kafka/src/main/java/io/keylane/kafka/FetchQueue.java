@@ -1,56 +1,72 @@
 package io.keylane.kafka;
 
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.FetchTarget;
 import io.keylane.kafka.client.FetchedRecords;
+import io.keylane.kafka.client.TopicGrowth;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands fetched records from a fetcher thread to one task thread, with one wake-up per response. It exceeds {@link
- * #CAPACITY_BYTES} by at most one response per broker.
+ * Hands fetched records from a fetcher thread to one task thread, with one wake-up per response. Beyond {@link
+ * #CAPACITY_BYTES}, only partitions without queued records are fetched, with a share of that size each: the others may be
+ * waiting for them.
  */
 final class FetchQueue implements FetchTarget {
     private static final int CAPACITY_BYTES = 8 << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
-    private final Queue<FetchedRecords> entries = new ConcurrentLinkedQueue<>();
+    private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
+    private final List<Integer> partitionCounts;
     private final AtomicLong queuedBytes = new AtomicLong();
-    private final Map<Integer, Long> endOffsets = new ConcurrentHashMap<>();
-    private final Map<Integer, Long> responseCounts = new ConcurrentHashMap<>();
     private final Runnable wakeReader;
     private boolean hasUnflushedRecords;
-    private volatile int partitionCount;
     private volatile @Nullable RuntimeException failure;
 
-    FetchQueue(Runnable wakeReader) {
+    FetchQueue(List<PartitionOffset> partitions, List<Integer> partitionCounts, Runnable wakeReader) {
+        partitions.forEach(start -> queuesByPartition.put(start.partition(), new PartitionQueue(start)));
+        this.partitionCounts = partitionCounts;
         this.wakeReader = wakeReader;
     }
 
     @Override
-    public boolean isFull() {
-        return queuedBytes.get() >= CAPACITY_BYTES;
+    public List<Integer> getPartitionCounts() {
+        return partitionCounts;
     }
 
     @Override
-    public void addRecords(FetchedRecords records, int newPartitionCount) {
-        partitionCount = newPartitionCount;
+    public int getFreeBytes(int partition) {
+        if (queuedBytes.get() < CAPACITY_BYTES) {
+            return Integer.MAX_VALUE;
+        }
+        return getQueue(partition).entries.isEmpty() ? CAPACITY_BYTES / queuesByPartition.size() : 0;
+    }
+
+    @Override
+    public void addRecords(FetchedRecords records) {
         queuedBytes.addAndGet(estimateBytes(records));
-        entries.add(records);
+        getQueue(records.getPartition().partition()).entries.add(records);
+    }
+
+    @Override
+    public void releaseRecords(FetchedRecords records, TopicGrowth growth) {
+        records.setGrowth(growth);
         hasUnflushedRecords = true;
     }
 
     @Override
     public void setEndOffset(int partition, long endOffset) {
-        endOffsets.put(partition, endOffset);
+        getQueue(partition).setEndOffset(endOffset);
     }
 
     @Override
     public void confirmCaughtUp(int partition) {
-        responseCounts.merge(partition, 1L, Long::sum);
+        getQueue(partition).responseCount.incrementAndGet();
     }
 
     @Override
@@ -69,34 +85,39 @@ final class FetchQueue implements FetchTarget {
         }
     }
 
-    long getResponseCount(int partition) {
-        return responseCounts.getOrDefault(partition, 0L);
+    PartitionQueue getQueue(int partition) {
+        return Objects.requireNonNull(queuesByPartition.get(partition));
     }
 
-    long getEndOffset(int partition) {
-        return endOffsets.getOrDefault(partition, -1L);
+    boolean isEmpty() {
+        return queuedBytes.get() == 0;
     }
 
-    /** Returns the topic's partition count, which is at least as new as the records that were polled; 0 if unknown. */
-    int getPartitionCount() {
-        return partitionCount;
+    /** See {@link ReaderAlignment#addReader}. Any thread may call it. */
+    long getUnreadTimestamp() {
+        long nowMillis = BrokerClient.getMonotonicMillis();
+        long timestamp = Long.MAX_VALUE;
+        for (PartitionQueue queue : queuesByPartition.values()) {
+            timestamp = Math.min(timestamp, queue.getUnreadTimestamp(nowMillis));
+        }
+        return timestamp;
     }
 
-    /**
-     * Returns the next records or null, or throws the fetcher's failure once the queue is empty. {@code wakeFetcher} runs
-     * if the queue ceases to be full.
-     */
     @Nullable
-    FetchedRecords pollRecords(Runnable wakeFetcher) {
-        RuntimeException knownFailure = failure;
-        FetchedRecords records = entries.poll();
-        if (records != null) {
-            long oldBytes = queuedBytes.getAndAdd(-estimateBytes(records));
-            if (oldBytes >= CAPACITY_BYTES && oldBytes - estimateBytes(records) < CAPACITY_BYTES) {
-                wakeFetcher.run();
-            }
-        } else if (knownFailure != null) {
-            throw knownFailure;
+    RuntimeException findFailure() {
+        return failure;
+    }
+
+    /** Returns the next released records of {@code queue}, or null. {@code wakeFetcher} runs if the capacity was exhausted. */
+    @Nullable
+    FetchedRecords pollRecords(PartitionQueue queue, Runnable wakeFetcher) {
+        FetchedRecords records = queue.entries.peek();
+        if (records == null || !records.isReleased()) {
+            return null;
+        }
+        queue.entries.remove();
+        if (queuedBytes.getAndAdd(-estimateBytes(records)) >= CAPACITY_BYTES) {
+            wakeFetcher.run();
         }
         return records;
     }

@@ -1,11 +1,16 @@
 package io.keylane.kafka;
 
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.kafka.client.FetchedRecords;
 import io.keylane.kafka.client.RecordCursor;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -24,73 +29,155 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
 
     private final FetchQueue queue;
     private final Fetcher fetcher;
-    private final RecordCursor cursor = new RecordCursor();
-    private @Nullable FetchedRecords currentRecords;
+    private final ReadLimit limit;
+    private final Map<Integer, PartitionReader> readersByPartition = new HashMap<>();
 
-    /** By partition: one more than the leader epoch of the batch before the next offset, or 0. */
-    private final int[] generations;
+    /** The first is read until its current response ends or reaches the limit. */
+    private final ArrayDeque<PartitionReader> readOrder = new ArrayDeque<>();
 
-    KafkaReader(FetchQueue queue, Fetcher fetcher, List<PartitionOffset> partitions) {
-        generations = new int
-                [partitions.stream().mapToInt(PartitionOffset::partition).max().orElse(0) + 1];
-        partitions.forEach(start -> generations[start.partition()] = start.generation());
-        this.queue = queue;
-        this.fetcher = fetcher;
+    private final ArrayDeque<RecordCursor> idleCursors = new ArrayDeque<>();
+
+    /** Whether a partition has ever waited for the limit. */
+    private volatile boolean isLimited;
+
+    KafkaReader(
+            Fetcher.Topic topic,
+            List<PartitionOffset> partitions,
+            @Nullable ReaderAlignment alignment,
+            Runnable wakeUp) {
+        queue = new FetchQueue(partitions, alignment == null ? List.of() : alignment.getPartitionCounts(), wakeUp);
+        limit = new ReadLimit(alignment);
+        for (PartitionOffset start : partitions) {
+            var reader = new PartitionReader(queue.getQueue(start.partition()), start.generation());
+            readersByPartition.put(start.partition(), reader);
+            readOrder.add(reader);
+        }
+        fetcher = Fetcher.addReader(topic, partitions, queue);
+        if (alignment != null) {
+            alignment.addReader(partitions.size(), queue::getUnreadTimestamp, () -> {
+                if (isLimited) {
+                    wakeUp.run();
+                }
+            });
+        }
     }
 
     @Override
     public int pollRecords(SourceOutput<ConsumerRecord<byte[], byte[]>> output, int maxRecordCount) {
+        RuntimeException failure = queue.findFailure();
         int recordCount = 0;
-        while (recordCount < maxRecordCount) {
-            FetchedRecords records = currentRecords == null ? openNextRecords(output) : currentRecords;
-            if (records == null) {
+        for (int unproductiveCount = 0; recordCount < maxRecordCount && unproductiveCount < readOrder.size(); ) {
+            PartitionReader reader = readOrder.getFirst();
+            if (reader.response == null && !isLimited && queue.isEmpty()) {
                 break;
             }
-            ConsumerRecord<byte[], byte[]> record = cursor.readRecord();
-            if (record == null) {
-                setLeaderEpoch(records.getPartition().partition(), records.getLastLeaderEpoch());
-                output.advanceOffset(records.getPartition().partition(), records.getNextOffset());
-                currentRecords = null;
-            } else {
-                setLeaderEpoch(record.partition(), record.leaderEpoch().orElse(-1));
-                output.emitRecord(record.partition(), record.offset(), record);
-                recordCount++;
+            Response response = reader.openResponse(output);
+            recordCount += response == null ? 0 : reader.emitRecords(response, output, maxRecordCount - recordCount);
+            unproductiveCount = response != null && reader.response == null ? 0 : unproductiveCount + 1;
+            if (recordCount < maxRecordCount) {
+                readOrder.addLast(readOrder.removeFirst());
             }
+        }
+        if (recordCount == 0 && failure != null) {
+            throw failure;
         }
         return recordCount;
     }
 
     @Override
     public long getEndOffset(int partition) {
-        return queue.getEndOffset(partition);
+        return queue.getQueue(partition).getEndOffset();
     }
 
     @Override
     public long getResponseCount(int partition) {
-        return queue.getResponseCount(partition);
+        return queue.getQueue(partition).responseCount.get();
     }
 
     @Override
     public int getGeneration(int partition) {
-        return generations[partition];
+        return Objects.requireNonNull(readersByPartition.get(partition)).generation;
     }
 
     @Override
     public void close() {
         fetcher.removeReader(queue);
-        cursor.close();
-    }
-
-    private @Nullable FetchedRecords openNextRecords(SourceOutput<?> output) {
-        currentRecords = queue.pollRecords(fetcher::wakeUp);
-        if (currentRecords != null) {
-            output.reportPartitionCount(queue.getPartitionCount());
-            cursor.openRecords(currentRecords);
+        for (PartitionReader reader : readOrder) {
+            if (reader.response != null) {
+                reader.response.cursor.close();
+            }
         }
-        return currentRecords;
     }
 
-    private void setLeaderEpoch(int partition, int leaderEpoch) {
-        generations[partition] = leaderEpoch + 1;
+    private record Response(FetchedRecords records, RecordCursor cursor) {}
+
+    private final class PartitionReader {
+        final PartitionQueue partitionQueue;
+
+        /** One more than the leader epoch of the batch before the next offset, or 0. */
+        int generation;
+
+        @Nullable
+        Response response;
+
+        /** The record of {@code response} that waits for the limit. */
+        @Nullable
+        ConsumerRecord<byte[], byte[]> heldRecord;
+
+        PartitionReader(PartitionQueue partitionQueue, int generation) {
+            this.partitionQueue = partitionQueue;
+            this.generation = generation;
+        }
+
+        @Nullable
+        Response openResponse(SourceOutput<?> output) {
+            FetchedRecords records = response == null ? queue.pollRecords(partitionQueue, fetcher::wakeUp) : null;
+            if (records != null) {
+                output.reportPartitionCount(records.getGrowth().partitionCount());
+                response = new Response(records, idleCursors.isEmpty() ? new RecordCursor() : idleCursors.pop());
+                response.cursor.openRecords(records);
+            }
+            return response;
+        }
+
+        /** Returns the number of emitted records. */
+        int emitRecords(Response open, SourceOutput<ConsumerRecord<byte[], byte[]>> output, int maxRecordCount) {
+            limit.setGrowth(open.records.getGrowth());
+            int recordCount = 0;
+            long timestamp = Long.MIN_VALUE;
+            for (; recordCount < maxRecordCount; recordCount++) {
+                ConsumerRecord<byte[], byte[]> record = heldRecord != null ? heldRecord : open.cursor.readRecord();
+                heldRecord = null;
+                if (record == null) {
+                    closeResponse(open, output);
+                    break;
+                }
+                timestamp = limit.getOrderTimestamp(record);
+                if (!limit.permitsTimestamp(timestamp) && awaitsLimit(timestamp)) {
+                    heldRecord = record;
+                    break;
+                }
+                generation = record.leaderEpoch().orElse(-1) + 1;
+                output.emitRecord(record.partition(), record.offset(), record);
+            }
+            if (timestamp != Long.MIN_VALUE) {
+                partitionQueue.setTimestamp(timestamp);
+            }
+            return recordCount;
+        }
+
+        /** Enables wake-ups, and checks again for progress that preceded them. */
+        private boolean awaitsLimit(long timestamp) {
+            isLimited = true;
+            return !limit.permitsTimestamp(timestamp);
+        }
+
+        private void closeResponse(Response open, SourceOutput<?> output) {
+            generation = open.records.getLastLeaderEpoch() + 1;
+            output.advanceOffset(partitionQueue.partition, open.records.getNextOffset());
+            partitionQueue.setNextOffset(open.records.getNextOffset());
+            idleCursors.push(open.cursor);
+            response = null;
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.keylane.kafka;
 
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.serialization.Serializer;
@@ -32,6 +33,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     private final OffsetQuery.Target start;
     private final @Nullable String groupId;
     private @Nullable GroupOffsets group;
+    private volatile @Nullable ReaderAlignment alignment;
 
     private KafkaSource(Builder builder) {
         properties = builder.cluster.getProperties();
@@ -50,11 +52,9 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     }
 
     @Override
-    public List<PartitionOffset> discoverEndOffsets() {
-        return getClients()
-                .runRequests(
-                        "read topic '%s'".formatted(topic),
-                        retries -> listOffsets(retries, OffsetQuery.Target.LAST_STABLE));
+    public boolean setAlignment(ReaderAlignment newAlignment) {
+        alignment = newAlignment;
+        return true;
     }
 
     @Override
@@ -124,8 +124,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
         var identifiedTopic =
                 new Fetcher.Topic(properties, topic, partitions.get(0).identity());
         partitions.forEach(offset -> identifiedTopic.checkId(offset.identity()));
-        FetchQueue queue = new FetchQueue(wakeUp);
-        return new KafkaReader(queue, Fetcher.addReader(identifiedTopic, List.copyOf(partitions), queue), partitions);
+        return new KafkaReader(identifiedTopic, List.copyOf(partitions), alignment, wakeUp);
     }
 
     /** Collects the settings of a {@link KafkaSource}. The start position applies only to a new job. */

@@ -41,6 +41,11 @@ final class RecordPartitioner {
         return config.getConfiguredInstance(ProducerConfig.PARTITIONER_CLASS_CONFIG, Partitioner.class);
     }
 
+    /** Returns the partition that Kafka's default partitioner selects for {@code key}. */
+    static int hashKey(byte[] key, int partitionCount) {
+        return Utils.toPositive(Utils.murmur2(key)) % partitionCount;
+    }
+
     boolean hasUserPartitioner() {
         return partitioner != null;
     }
@@ -59,7 +64,7 @@ final class RecordPartitioner {
             return partition;
         }
         if (key != null) {
-            return Utils.toPositive(Utils.murmur2(key)) % partitionCount;
+            return hashKey(key, partitionCount);
         }
         if (remainingStickyBytes <= 0) {
             stickyPartition = ThreadLocalRandom.current().nextInt(partitionCount);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.serialization.Serializers;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KafkaSourceTest extends BrokerFixture {
     @Test
@@ -137,18 +140,30 @@ class KafkaSourceTest extends BrokerFixture {
                 .containsExactly(3L);
     }
 
-    @Test
-    void showsOffsetsInConsumerGroupWithoutReadingThem() throws Exception {
+    @ParameterizedTest
+    @CsvSource({", keylane-job", "payments-lag, payments-lag"})
+    void showsOffsetsInConsumerGroupWithoutReadingThem(String groupId, String expectedGroupId) throws Exception {
+        if (groupId != null) {
+            source = KafkaSource.builder(cluster, topic)
+                    .setConsumerGroup(groupId)
+                    .build();
+        }
         produceTransaction(true, "a", "b");
-        source.commitOffsets("job", List.of(new PartitionOffset(0, "", 2)));
+        source.decodeValues(Serializers.STRING).commitOffsets("job", List.of(new PartitionOffset(0, "", 2)));
         try (AdminSession session = broker.openAdmin()) {
             var offsets = session.sendRequest(
-                    admin -> admin.listConsumerGroupOffsets("keylane-job").partitionsToOffsetAndMetadata());
+                    admin -> admin.listConsumerGroupOffsets(expectedGroupId).partitionsToOffsetAndMetadata());
             assertThat(offsets.get(new TopicPartition(topic, 0)).offset()).isEqualTo(2);
         }
         assertThat(source.discoverPartitions())
                 .extracting(PartitionOffset::offset)
                 .containsExactly(0L);
+    }
+
+    @Test
+    void refusesBlankConsumerGroup() {
+        assertThatThrownBy(() -> KafkaSource.builder(cluster, topic).setConsumerGroup(" "))
+                .hasMessageContaining("groupId must not be empty");
     }
 
     @Test

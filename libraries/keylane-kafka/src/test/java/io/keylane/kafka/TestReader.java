@@ -35,6 +35,13 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
         }
     }
 
+    /** Returns the new records, without waiting for any. */
+    List<ConsumerRecord<byte[], byte[]>> readAvailableRecords() {
+        int formerCount = records.size();
+        reader.pollRecords(this, Integer.MAX_VALUE);
+        return records.subList(formerCount, records.size());
+    }
+
     /** Returns what a checkpoint would store for partition 0. */
     List<PartitionOffset> getCheckpoint() {
         return List.of(new PartitionOffset(0, identity, nextOffset, reader.getGeneration(0)));

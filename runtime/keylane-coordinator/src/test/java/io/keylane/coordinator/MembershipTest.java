@@ -7,6 +7,7 @@ import io.keylane.coordinator.admin.JobState;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.StreamPosition;
+import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.testing.SimulatedNode;
 import java.util.List;
 import java.util.Map;
@@ -266,16 +267,22 @@ final class MembershipTest {
     }
 
     @Test
-    void readsAddedPartitionOnlyAfterBacklogOfOthers() {
+    void keepsFormerPartitionCountUntilReadersHavePassedAddition() {
         ScriptedWorker restarted = cluster.startWorker("worker-0");
         restarted.startPositions = ScriptedWorker.createPositions(5, "topic-id", 0);
-        restarted.endPositions = ScriptedWorker.createPositions(5, "topic-id", 3000);
         cluster.runUntilState(JobState.RUNNING, 2);
-        assertThat(restarted.assignment.partitions()).hasSize(4);
+        ScriptedWorker other = cluster.startWorker("worker-1");
+        String source = restarted.startPositions.get(0).source();
+        restarted.alignments = Map.of(source, new ControlMessage.AlignmentReport(7, false));
+        other.alignments = Map.of(source, new ControlMessage.AlignmentReport(9, true));
+        cluster.runUntilState(JobState.RUNNING, 3);
+        assertThat(other.assignment.partitions()).hasSize(5);
+        assertThat(other.assignment.formerPartitionCounts()).isEqualTo(Map.of(source, List.of(4)));
+        assertThat(other.directive.slowestTimestamps()).isEqualTo(Map.of(source, 7L));
 
-        cluster.runUntil(() -> restarted.assignment.attempt() > 2, 60_000);
-        assertThat(restarted.assignment.partitions()).hasSize(5);
-        assertThat(restarted.assignment.partitions().get(0).position().offset()).isGreaterThanOrEqualTo(3000);
+        cluster.startWorker("worker-0");
+        cluster.runUntilState(JobState.RUNNING, 4);
+        assertThat(other.assignment.formerPartitionCounts()).isEmpty();
     }
 
     @Test

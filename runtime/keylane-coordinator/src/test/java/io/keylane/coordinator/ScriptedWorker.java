@@ -5,6 +5,7 @@ import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.StreamPosition;
+import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.Assignment;
@@ -44,7 +45,7 @@ final class ScriptedWorker implements MessageHandler {
     List<StateSchema> schemas = List.of(createSchema("count", "long"));
     List<SourcePosition> startPositions = createPositions(4, "topic-id", 0);
 
-    List<SourcePosition> endPositions = List.of();
+    Map<String, ControlMessage.AlignmentReport> alignments = Map.of();
     Map<String, Integer> sinkPartitionCounts = Map.of("output", 2);
 
     long drainedEpoch = Long.MAX_VALUE;
@@ -106,8 +107,7 @@ final class ScriptedWorker implements MessageHandler {
                 hasSink,
                 schemas,
                 startPositions,
-                sinkPartitionCounts,
-                endPositions);
+                sinkPartitionCounts);
     }
 
     @Override
@@ -198,7 +198,8 @@ final class ScriptedWorker implements MessageHandler {
                 publishedEpoch,
                 new StreamPosition(publishedEpoch, acknowledgedEpoch),
                 "",
-                drainedEpoch < triggeredEpoch);
+                drainedEpoch < triggeredEpoch,
+                alignments);
     }
 
     private EpochAcknowledgment createAcknowledgment(long epoch) {

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.cli.demo.Checker;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -24,12 +26,12 @@ import org.junit.jupiter.api.Test;
 
 class AddedPartitionIT extends FraudClusterFixture {
     private static final int MAX_PART_BYTES = 256 << 10;
+    private static final int PURCHASE_COUNT = 20_000;
 
     @Test
     void readsAddedPartitionAndTruncatesItsOversizedInvalidRecords() throws Exception {
         Checker.Workload workload = createTopics("smoke");
-        List<String> jobArguments = checker.getJobArguments(workload);
-        String address = jobArguments.get(jobArguments.indexOf("--bootstrap-servers") + 1);
+        String address = findAddress(workload);
         String topic = workload.topicPrefix() + "payments";
         startCluster(workload).requireSuccess();
         byte[] atLimit = createBytes(MAX_PART_BYTES);
@@ -60,6 +62,47 @@ class AddedPartitionIT extends FraudClusterFixture {
         byte[] truncatedValue = Arrays.copyOf(largeValue, MAX_PART_BYTES);
         assertThat(rejected).map(ConsumerRecord::value).containsExactly(atLimit, truncatedValue, truncatedValue);
         assertThat(getStatus().path("job_state").asText()).isEqualTo("RUNNING");
+    }
+
+    @Test
+    void keepsOrderOfCardsThatAddedPartitionMovesDuringBacklog() throws Exception {
+        Checker.Workload workload = createTopics("smoke");
+        String address = findAddress(workload);
+        String topic = workload.topicPrefix() + "payments";
+        startCluster(workload).requireSuccess();
+        stopCluster();
+        producePurchases(address, topic, 0);
+        addPartition(address, topic);
+        producePurchases(address, topic, PURCHASE_COUNT);
+        startCluster(workload).requireSuccess();
+
+        Map<String, Integer> lastIndexByCard = new HashMap<>();
+        for (var score : readRecords(address, workload.topicPrefix() + "scores", 2 * PURCHASE_COUNT)) {
+            int index =
+                    Integer.parseInt(new String(score.value(), UTF_8).replaceFirst(".*\"purchase-(\\d+)\".*", "$1"));
+            String card = new String(score.key(), UTF_8);
+            assertThat(index).as(card).isGreaterThan(lastIndexByCard.getOrDefault(card, -1));
+            lastIndexByCard.put(card, index);
+        }
+    }
+
+    private static String findAddress(Checker.Workload workload) throws IOException {
+        List<String> arguments = checker.getJobArguments(workload);
+        return arguments.get(arguments.indexOf("--bootstrap-servers") + 1);
+    }
+
+    private static void producePurchases(String address, String topic, int firstIndex) {
+        try (var producer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", address), new ByteArraySerializer(), new ByteArraySerializer())) {
+            for (int index = firstIndex; index < firstIndex + PURCHASE_COUNT; index++) {
+                String card = "card-" + index % 500;
+                String purchase = """
+                        {"event_id":"purchase-%d","type":"PURCHASE","card_id":"%s","merchant_id":"m","country":"US","amount":1,"event_time":%d}
+                        """.formatted(index, card, index);
+                assertThat(producer.send(new ProducerRecord<>(topic, card.getBytes(UTF_8), purchase.getBytes(UTF_8))))
+                        .isNotCancelled();
+            }
+        }
     }
 
     private static byte[] createBytes(int length) {

@@ -14,11 +14,11 @@ public interface Source<T> {
     List<PartitionOffset> discoverPartitions();
 
     /**
-     * Returns the end of each partition, if keys move to added partitions. The job reads an added partition only once it has
-     * reached these offsets in the others, so that such a key keeps its order. May block.
+     * Precedes the readers of each attempt, and must not block. A source whose keys move when partitions are added returns true,
+     * and each of its readers then registers with {@code alignment}.
      */
-    default List<PartitionOffset> discoverEndOffsets() {
-        return List.of();
+    default boolean setAlignment(ReaderAlignment alignment) {
+        return false;
     }
 
     /**

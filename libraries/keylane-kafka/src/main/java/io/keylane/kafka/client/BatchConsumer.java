@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * Fetches the committed batches of some partitions of one topic, with one request in flight per broker. Requests name
  * the topic by its id, so no record of a recreated topic is ever returned.
  *
- * <p>Records of partition 0 are held back until the brokers have told the topic's partition count. A partition beyond that
- * count was therefore created after those records were written.
- *
  * <p>An empty response proves nothing, because a former leader sends those too. The leaders of partitions without records are
  * confirmed periodically.
  *
@@ -38,26 +35,23 @@ public final class BatchConsumer {
 
     private record Fetch(BrokerCall call, List<FetchPosition> positions) {}
 
-    private record HeldResponse(
-            Node node, FetchPosition position, FetchResponseData.PartitionData data, PartitionCountCheck check) {}
-
     private final BrokerClient client;
     private final ConsumerConfig config;
     private final String topic;
     private final Uuid topicId;
     private final Set<FetchPosition> positions = new LinkedHashSet<>();
     private final Map<Integer, Fetch> fetchesByNodeId = new HashMap<>();
-    private final List<HeldResponse> heldResponses = new ArrayList<>();
+    private final GrowthMonitor growthMonitor;
     private @Nullable OffsetQuery confirmation;
     private List<FetchPosition> unconfirmedPositions = List.of();
     private long confirmationMillis = BrokerClient.getMonotonicMillis();
-    private int partitionCount;
 
     public BatchConsumer(BrokerClient client, ConsumerConfig config, String topic, Uuid topicId) {
         this.client = client;
         this.config = config;
         this.topic = topic;
         this.topicId = topicId;
+        growthMonitor = new GrowthMonitor(client, topic);
         client.watchTopic(topic);
     }
 
@@ -91,7 +85,7 @@ public final class BatchConsumer {
                 completeFetch(fetch);
             }
         }
-        heldResponses.removeIf(this::tryReleaseResponse);
+        growthMonitor.pollCheck(BrokerClient.getMonotonicMillis());
         confirmLeaders();
     }
 
@@ -108,8 +102,7 @@ public final class BatchConsumer {
     private long startFetches() {
         ClusterView view = client.getView();
         ClusterView.Topic description = view.topics().get(topic);
-        partitionCount = Math.max(
-                partitionCount,
+        growthMonitor.observePartitionCount(
                 description == null ? 0 : description.partitions().size());
         long nowMillis = BrokerClient.getMonotonicMillis();
         long delayMillis = BrokerClient.MAX_POLL_MILLIS;
@@ -123,8 +116,7 @@ public final class BatchConsumer {
                         .add(position);
             }
         }
-        // A fetch without the held partition could delay its next records by fetch.max.wait.ms.
-        heldResponses.forEach(held -> positionsByNode.remove(held.node));
+
         positionsByNode.forEach((node, nodePositions) -> fetchesByNodeId.put(
                 node.id(),
                 new Fetch(client.startCall(node, createRequest(view, nodePositions, nowMillis)), nodePositions)));
@@ -161,33 +153,17 @@ public final class BatchConsumer {
             }
         }
         for (FetchPosition position : fetch.positions) {
-            FetchResponseData.PartitionData data =
-                    dataByPartition.get(position.getPartition().partition());
-            if (data != null && data.partitionIndex() == 0 && FetchResponse.recordsSize(data) > 0) {
-                heldResponses.add(
-                        new HeldResponse(fetch.call.getNode(), position, data, new PartitionCountCheck(client, topic)));
-            } else {
-                deliverRecords(position, data);
-            }
+            deliverRecords(position, dataByPartition.get(position.getPartition().partition()));
         }
         fetch.positions.forEach(position -> position.getTarget().flushRecords());
-    }
-
-    private boolean tryReleaseResponse(HeldResponse held) {
-        if (!held.check.pollCompletion(BrokerClient.getMonotonicMillis())) {
-            return false;
-        }
-        partitionCount = Math.max(partitionCount, held.check.getPartitionCount());
-        deliverRecords(held.position, held.check.getPartitionCount() > 0 ? held.data : null);
-        held.position.getTarget().flushRecords();
-        return true;
     }
 
     private void deliverRecords(FetchPosition position, FetchResponseData.@Nullable PartitionData data) {
         updatePosition(position, () -> {
             FetchedRecords records = position.endFetch(data, BrokerClient.getMonotonicMillis());
             if (records != null) {
-                position.getTarget().addRecords(records, partitionCount);
+                position.getTarget().addRecords(records);
+                growthMonitor.addRecords(records, position.getTarget());
                 // The broker fills a response in request order, so partitions that got nothing come first next time.
                 positions.remove(position);
                 positions.add(position);

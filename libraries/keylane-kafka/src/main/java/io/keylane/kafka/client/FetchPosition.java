@@ -86,7 +86,7 @@ final class FetchPosition {
     /** Returns the broker to fetch from, or null if the partition cannot be fetched now. */
     @Nullable
     Node findNode(ClusterView view, long nowMillis) {
-        if (isInFlight || retryMillis > nowMillis || (nextProbeMillis > nowMillis && target.isFull())) {
+        if (isInFlight || retryMillis > nowMillis || (nextProbeMillis > nowMillis && getFreeBytes() == 0)) {
             return null;
         }
         if (nowMillis - referralMillis >= REFERRAL_TIMEOUT_MILLIS || !acceptsReferral(nowMillis)) {
@@ -101,14 +101,15 @@ final class FetchPosition {
 
     FetchRequest.PartitionData beginFetch(ClusterView view, Uuid topicId, int maxBytes) {
         isInFlight = true;
-        isProbe = target.isFull();
+        int freeBytes = getFreeBytes();
+        isProbe = freeBytes == 0;
         ClusterView.Partition replicas = view.findPartition(partition);
         requestLeaderEpoch = replicas == null ? NO_EPOCH : replicas.leaderEpoch();
         return new FetchRequest.PartitionData(
                 topicId,
                 offset,
                 FetchRequest.INVALID_LOG_START_OFFSET,
-                isProbe ? 1 : maxBytes,
+                isProbe ? 1 : Math.min(maxBytes, freeBytes),
                 RequestUtils.getLeaderEpoch(requestLeaderEpoch),
                 RequestUtils.getLeaderEpoch(lastFetchedEpoch));
     }
@@ -156,10 +157,14 @@ final class FetchPosition {
         }
         if (highWatermark == offset) {
             target.confirmCaughtUp(partition.partition());
-        } else if (follower != null && offset < confirmedEndOffset && !target.isFull()) {
+        } else if (follower != null && offset < confirmedEndOffset && getFreeBytes() > 0) {
             nextReferralMillis = nowMillis + FOLLOWER_BACKOFF_MILLIS;
         }
         confirmedEndOffset = highWatermark;
+    }
+
+    private int getFreeBytes() {
+        return target.getFreeBytes(partition.partition());
     }
 
     private void scheduleRetry(long nowMillis) {

@@ -1,12 +1,20 @@
 package io.keylane.kafka.client;
 
+import java.util.List;
+
 /** Receives the records of some partitions on the consumer's thread. No method blocks. */
 public interface FetchTarget {
-    /** While this holds, the target gets no records. {@link BatchConsumer#wakeUp} must follow its end. */
-    boolean isFull();
+    /** Returns {@link ReaderAlignment#getPartitionCounts}, or an empty list if the target is not aligned. */
+    List<Integer> getPartitionCounts();
 
-    /** {@code partitionCount} is that of the whole topic as of the last records of partition 0, or 0 if unknown. */
-    void addRecords(FetchedRecords records, int partitionCount);
+    /** Limits the next fetch of {@code partition}. {@link BatchConsumer#wakeUp} must follow a change from 0. */
+    int getFreeBytes(int partition);
+
+    /** The target must not read {@code records} before their release. */
+    void addRecords(FetchedRecords records);
+
+    /** See {@link GrowthMonitor}. */
+    void releaseRecords(FetchedRecords records, TopicGrowth growth);
 
     /** Reports the last stable offset, also while the target is full. */
     void setEndOffset(int partition, long endOffset);
@@ -14,7 +22,7 @@ public interface FetchTarget {
     /** The current leader has no record, committed or not, beyond those that the target has received. */
     void confirmCaughtUp(int partition);
 
-    /** Follows the records of a response, once per partition of its request. */
+    /** Follows one or more releases. */
     void flushRecords();
 
     /** One of the target's partitions cannot be read. None of them is fetched again. */

@@ -141,7 +141,12 @@ final class AttemptScheduler {
         }
         List<Incident> incidents = exclusions.listIncidents(job);
         return new StartAttempt(
-                AttemptPlanner.planAttempt(job, registrations, rescaling.load.getHistory(), !incidents.isEmpty()),
+                AttemptPlanner.planAttempt(
+                        job,
+                        registrations,
+                        rescaling.load.getHistory(),
+                        !incidents.isEmpty(),
+                        tracker::isAlignmentFinished),
                 job.storedCatalog().withSchemas(registrations.get(0).schemas()),
                 tracker.declineAll(job, "The attempt ended: " + cause),
                 incidents);

@@ -334,7 +334,8 @@ final class JobController {
     private WorkerMessenger.Progress getProgress(JobRecord job) {
         return new WorkerMessenger.Progress(
                 getTracker(job).getTriggeredEpoch(),
-                isEnding(job) || !job.lifecycle().isActive());
+                isEnding(job) || !job.lifecycle().isActive(),
+                getTracker(job).getSlowestTimestamps());
     }
 
     /** Returns whether the next checkpoint is the last of the attempt. */

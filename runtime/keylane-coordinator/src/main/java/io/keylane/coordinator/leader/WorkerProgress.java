@@ -3,9 +3,11 @@ package io.keylane.coordinator.leader;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.StreamPosition;
+import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.AssignedWorker;
 import io.keylane.protocol.message.ControlMessage.EpochAcknowledgment;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ final class WorkerProgress {
     long checkpointRequestEpoch = -1;
 
     String waitReason = "";
+    Map<String, ControlMessage.AlignmentReport> alignments = Map.of();
 
     @Nullable
     Failure failure;
@@ -50,6 +53,7 @@ final class WorkerProgress {
         stream = stream.mergePosition(report.stream());
         checkpointRequestEpoch = report.needsCheckpoint() ? report.triggeredEpoch() : -1;
         waitReason = report.waitReason();
+        alignments = report.alignments();
         isDraining = report.isDraining();
         if (report.failure() != null && (failure == null || report.failure().isFatal())) {
             failure = report.failure();

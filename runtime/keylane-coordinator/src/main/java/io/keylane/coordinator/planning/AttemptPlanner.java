@@ -13,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +82,11 @@ public final class AttemptPlanner {
      * @param followsFailure whether surviving tasks should keep their key groups
      */
     public static Attempt planAttempt(
-            JobRecord job, List<WorkerRegistration> workers, LoadHistory load, boolean followsFailure) {
+            JobRecord job,
+            List<WorkerRegistration> workers,
+            LoadHistory load,
+            boolean followsFailure,
+            Predicate<String> isAlignmentFinished) {
         List<AssignedWorker> assignedWorkers = new ArrayList<>();
         int taskCount = 0;
         for (WorkerRegistration worker : workers) {
@@ -110,12 +116,13 @@ public final class AttemptPlanner {
                 layout.keyGroupOwners(),
                 layout.assignPartitions(positions),
                 Math.max(job.attempt().streamCount(), workers.size()),
-                mergeSinkPartitionCounts(job, workers));
+                mergeSinkPartitionCounts(job, workers),
+                listFormerPartitionCounts(job, positions, isAlignmentFinished));
     }
 
     /** Returns a private copy of the running attempt in which {@code worker} has all key groups and its share of the input. */
     public static Attempt planWarmUp(JobRecord job, WorkerRegistration worker) {
-        Attempt alone = planAttempt(job, List.of(worker), LoadHistory.EMPTY, false);
+        Attempt alone = planAttempt(job, List.of(worker), LoadHistory.EMPTY, false, source -> true);
         int stride = 1 + job.attempt().getTaskCount() / worker.taskCount();
         List<AssignedPartition> share = IntStream.iterate(
                         0, index -> index < alone.partitions().size(), index -> index + stride)
@@ -129,14 +136,14 @@ public final class AttemptPlanner {
                 alone.keyGroupOwners(),
                 share,
                 1,
-                alone.sinkPartitionCounts());
+                alone.sinkPartitionCounts(),
+                Map.of());
     }
 
     /**
      * Returns the position of each partition of the workers' sources. A new source starts at the lowest offset that a
      * worker found. A new partition of a stored source starts at 0 whatever the source's start setting: all its records
-     * were written after the job started, so "latest" would skip some. It is left out while the other partitions
-     * may have unread earlier records of its keys.
+     * were written after the job started, so "latest" would skip some.
      */
     private static List<SourcePosition> resolvePositions(
             List<SourcePosition> storedPositions, List<WorkerRegistration> workers) {
@@ -150,9 +157,7 @@ public final class AttemptPlanner {
             if (storedPartitions != null) {
                 partitions.replaceAll((partition, position) ->
                         new SourcePosition(source, partition, position.identity(), 0, position.watermark()));
-                if (!hasReachedEnds(source, storedPartitions, workers)) {
-                    partitions.clear();
-                }
+
                 partitions.putAll(storedPartitions);
             }
             positions.addAll(partitions.values());
@@ -160,15 +165,23 @@ public final class AttemptPlanner {
         return positions;
     }
 
-    /** Returns whether {@code stored} has reached the ends that some worker found together with an added partition. */
-    private static boolean hasReachedEnds(
-            String source, Map<Integer, SourcePosition> stored, List<WorkerRegistration> workers) {
-        return workers.stream()
-                .filter(worker -> worker.startPositions().stream()
-                        .anyMatch(start -> start.source().equals(source) && !stored.containsKey(start.partition())))
-                .anyMatch(worker -> worker.endPositions().stream()
-                        .allMatch(end -> !end.source().equals(source)
-                                || stored.getOrDefault(end.partition(), end).offset() >= end.offset()));
+    /** Returns {@link Attempt#formerPartitionCounts} for an attempt that reads {@code positions}. */
+    private static Map<String, List<Integer>> listFormerPartitionCounts(
+            JobRecord job, List<SourcePosition> positions, Predicate<String> isAlignmentFinished) {
+        Map<String, Map<Integer, SourcePosition>> stored =
+                indexPositions(job.recoveryPoint().positions());
+        Map<String, List<Integer>> countsBySource = new TreeMap<>();
+        indexPositions(positions).forEach((source, partitions) -> {
+            TreeSet<Integer> counts = new TreeSet<>(
+                    isAlignmentFinished.test(source)
+                            ? List.of()
+                            : job.attempt().formerPartitionCounts().getOrDefault(source, List.of()));
+            counts.add(stored.getOrDefault(source, partitions).size());
+            if (counts.first() < partitions.size()) {
+                countsBySource.put(source, List.copyOf(counts.headSet(partitions.size())));
+            }
+        });
+        return countsBySource;
     }
 
     /** A registration may be older than the previous attempt, so a count never falls. */

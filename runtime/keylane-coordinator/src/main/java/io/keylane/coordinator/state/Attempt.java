@@ -12,6 +12,7 @@ import java.util.Map;
  * @param partitions the partitions at the attempt's parent checkpoint
  * @param streamCount the highest worker count of this or any earlier attempt
  * @param sinkPartitionCounts the highest partition count that any worker has found for each target of the sinks
+ * @param formerPartitionCounts as in the assignment
  */
 public record Attempt(
         int number,
@@ -21,13 +22,23 @@ public record Attempt(
         int[] keyGroupOwners,
         List<AssignedPartition> partitions,
         int streamCount,
-        Map<String, Integer> sinkPartitionCounts) {
+        Map<String, Integer> sinkPartitionCounts,
+        Map<String, List<Integer>> formerPartitionCounts) {
     /** Precedes the first attempt. */
-    static final Attempt NONE = new Attempt(0, "", false, List.of(), new int[0], List.of(), 0, Map.of());
+    static final Attempt NONE = new Attempt(0, "", false, List.of(), new int[0], List.of(), 0, Map.of(), Map.of());
 
     /** Returns an attempt without workers: that of an editor, or what precedes the first one of a job. */
     Attempt withoutWorkers(int newNumber) {
-        return new Attempt(newNumber, "", false, List.of(), new int[0], List.of(), streamCount, sinkPartitionCounts);
+        return new Attempt(
+                newNumber,
+                "",
+                false,
+                List.of(),
+                new int[0],
+                List.of(),
+                streamCount,
+                sinkPartitionCounts,
+                formerPartitionCounts);
     }
 
     public boolean hasWorkerName(String workerName) {

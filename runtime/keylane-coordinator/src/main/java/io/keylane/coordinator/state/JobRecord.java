@@ -127,7 +127,8 @@ public record JobRecord(
                 takeover,
                 recoveryPoint.getEventTime(),
                 assigned.sinkPartitionCounts(),
-                skippedRecords);
+                skippedRecords,
+                attempt.formerPartitionCounts());
     }
 
     /** Returns whether {@code change} keeps attempts, checkpoints and placements moving forward. */

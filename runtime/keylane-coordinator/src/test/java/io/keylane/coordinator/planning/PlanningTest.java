@@ -89,6 +89,7 @@ final class PlanningTest {
                 even.keyGroupOwners(),
                 even.assignPartitions(positions),
                 workerCount,
+                Map.of(),
                 Map.of());
 
         TaskLayout layout = SurvivorLayout.planLayout(

@@ -142,6 +142,7 @@ final class ClusterStateTest {
                 new int[2],
                 List.of(),
                 1,
+                Map.of(),
                 Map.of());
         return new StartAttempt(attempt, new StateCatalog(List.of()), List.of(), List.of());
     }

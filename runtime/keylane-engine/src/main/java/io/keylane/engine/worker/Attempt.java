@@ -7,6 +7,8 @@ import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,11 @@ final class Attempt {
     private final PreparedJob job;
     private final ControlMessage.Assignment assignment;
     private final Runnable onReportChanged;
+    /** Empty before the tasks start, and in a warm-up, which has no coordinator. */
+    private final Map<String, AlignmentTracker> alignments = new TreeMap<>();
+
+    private final int workerIndex;
+    private final boolean isWarmUp;
     private long triggeredEpoch;
     private long completedEpoch;
 
@@ -41,6 +48,8 @@ final class Attempt {
 
         this.job = context.job();
         this.assignment = assignment;
+        this.workerIndex = workerIndex;
+        isWarmUp = context.isWarmUp();
         this.onReportChanged = onReportChanged;
         components = new AttemptComponents(
                 context,
@@ -63,6 +72,9 @@ final class Attempt {
 
     void startTasks() {
         job.setSinkPartitionCounts(assignment.sinkPartitionCounts());
+        if (!isWarmUp) {
+            alignments.putAll(job.alignSources(assignment, workerIndex));
+        }
 
         components.groups.forEach(TaskGroup::start);
     }
@@ -82,15 +94,24 @@ final class Attempt {
             components.publisher.completeCheckpoint(completedEpoch);
             recordVisibleEpoch();
         }
+        alignments.forEach((source, alignment) ->
+                alignment.setSlowestTimestamp(directive.slowestTimestamps().getOrDefault(source, Long.MIN_VALUE)));
         if (directive.triggeredEpoch() > triggeredEpoch) {
             components.phases.recordTrigger(triggeredEpoch + 1, directive.triggeredEpoch());
             triggeredEpoch = directive.triggeredEpoch();
+            alignments.values().forEach(alignment -> alignment.sampleReaders(triggeredEpoch));
             components.tasks.forEach(task -> task.triggerCheckpoint(triggeredEpoch));
         }
     }
 
     List<SourcePosition> takeCompletedPositions() {
         return components.collector.takeCompletedPositions();
+    }
+
+    Map<String, ControlMessage.AlignmentReport> createAlignmentReports() {
+        Map<String, ControlMessage.AlignmentReport> reports = new TreeMap<>();
+        alignments.forEach((source, alignment) -> reports.put(source, alignment.createReport(completedEpoch)));
+        return reports;
     }
 
     int getNumber() {
@@ -136,6 +157,7 @@ final class Attempt {
     private void handleDurableEpoch(List<TaskCheckpoint> checkpoints) {
         long epoch = checkpoints.get(0).epoch();
         components.phases.recordStep(PhaseRecorder.Step.DURABLE, epoch);
+        alignments.values().forEach(alignment -> alignment.acknowledgeEpoch(epoch));
         components.publisher.addEpoch(
                 epoch, checkpoints.stream().map(TaskCheckpoint::outbox).toList());
         updatePause();

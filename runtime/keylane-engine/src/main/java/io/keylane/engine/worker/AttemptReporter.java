@@ -36,7 +36,8 @@ final class AttemptReporter {
                 components.publisher.getStreamPosition(),
                 job.describeOutage(),
                 components.collector.getNextEpoch() <= attempt.getTriggeredEpoch()
-                        && !components.collector.isNextEpochStaged());
+                        && !components.collector.isNextEpochStaged(),
+                attempt.createAlignmentReports());
     }
 
     /** Returns the keyed records of each of the worker's key groups, in key group order. */

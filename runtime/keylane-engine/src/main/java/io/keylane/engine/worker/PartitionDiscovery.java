@@ -2,7 +2,6 @@ package io.keylane.engine.worker;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.PartitionOffset;
-import io.keylane.api.connector.Source;
 import io.keylane.api.graph.Operation;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
@@ -14,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +39,7 @@ public final class PartitionDiscovery {
     private final Map<String, Integer> assignedCounts;
     private final boolean includesSources;
     private @Nullable List<SourcePosition> extendedPositions;
-    private @Nullable List<SourcePosition> endPositions;
+
     private @Nullable Map<String, Integer> extendedCounts;
     private boolean isClosed;
 
@@ -62,19 +60,10 @@ public final class PartitionDiscovery {
 
     /** Returns each partition of each source at the offset where a new job starts. It blocks. */
     public static List<SourcePosition> discoverPartitions(JobGraph graph) {
-        return listPositions(graph, Source::discoverPartitions);
-    }
 
-    /** Returns the results of {@link Source#discoverEndOffsets}. It blocks. */
-    static List<SourcePosition> discoverEndPositions(JobGraph graph) {
-        return listPositions(graph, Source::discoverEndOffsets);
-    }
-
-    private static List<SourcePosition> listPositions(
-            JobGraph graph, Function<Source<?>, List<PartitionOffset>> listOffsets) {
         List<SourcePosition> positions = new ArrayList<>();
         for (Operation.Read<?> read : graph.getOperations(Operation.Read.class)) {
-            for (PartitionOffset start : listOffsets.apply(read.source())) {
+            for (PartitionOffset start : read.source().discoverPartitions()) {
                 positions.add(new SourcePosition(
                         read.name(), start.partition(), start.identity(), start.offset(), Long.MIN_VALUE));
             }
@@ -105,8 +94,7 @@ public final class PartitionDiscovery {
                 ? null
                 : registration.withPartitions(
                         Objects.requireNonNullElse(extendedPositions, registration.startPositions()),
-                        Objects.requireNonNullElse(extendedCounts, registration.sinkPartitionCounts()),
-                        Objects.requireNonNullElse(endPositions, registration.endPositions()));
+                        Objects.requireNonNullElse(extendedCounts, registration.sinkPartitionCounts()));
     }
 
     void close() {
@@ -122,16 +110,15 @@ public final class PartitionDiscovery {
             }
             List<SourcePosition> positions =
                     includesSources ? discoverPartitions(context.job().discoveryGraph()) : List.of();
-            List<SourcePosition> ends =
-                    includesSources ? discoverEndPositions(context.job().discoveryGraph()) : List.of();
-            mainLoop.execute(() -> handlePositions(positions, ends));
+
+            mainLoop.execute(() -> handlePositions(positions));
         } catch (RuntimeException exception) {
             LOG.warn("Cannot look for new partitions: {}", exception.toString());
             mainLoop.execute(this::scheduleLookup);
         }
     }
 
-    private void handlePositions(List<SourcePosition> positions, List<SourcePosition> ends) {
+    private void handlePositions(List<SourcePosition> positions) {
         Set<PartitionKey> assignedKeys =
                 assignedPositions.stream().map(PartitionKey::new).collect(Collectors.toSet());
         List<SourcePosition> newPositions = positions.stream()
@@ -141,7 +128,7 @@ public final class PartitionDiscovery {
             scheduleLookup();
         } else {
             LOG.info("The sources have {} new partitions, which a later attempt reads", newPositions.size());
-            endPositions = ends;
+
             extendedPositions = Stream.concat(assignedPositions.stream(), newPositions.stream())
                     .toList();
         }

@@ -7,10 +7,12 @@ import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.message.ControlMessage;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /**
@@ -26,8 +28,7 @@ public record PreparedJob(
         List<JobGraph> graphs,
         JobGraph discoveryGraph,
         List<SourcePosition> startPositions,
-        Map<String, Integer> sinkPartitionCounts,
-        List<SourcePosition> endPositions) {
+        Map<String, Integer> sinkPartitionCounts) {
     /** Builds the graphs, discovers the partitions and opens the sinks. It blocks, so no event loop may call it. */
     public static PreparedJob prepareJob(Job job, List<String> arguments, int taskCount) {
         if (taskCount < 1) {
@@ -47,13 +48,11 @@ public record PreparedJob(
                 List.copyOf(graphs),
                 discoveryGraph,
                 startPositions,
-                PartitionDiscovery.discoverSinkPartitions(discoveryGraph),
-                PartitionDiscovery.discoverEndPositions(discoveryGraph));
+                PartitionDiscovery.discoverSinkPartitions(discoveryGraph));
     }
 
     public PreparedJob withName(String newName) {
-        return new PreparedJob(
-                newName, sharedArguments, graphs, discoveryGraph, startPositions, sinkPartitionCounts, endPositions);
+        return new PreparedJob(newName, sharedArguments, graphs, discoveryGraph, startPositions, sinkPartitionCounts);
     }
 
     List<StateSchema> describeSchemas() {
@@ -77,6 +76,21 @@ public record PreparedJob(
                 write.sink().setPartitionCounts(counts);
             }
         }
+    }
+
+    /** Returns the alignments of the sources that use one, by name. No task may be running. */
+    Map<String, AlignmentTracker> alignSources(ControlMessage.Assignment assignment, int workerIndex) {
+        Map<String, AlignmentTracker> alignments = new TreeMap<>();
+        discoveryGraph
+                .listSourceNames()
+                .forEach(source -> alignments.put(source, AlignmentTracker.forSource(source, assignment, workerIndex)));
+        for (JobGraph graph : graphs) {
+            for (Operation.Read<?> read : graph.getOperations(Operation.Read.class)) {
+                alignments.computeIfPresent(
+                        read.name(), (source, alignment) -> read.source().setAlignment(alignment) ? alignment : null);
+            }
+        }
+        return alignments;
     }
 
     boolean hasSink() {

@@ -6,6 +6,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.runtime.EventLoop;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,7 +79,8 @@ final class WarmUp {
         report.acknowledgments()
                 .forEach(acknowledgment -> completed = new CheckpointId(attemptNumber, acknowledgment.epoch()));
         attempt.applyDirective(
-                new ControlMessage.WorkerDirective(0, 0, attemptNumber, completed.epoch() + 1, completed, false),
+                new ControlMessage.WorkerDirective(
+                        0, 0, attemptNumber, completed.epoch() + 1, completed, false, Map.of()),
                 false);
         loop.schedule(context.settings().reportIntervalNanos(), this::advanceCheckpoints);
     }

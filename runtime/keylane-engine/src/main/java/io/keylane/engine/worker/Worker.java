@@ -16,6 +16,7 @@ import io.keylane.protocol.runtime.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -92,8 +93,7 @@ public final class Worker implements MessageHandler {
                 job.hasSink(),
                 job.describeSchemas(),
                 job.startPositions(),
-                job.sinkPartitionCounts(),
-                job.endPositions());
+                job.sinkPartitionCounts());
         offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);
         health = new HealthProbe(environment, coordinators, job.name(), registration.incarnation());
@@ -346,6 +346,7 @@ public final class Worker implements MessageHandler {
                         0,
                         StreamPosition.NONE,
                         context.job().describeOutage(),
-                        false);
+                        false,
+                        Map.of());
     }
 }

@@ -227,6 +227,7 @@ final class TaskCluster {
                 new Takeover(taskCount, List.of(), completed.epoch(), List.of()),
                 eventTime,
                 Map.of(),
-                List.of());
+                List.of(),
+                Map.of());
     }
 }

@@ -59,7 +59,8 @@ final class ScriptedCoordinator implements MessageHandler {
                 template.takeover(),
                 template.eventTime(),
                 Map.of(),
-                List.of());
+                List.of(),
+                Map.of());
         triggeredEpoch = completed.epoch();
     }
 
@@ -94,7 +95,13 @@ final class ScriptedCoordinator implements MessageHandler {
                 sendMessage(
                         senderName,
                         new ControlMessage.WorkerDirective(
-                                1, sequenceNumber++, assignment.attempt(), triggeredEpoch, completed, isStopping));
+                                1,
+                                sequenceNumber++,
+                                assignment.attempt(),
+                                triggeredEpoch,
+                                completed,
+                                isStopping,
+                                Map.of()));
                 sendMessage(senderName, assignment);
             }
         }

@@ -39,6 +39,7 @@ public final class TestAssignments {
                 takeover,
                 EventTimeState.INITIAL,
                 Map.of(),
-                List.of());
+                List.of(),
+                Map.of());
     }
 }

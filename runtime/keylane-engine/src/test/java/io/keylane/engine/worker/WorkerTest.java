@@ -20,6 +20,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -122,7 +123,7 @@ class WorkerTest {
         takeCheckpoint();
         job.appendRecords(10);
         coordinator.sendMessage(
-                "worker-0", new ControlMessage.WorkerDirective(1, 0, 1, 0, CheckpointId.INITIAL, false));
+                "worker-0", new ControlMessage.WorkerDirective(1, 0, 1, 0, CheckpointId.INITIAL, false, Map.of()));
         cluster.runFor(SETTLE_TIME);
         assertOutput(10);
         assertThat(job.readRecordCount).isEqualTo(10);

@@ -40,7 +40,6 @@ public sealed interface ControlMessage extends Message {
      * @param startPositions each partition of each source, at the offset where a new job starts; a worker registers
      *     again while its attempt lacks one of them
      * @param sinkPartitionCounts by target, such as a topic; likewise
-     * @param endPositions what the job must read of its partitions before it starts with added ones
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -51,8 +50,7 @@ public sealed interface ControlMessage extends Message {
             boolean hasSink,
             List<StateSchema> schemas,
             List<SourcePosition> startPositions,
-            Map<String, Integer> sinkPartitionCounts,
-            List<SourcePosition> endPositions)
+            Map<String, Integer> sinkPartitionCounts)
             implements ControlMessage {
         /** Returns whether {@code foundCounts} has a sink partition that {@code usedCounts} lacks. */
         public static boolean hasNewPartitions(Map<String, Integer> foundCounts, Map<String, Integer> usedCounts) {
@@ -60,19 +58,9 @@ public sealed interface ControlMessage extends Message {
                     .anyMatch(found -> found.getValue() > usedCounts.getOrDefault(found.getKey(), 0));
         }
 
-        public WorkerRegistration withPartitions(
-                List<SourcePosition> positions, Map<String, Integer> counts, List<SourcePosition> ends) {
+        public WorkerRegistration withPartitions(List<SourcePosition> positions, Map<String, Integer> counts) {
             return new WorkerRegistration(
-                    endpoint,
-                    incarnation,
-                    taskCount,
-                    jobName,
-                    graphFingerprint,
-                    hasSink,
-                    schemas,
-                    positions,
-                    counts,
-                    ends);
+                    endpoint, incarnation, taskCount, jobName, graphFingerprint, hasSink, schemas, positions, counts);
         }
     }
 
@@ -125,6 +113,9 @@ public sealed interface ControlMessage extends Message {
             long[] taskWatermarks,
             EpochSummary summary) {}
 
+    /** See {@link io.keylane.api.connector.ReaderAlignment}; {@code unreadTimestamp} is the lowest of one worker's readers. */
+    record AlignmentReport(long unreadTimestamp, boolean isFinished) {}
+
     /**
      * The heartbeat of a worker.
      *
@@ -139,6 +130,7 @@ public sealed interface ControlMessage extends Message {
      * @param visibleEpoch the epoch through which its output is visible
      * @param connectorOutage what its sources or its destination cannot reach, also without an attempt; otherwise empty
      * @param isDraining whether the oldest unacknowledged epoch is triggered, but not yet staged
+     * @param alignments by source
      */
     record WorkerReport(
             String jobName,
@@ -156,7 +148,8 @@ public sealed interface ControlMessage extends Message {
             long visibleEpoch,
             StreamPosition stream,
             String connectorOutage,
-            boolean isDraining)
+            boolean isDraining,
+            Map<String, AlignmentReport> alignments)
             implements ControlMessage {}
 
     /** Sent to the leader each second, for display only. */
@@ -214,6 +207,7 @@ public sealed interface ControlMessage extends Message {
      * @param keyGroupOwners the task of each key group; tasks are numbered from 0 and each owns at least one
      * @param keyGroupWatermarks the effective watermark of each key group at {@code parent}
      * @param sinkPartitionCounts by target; all tasks use the same, so a key changes its partition only between attempts
+     * @param formerPartitionCounts by source, its counts before the additions that its readers may not have passed, ascending
      */
     record Assignment(
             int jobId,
@@ -229,7 +223,8 @@ public sealed interface ControlMessage extends Message {
             Takeover takeover,
             EventTimeState eventTime,
             Map<String, Integer> sinkPartitionCounts,
-            List<SkippedRecord> skippedRecords)
+            List<SkippedRecord> skippedRecords,
+            Map<String, List<Integer>> formerPartitionCounts)
             implements ControlMessage {}
 
     /** Sent to a worker or storage node whose report has an older placement version. */
@@ -243,6 +238,7 @@ public sealed interface ControlMessage extends Message {
      * @param completed the last completed checkpoint
      * @param isStopping whether sources pause, for the last checkpoint; taken from the directive with the highest term
      *     and sequence number
+     * @param slowestTimestamps by source, the lowest {@link AlignmentReport#unreadTimestamp} of all workers
      */
     record WorkerDirective(
             long term,
@@ -250,7 +246,8 @@ public sealed interface ControlMessage extends Message {
             int attempt,
             long triggeredEpoch,
             CheckpointId completed,
-            boolean isStopping)
+            boolean isStopping,
+            Map<String, Long> slowestTimestamps)
             implements ControlMessage {}
 
     /**

@@ -129,6 +129,8 @@ class MessageCodecTest {
         return Map.<Class<?>, Object>of(
                         long.class,
                         number,
+                        Long.class,
+                        number,
                         int.class,
                         (int) number,
                         Integer.class,
