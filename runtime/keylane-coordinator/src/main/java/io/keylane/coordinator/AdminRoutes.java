@@ -1,8 +1,10 @@
 package io.keylane.coordinator;
 
+import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.leader.Leader;
 import io.keylane.coordinator.monitoring.DashboardAssets;
 import io.keylane.coordinator.raft.RatisLog;
+import io.keylane.coordinator.state.Change;
 import io.keylane.node.NodeContext;
 import io.keylane.protocol.CheckpointId;
 import java.time.Duration;
@@ -55,6 +57,17 @@ final class AdminRoutes {
                     "GET",
                     showsKeys ? DashboardAssets.UNMASKED_DATA_PATH : DashboardAssets.DATA_PATH,
                     query -> callLeader(leader -> leader.getDashboard(query.get("job"), showsKeys)));
+        }
+        context.addAdminRoute(
+                "GET",
+                "/savepoints",
+                query -> callLeader(leader -> leader.listSavepoints(query.getOrDefault("job", ""))));
+        for (boolean isRegistered : new boolean[] {true, false}) {
+            context.addAdminRoute(
+                    "POST",
+                    isRegistered ? "/savepoints" : "/savepoints/forget",
+                    query -> callLeader(leader -> leader.tryRegisterSavepoint(
+                            new Change.RegisterSavepoint(parseSavepoint(query), isRegistered))));
         }
         context.addAdminRoute("GET", "/checkpoints", query -> {
             CheckpointId after = query.containsKey("after") ? parseIdentifier(query.get("after")) : null;
@@ -115,6 +128,15 @@ final class AdminRoutes {
         } finally {
             result.cancel(false);
         }
+    }
+
+    private static SavepointLocation parseSavepoint(Map<String, String> query) {
+        return new SavepointLocation(
+                query.getOrDefault("job", ""),
+                query.getOrDefault("host", ""),
+                query.getOrDefault("path", ""),
+                query.getOrDefault("instance", ""),
+                parsePin(query));
     }
 
     private static CheckpointId parsePin(Map<String, String> query) {

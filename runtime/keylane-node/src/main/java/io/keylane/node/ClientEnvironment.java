@@ -1,5 +1,6 @@
 package io.keylane.node;
 
+import io.keylane.node.security.CertificateScope;
 import io.keylane.node.security.ClusterCredentials;
 import io.keylane.node.security.TlsContexts;
 import io.keylane.protocol.NodeEndpoint;
@@ -32,7 +33,8 @@ public final class ClientEnvironment extends NetworkEnvironment {
             Path securityDirectory, boolean isTlsEnabled, Consumer<Throwable> failureHandler) {
         ClusterCredentials credentials = ClusterCredentials.load(securityDirectory);
         TlsContexts tls = isTlsEnabled ? credentials.loadTlsContexts() : null;
-        return new ClientEnvironment("tool-" + UUID.randomUUID(), credentials, tls, failureHandler);
+        return new ClientEnvironment(
+                CertificateScope.TOOL_NAME_PREFIX + UUID.randomUUID(), credentials, tls, failureHandler);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.keylane.protocol.NodeEndpoint;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +17,13 @@ final class NodeEnvironment extends NetworkEnvironment {
     NodeEnvironment(
             NodeEndpoint configuredEndpoint,
             InetAddress bindAddress,
+            List<NodeEndpoint> coordinators,
             ClusterCredentials credentials,
             @Nullable TlsContexts tls,
             Duration pollInterval,
             Consumer<Throwable> failureHandler) {
         super(configuredEndpoint.name(), credentials, tls, pollInterval, failureHandler);
+        getTcpTransport().setCoordinators(coordinators);
         try {
             int port = getTcpTransport().listen(new InetSocketAddress(bindAddress, configuredEndpoint.port()));
             endpoint = new NodeEndpoint(configuredEndpoint.name(), configuredEndpoint.host(), port);

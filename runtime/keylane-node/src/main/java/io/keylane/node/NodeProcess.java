@@ -5,10 +5,12 @@ import io.keylane.node.admin.AdminResponse;
 import io.keylane.node.admin.AdminServer;
 import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.Configuration;
+import io.keylane.node.security.CertificateScope;
 import io.keylane.node.security.ClusterCredentials;
 import io.keylane.node.security.TlsContexts;
 import io.keylane.node.transport.NetworkFaults;
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.message.Role;
 import io.keylane.protocol.runtime.Environment;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -19,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -62,11 +65,21 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
         ClusterCredentials credentials = ClusterCredentials.load(configuration.get(CommonSettings.SECURITY_DIRECTORY));
         clusterId = credentials.getClusterId();
         TlsContexts tls = isTlsEnabled ? credentials.loadTlsContexts() : null;
+        if (tls != null) {
+            checkScope(tls.getScope(), endpoint.name(), role.getName());
+        }
 
         resources.push(
                 DataDirectory.open(getDataDirectory(), credentials.getClusterId(), role.getName(), endpoint.name()));
         Duration pollInterval = role.isOnDataPath() ? configuration.get(CommonSettings.POLL_INTERVAL) : Duration.ZERO;
-        environment = new NodeEnvironment(endpoint, bindAddress, credentials, tls, pollInterval, failureHandler);
+        environment = new NodeEnvironment(
+                endpoint,
+                bindAddress,
+                configuration.get(CommonSettings.COORDINATORS),
+                credentials,
+                tls,
+                pollInterval,
+                failureHandler);
         resources.push(environment);
         InetSocketAddress adminAddress =
                 new InetSocketAddress(bindAddress, configuration.get(CommonSettings.ADMIN_PORT));
@@ -111,6 +124,18 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
         } catch (RuntimeException exception) {
             closeResources(resources);
             throw exception;
+        }
+    }
+
+    /** Peers enforce {@code scope}; this reports the cause on the node that has the wrong certificate. */
+    private static void checkScope(CertificateScope scope, String nodeName, String roleName) {
+        Role role = Arrays.stream(Role.values())
+                .filter(candidate -> candidate.toString().equals(roleName))
+                .findFirst()
+                .orElse(null);
+        String violation = scope.findViolation(nodeName, role);
+        if (violation != null) {
+            throw new StartupException(violation + "; issue another with keylane init --from");
         }
     }
 

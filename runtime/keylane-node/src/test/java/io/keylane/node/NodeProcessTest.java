@@ -10,11 +10,13 @@ import io.keylane.node.admin.AdminException;
 import io.keylane.node.admin.AdminServer;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.config.ConfigurationFile;
+import io.keylane.node.security.CertificateScope;
 import io.keylane.node.security.ClusterAuthority;
 import io.keylane.node.security.ClusterCredentials;
 import io.keylane.node.security.UntrustedClients;
 import io.keylane.node.transport.NetworkFaults;
 import io.keylane.protocol.message.RaftMessage;
+import io.keylane.protocol.message.Role;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -148,11 +150,14 @@ class NodeProcessTest {
             }
             ClusterCredentials credentials = ClusterCredentials.load(securityDirectory);
             assertThat(getStatusCode(node, "/metrics", credentials.getMonitorToken(), null))
+                    .isEqualTo(401);
+            SSLSocketFactory scraper = UntrustedClients.createSocketFactory(securityDirectory, null);
+            assertThat(getStatusCode(node, "/metrics", credentials.getMonitorToken(), scraper))
                     .isEqualTo(200);
-            assertThat(getStatusCode(node, "/missing", credentials.getMonitorToken(), null))
+            assertThat(getStatusCode(node, "/missing", credentials.getMonitorToken(), scraper))
                     .isEqualTo(401);
             assertThat(getStatusCode(
-                            node, "/metrics", credentials.listAdminKeys().get(0), null))
+                            node, "/metrics", credentials.listAdminKeys().get(0), scraper))
                     .isEqualTo(401);
             InetSocketAddress address = getAddress(node.getAdminPort());
             assertError(
@@ -197,7 +202,12 @@ class NodeProcessTest {
     @Test
     void runsWithoutAdminTokenAndGainsNoAccessToNodesWithIt() throws Exception {
         Path memberDirectory = directory.resolve("member");
-        ClusterAuthority.issueCredentials(securityDirectory, memberDirectory, "member", List.of(), false);
+        ClusterAuthority.issueCredentials(
+                securityDirectory,
+                memberDirectory,
+                "member",
+                List.of(),
+                new CertificateScope(Set.of(Role.WORKER), List.of()));
         try (NodeProcess node = startNode("cluster.security-directory=" + memberDirectory)) {
             assertThat(AdminClient.create(securityDirectory, false).isHealthy(getAddress(node.getAdminPort())))
                     .isTrue();

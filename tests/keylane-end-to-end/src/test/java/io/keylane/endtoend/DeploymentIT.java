@@ -44,7 +44,8 @@ class DeploymentIT {
                         directory.resolve("authority"),
                         "--host",
                         "localhost",
-                        "--no-admin-token")
+                        "--role",
+                        "storage,worker")
                 .requireSuccess();
         assertThat(directory.resolve("member/security/admin.token")).doesNotExist();
         Path file = directory.resolve("keylane.properties");
@@ -58,6 +59,12 @@ class DeploymentIT {
                         .replace("worker.job=fraud", "worker.job=counting"));
         List<?> target = List.of("--config", file);
         Keylane.runCommand("storage", target, "--set", "node.prot=1").requireFailure("node.prot", "node.port");
+        Keylane.runCommand(
+                        "coordinator",
+                        target,
+                        "--set",
+                        "cluster.security-directory=" + directory.resolve("member/security"))
+                .requireFailure("has roles=[storage, worker], expected coordinator");
         for (String role : List.of("coordinator", "storage")) {
             for (int index = 0; index < 3; index++) {
                 startNode(role, index, target);

@@ -7,6 +7,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.keylane.admin.Polling;
 import io.keylane.coordinator.monitoring.DashboardAssets;
 import io.keylane.launcher.local.LocalNode;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -45,13 +48,14 @@ class MonitoringIT extends AccountClusterFixture {
             }).map((element) => element.textContent);
             """;
 
-    private final HttpClient httpClient = HttpClient.newHttpClient();
+    private HttpClient httpClient;
 
     @Test
     void showsJobInBrowserAndInDocumentedMetrics() throws Exception {
         startCluster(Long.MAX_VALUE);
         String token =
                 Files.readString(directory.resolve("security/monitor.token")).strip();
+        httpClient = createHttpClient(directory.resolve("security/ca.crt"));
         checkEndpoints(token);
 
         assumeTrue(
@@ -62,6 +66,7 @@ class MonitoringIT extends AccountClusterFixture {
                         .setBinary(BROWSER)
                         .addArguments(
                                 "--headless",
+                                "--ignore-certificate-errors",
                                 "--no-sandbox",
                                 "--disable-dev-shm-usage",
                                 "--disable-background-networking"));
@@ -188,8 +193,16 @@ class MonitoringIT extends AccountClusterFixture {
                 .findNode(cluster.createClient(null).getStatus().leader());
     }
 
+    private static HttpClient createHttpClient(Path authorityFile) throws IOException {
+        var tls = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(authorityFile.toFile())
+                .build();
+        return HttpClient.newBuilder().sslContext(tls.context()).build();
+    }
+
     private static URI createUri(LocalNode node, String path) {
-        return URI.create("http://127.0.0.1:" + node.toAdminAddress().getPort() + path);
+        return URI.create("https://127.0.0.1:" + node.toAdminAddress().getPort() + path);
     }
 
     private HttpResponse<String> sendRequest(LocalNode node, String path, String token) {

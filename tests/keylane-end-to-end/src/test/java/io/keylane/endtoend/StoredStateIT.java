@@ -90,12 +90,21 @@ class StoredStateIT extends AccountClusterFixture {
         Path savepoint = directory.resolveSibling("savepoint");
         long savedEpoch = getEpoch();
         runCommand("savepoint create", savepoint).requireSuccess();
+        Path formerPath = directory.resolveSibling("before-move");
+        runCommand("savepoint create", formerPath).requireSuccess();
+        Path movedSavepoint = Files.move(formerPath, directory.resolveSibling("moved"));
+        runCommand("state erase", AccountJob.OPERATOR, "other").requireFailure(formerPath + " on ", "savepoint forget");
+        assertThat(runCommand("savepoint forget", "--missing").output())
+                .contains(formerPath.toString())
+                .hasLineCount(1);
+        assertThat(findFilesWithText(savepoint, KEY)).isNotEmpty();
         Path keysFile = Files.writeString(directory.resolveSibling("keys.txt"), "\uFEFF" + KEY + "\r\n\r\n");
-        runCommand("state erase", AccountJob.OPERATOR, "--keys-file", keysFile, "--savepoint", savepoint)
+        runCommand("state erase", AccountJob.OPERATOR, "--keys-file", keysFile, "--savepoint", movedSavepoint)
                 .requireSuccess();
 
         assertThat(findFilesWithText(directory, KEY)).isEmpty();
         assertThat(findFilesWithText(savepoint, KEY)).isEmpty();
+        assertThat(findFilesWithText(movedSavepoint, KEY)).isEmpty();
         assertThat(exportEntries()).isEqualTo(otherEntries);
         Keylane.waitUntil(
                 "the job continues",

@@ -2,6 +2,7 @@ package io.keylane.admin;
 
 import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.ClusterResponse;
+import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.node.StartupException;
@@ -96,8 +97,7 @@ public final class ClusterClient {
 
     /** Returns the leader's answer to a request that need not name a job. */
     public String forwardRequest(String path, Map<String, String> parameters) {
-        return retryRequest(() -> client.sendRequest(
-                "GET", findLeader("/cluster", ClusterResponse.class).address(), path, parameters));
+        return retryRequest(() -> client.sendRequest("GET", findLeaderAddress(), path, parameters));
     }
 
     /** Returns the newest checkpoints, or with {@code afterIdentifier} the oldest ones after it. */
@@ -132,11 +132,8 @@ public final class ClusterClient {
     /** Returns when the coordinators have stored the decision. The shards move afterwards. */
     public ClusterResponse decommissionNode(String nodeName, boolean isDecommissioned) {
         String path = isDecommissioned ? "/decommission" : "/decommission/cancel";
-        return retryRequest(() -> client.postJson(
-                findLeader("/cluster", ClusterResponse.class).address(),
-                path,
-                Map.of("node", nodeName),
-                ClusterResponse.class));
+        return retryRequest(
+                () -> client.postJson(findLeaderAddress(), path, Map.of("node", nodeName), ClusterResponse.class));
     }
 
     /** Returns whether the job had an unfinished import. */
@@ -160,6 +157,25 @@ public final class ClusterClient {
         sendPinRequest("/pins/release", checkpoint);
     }
 
+    public List<SavepointLocation> listSavepoints(String jobName) {
+        return retryRequest(() -> List.of(
+                client.getJson(findLeaderAddress(), "/savepoints", Map.of("job", jobName), SavepointLocation[].class)));
+    }
+
+    /** Returns when the coordinators have stored {@code location}, or have removed it unless {@code isRegistered}. */
+    public void registerSavepoint(SavepointLocation location, boolean isRegistered) {
+        Map<String, String> parameters = createPinParameters(location.checkpoint());
+        parameters.putAll(Map.of("job", location.job(), "instance", location.jobInstanceId()));
+        parameters.putAll(Map.of("host", location.host(), "path", location.path()));
+        String path = isRegistered ? "/savepoints" : "/savepoints/forget";
+        retryRequest(() -> {
+            if (!client.postJson(findLeaderAddress(), path, parameters, Boolean.class)) {
+                throw new IOException("The coordinators have not committed the change of their list of savepoints");
+            }
+            return true;
+        });
+    }
+
     /** Returns whether the node at {@code adminAddress} has started its role. */
     public boolean isHealthy(InetSocketAddress adminAddress) {
         return client.isHealthy(adminAddress);
@@ -175,11 +191,19 @@ public final class ClusterClient {
         }
     }
 
+    private InetSocketAddress findLeaderAddress() throws IOException {
+        return findLeader("/cluster", ClusterResponse.class).address();
+    }
+
     private void sendPinRequest(String path, CheckpointId checkpoint) {
+        callLeader(leader -> client.sendRequest("POST", leader.address(), path, createPinParameters(checkpoint)));
+    }
+
+    private Map<String, String> createPinParameters(CheckpointId checkpoint) {
         Map<String, String> parameters = new HashMap<>(jobParameters);
         parameters.put("attempt", Integer.toString(checkpoint.attempt()));
         parameters.put("epoch", Long.toString(checkpoint.epoch()));
-        callLeader(leader -> client.sendRequest("POST", leader.address(), path, parameters));
+        return parameters;
     }
 
     private <T> T callLeader(LeaderRequest<T> request) {

@@ -5,6 +5,7 @@ import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.ClusterResponse;
 import io.keylane.coordinator.admin.CoordinatorStatus;
 import io.keylane.coordinator.admin.DashboardResponse;
+import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StopResponse;
 import io.keylane.coordinator.log.ReplicatedLog;
@@ -119,7 +120,9 @@ public final class Leader implements MessageHandler {
 
     /** Reacts to a command that has just taken effect. */
     public void handleCommit(Command command, byte[] encodedCommand) {
-        if (command.change() instanceof DecommissionNode) {
+        if (command.change() instanceof Change.RegisterSavepoint) {
+            return;
+        } else if (command.change() instanceof DecommissionNode) {
             storageAdmin.update();
             return;
         } else if (command.change() instanceof Change.DeleteJob || command.change() instanceof Change.FinishImport) {
@@ -230,6 +233,19 @@ public final class Leader implements MessageHandler {
         controller.deletion = deletion;
         controller.update();
         return deletion;
+    }
+
+    public List<SavepointLocation> listSavepoints(String jobName) {
+        return context.state.getSavepoints().listLocations(jobName);
+    }
+
+    /** Returns whether {@code change} is committed. Otherwise it proposes it, and the caller asks again. */
+    public boolean tryRegisterSavepoint(Change.RegisterSavepoint change) {
+        var savepoints = context.state.getSavepoints();
+        if (!savepoints.isApplied(change)) {
+            context.log.proposeCommand(new Command("", savepoints.revision(), change).toBytes());
+        }
+        return savepoints.isApplied(change);
     }
 
     /** Pins the next checkpoint, or the last completed one if the job completes none. */

@@ -2,6 +2,7 @@ package io.keylane.coordinator.state;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.Incident;
+import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EventTimeState;
@@ -127,4 +128,7 @@ public sealed interface Change {
 
     /** Changes the {@link StorageMembership}, whose revision its command expects. That command names no job. */
     record DecommissionNode(String nodeName, boolean isDecommissioned) implements Change {}
+
+    /** Changes the {@link SavepointRegistry}, whose revision its command expects. That command names no job. */
+    record RegisterSavepoint(SavepointLocation location, boolean isRegistered) implements Change {}
 }

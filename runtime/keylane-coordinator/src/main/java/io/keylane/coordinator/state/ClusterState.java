@@ -53,14 +53,20 @@ public final class ClusterState {
             StorageMembership storageMembership,
             int highestJobId,
             Map<String, Integer> retiredAttempts,
-            List<JobSnapshot> jobs) {}
+            List<JobSnapshot> jobs,
+            @Nullable SavepointRegistry savepoints) {}
 
     private final Map<String, JobRecord> jobs = new TreeMap<>();
     private final Map<String, CheckpointHistory> histories = new HashMap<>();
 
     private final Map<String, Integer> retiredAttempts = new TreeMap<>();
     private StorageMembership storageMembership = StorageMembership.INITIAL;
+    private SavepointRegistry savepoints = SavepointRegistry.EMPTY;
     private int highestJobId;
+
+    public SavepointRegistry getSavepoints() {
+        return savepoints;
+    }
 
     public StorageMembership getStorageMembership() {
         return storageMembership;
@@ -98,6 +104,10 @@ public final class ClusterState {
             boolean isCurrent = command.expectedRevision() == storageMembership.revision();
             storageMembership = isCurrent ? storageMembership.applyChange(change) : storageMembership;
             return isCurrent;
+        } else if (command.change() instanceof Change.RegisterSavepoint change) {
+            boolean isCurrent = command.expectedRevision() == savepoints.revision();
+            savepoints = isCurrent ? savepoints.applyChange(change) : savepoints;
+            return isCurrent;
         }
         String jobName = command.jobName();
         JobRecord job = jobs.get(jobName);
@@ -127,13 +137,14 @@ public final class ClusterState {
                 .map(job -> JobSnapshot.packJob(job, getHistory(job.name())))
                 .toList();
         return StoredFormat.SNAPSHOT.encodeValue(
-                new Snapshot(storageMembership, highestJobId, retiredAttempts, snapshots));
+                new Snapshot(storageMembership, highestJobId, retiredAttempts, snapshots, savepoints));
     }
 
     public static ClusterState fromBytes(byte[] bytes) {
         ClusterState state = new ClusterState();
         Snapshot stored = StoredFormat.SNAPSHOT.decodeValue(bytes);
         state.storageMembership = stored.storageMembership();
+        state.savepoints = Objects.requireNonNullElse(stored.savepoints(), SavepointRegistry.EMPTY);
         state.highestJobId = stored.highestJobId();
         state.retiredAttempts.putAll(stored.retiredAttempts());
         for (JobSnapshot snapshot : stored.jobs()) {

@@ -12,15 +12,22 @@ import java.util.regex.Pattern;
 
 /**
  * Decides which admin requests a node accepts: those signed as {@link AdminSigner} describes, and monitoring requests
- * with the monitor token. Without TLS, any local user may listen on a stopped node's port, so the admin token is
- * accepted as a bearer token only under TLS.
+ * with the monitor token. Any local user may listen on a stopped node's port, so a token that outlives the process is accepted
+ * only where TLS has authenticated the node.
  *
  * <p>Thread ownership: the server's socket loop, except {@link #signResponse}.
  */
 final class AdminAuthenticator {
     static final String REFUSAL =
-            "Expected a signed request, or 'Authorization: Bearer <monitor.token>' for GET /health,"
-                    + " /ready, /metrics and /dashboard/data; admin.token is a bearer token only with TLS";
+            "Expected a signed request, or HTTPS with 'Authorization: Bearer <monitor.token>' for GET /health,"
+                    + " /ready, /metrics and /dashboard/data. admin.token is a bearer token only with cluster.tls. For a browser, run 'keylane dashboard'";
+
+    /** The unsigned requests that a connection may carry. */
+    enum BearerAccess {
+        NONE,
+        MONITORING,
+        ALL
+    }
 
     private static final Set<String> MONITORING_PATHS = Set.of("/health", "/ready", "/metrics", "/dashboard/data");
 
@@ -60,13 +67,15 @@ final class AdminAuthenticator {
     }
 
     /** Consumes the request's challenge. A request that names one is accepted only with its signature. */
-    boolean authenticateRequest(HttpRequest request) {
+    boolean authenticateRequest(HttpRequest request, BearerAccess access) {
         String challenge = request.headers().get(AdminSigner.CHALLENGE_HEADER);
         if (challenge != null) {
             return openChallenges.remove(challenge)
                     && AdminSigner.isSameSecret(
                             signer.signRequest(challenge, request.method().name(), request.uri()),
                             request.headers().get(AdminSigner.PROOF_HEADER));
+        } else if (access == BearerAccess.NONE) {
+            return false;
         }
         if (request.method().equals(HttpMethod.GET)
                 && STATIC_PATH
@@ -82,7 +91,7 @@ final class AdminAuthenticator {
         boolean isMonitoring = request.method().equals(HttpMethod.GET)
                 && MONITORING_PATHS.contains(new QueryStringDecoder(request.uri()).rawPath());
         return (isMonitoring && AdminSigner.isSameSecret(monitorToken, fields[1]))
-                || (isTlsEnabled && AdminSigner.isSameSecret(adminToken, fields[1]));
+                || (access == BearerAccess.ALL && AdminSigner.isSameSecret(adminToken, fields[1]));
     }
 
     /** Adds the proof for the response to an accepted request that named {@code challenge}. */

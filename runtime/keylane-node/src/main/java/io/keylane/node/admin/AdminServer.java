@@ -1,6 +1,7 @@
 package io.keylane.node.admin;
 
 import io.keylane.node.StartupException;
+import io.keylane.node.admin.AdminAuthenticator.BearerAccess;
 import io.keylane.node.config.CommonSettings;
 import io.keylane.node.loop.SocketLoop;
 import io.keylane.node.security.ClusterAuthority;
@@ -23,6 +24,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -35,6 +37,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +52,7 @@ public final class AdminServer implements AutoCloseable {
 
     private final AdminRoutes routes = new AdminRoutes();
     private final AdminAuthenticator authenticator;
+    private final Function<Channel, BearerAccess> bearerAccess;
     private final SocketLoop loop;
     private final ExecutorService handlerThreads = new ThreadPoolExecutor(
             0,
@@ -69,15 +73,17 @@ public final class AdminServer implements AutoCloseable {
                 address,
                 new AdminAuthenticator(credentials.listAdminKeys().get(0), credentials.getMonitorToken(), tls != null),
                 createTlsInitializer(credentials, tls),
+                channel -> tls != null ? BearerAccess.ALL : getOptionalTlsAccess(channel),
                 failureHandler);
     }
 
-    /** Listens on a loopback port for a tool's own monitoring routes, which accept only {@code monitorToken}. */
+    /** Listens on a loopback port for a tool's own monitoring routes, which accept only {@code monitorToken}. It must expire with the tool. */
     public AdminServer(int port, String monitorToken, Consumer<Throwable> failureHandler) {
         this(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
                 new AdminAuthenticator(ClusterAuthority.generateSecret(), monitorToken, false),
                 channel -> {},
+                channel -> BearerAccess.MONITORING,
                 failureHandler);
     }
 
@@ -85,8 +91,10 @@ public final class AdminServer implements AutoCloseable {
             InetSocketAddress address,
             AdminAuthenticator authenticator,
             Consumer<Channel> tlsInitializer,
+            Function<Channel, BearerAccess> bearerAccess,
             Consumer<Throwable> failureHandler) {
         this.authenticator = authenticator;
+        this.bearerAccess = bearerAccess;
         loop = new SocketLoop("admin-loop", failureHandler);
         try {
             port = loop.bindPort(
@@ -115,6 +123,10 @@ public final class AdminServer implements AutoCloseable {
         handlerThreads.shutdownNow();
     }
 
+    private static BearerAccess getOptionalTlsAccess(Channel channel) {
+        return channel.pipeline().get(SslHandler.class) == null ? BearerAccess.NONE : BearerAccess.MONITORING;
+    }
+
     private static Consumer<Channel> createTlsInitializer(ClusterCredentials credentials, @Nullable TlsContexts tls) {
         if (tls != null) {
             SslContext context = tls.createServerContext();
@@ -123,7 +135,7 @@ public final class AdminServer implements AutoCloseable {
         AtomicReference<@Nullable SslContext> loaded = new AtomicReference<>();
         Supplier<SslContext> loader = () -> {
             SslContext context = Objects.requireNonNullElseGet(
-                    loaded.get(), () -> credentials.loadTlsContexts().createServerContext());
+                    loaded.get(), () -> credentials.loadTlsContexts().createOneWayServerContext());
             loaded.set(context);
             return context;
         };
@@ -162,7 +174,7 @@ public final class AdminServer implements AutoCloseable {
                 authenticator.issueChallenge(
                         request, (InetSocketAddress) context.channel().localAddress(), message.headers());
                 context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
-            } else if (!authenticator.authenticateRequest(request)) {
+            } else if (!authenticator.authenticateRequest(request, bearerAccess.apply(context.channel()))) {
                 sendResponse(context, AdminResponse.ofError(401, AdminAuthenticator.REFUSAL));
             } else {
                 challenge = request.headers().get(AdminSigner.CHALLENGE_HEADER);

@@ -2,6 +2,7 @@ package io.keylane.node.security;
 
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
+import io.keylane.protocol.message.Role;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -74,7 +75,7 @@ public final class ClusterAuthority {
             PrivateFiles.writeFile(directory.resolve(ClusterCredentials.CLUSTER_SECRET_FILE), generateSecret());
             PrivateFiles.writeFile(directory.resolve(ClusterCredentials.ADMIN_TOKEN_FILE), generateSecret());
             PrivateFiles.writeFile(directory.resolve(ClusterCredentials.MONITOR_TOKEN_FILE), generateSecret());
-            writeNodeCertificate(directory, directory, "keylane", List.of());
+            writeNodeCertificate(directory, directory, "keylane", List.of(), CertificateScope.UNRESTRICTED);
             PrivateFiles.writeFile(directory.resolve(ClusterCredentials.CLUSTER_ID_FILE), clusterId + "\n");
             return clusterId;
         } catch (IOException | GeneralSecurityException exception) {
@@ -87,14 +88,10 @@ public final class ClusterAuthority {
      * Writes a security directory with a new key and certificate, and without the authority's key, for another machine.
      *
      * @param hosts the names and addresses under which HTTPS clients such as Prometheus reach that machine
-     * @param includesAdminToken false for a machine that runs neither a coordinator nor commands
+     * @param scope only one with {@link Role#ADMIN} gets the admin token
      */
     public static void issueCredentials(
-            Path authorityDirectory,
-            Path outputDirectory,
-            String name,
-            List<String> hosts,
-            boolean includesAdminToken) {
+            Path authorityDirectory, Path outputDirectory, String name, List<String> hosts, CertificateScope scope) {
         if (!Files.exists(authorityDirectory.resolve(AUTHORITY_KEY_FILE))) {
             throw new StartupException(
                     "Cannot issue a certificate: %s has no %s; use the directory that keylane init created"
@@ -102,7 +99,7 @@ public final class ClusterAuthority {
         }
         try {
             prepareDirectory(outputDirectory);
-            writeNodeCertificate(authorityDirectory, outputDirectory, name, hosts);
+            writeNodeCertificate(authorityDirectory, outputDirectory, name, hosts, scope);
             // The cluster id is last, because it marks the directory as complete.
             for (String fileName : List.of(
                     ClusterCredentials.AUTHORITY_CERTIFICATE_FILE,
@@ -110,7 +107,7 @@ public final class ClusterAuthority {
                     ClusterCredentials.ADMIN_TOKEN_FILE,
                     ClusterCredentials.MONITOR_TOKEN_FILE,
                     ClusterCredentials.CLUSTER_ID_FILE)) {
-                if (includesAdminToken || !fileName.equals(ClusterCredentials.ADMIN_TOKEN_FILE)) {
+                if (scope.roles().contains(Role.ADMIN) || !fileName.equals(ClusterCredentials.ADMIN_TOKEN_FILE)) {
                     PrivateFiles.writeFile(
                             outputDirectory.resolve(fileName), Files.readString(authorityDirectory.resolve(fileName)));
                 }
@@ -128,7 +125,8 @@ public final class ClusterAuthority {
         PrivateFiles.createDirectory(directory);
     }
 
-    private static void writeNodeCertificate(Path authorityDirectory, Path directory, String name, List<String> hosts)
+    private static void writeNodeCertificate(
+            Path authorityDirectory, Path directory, String name, List<String> hosts, CertificateScope scope)
             throws IOException, GeneralSecurityException {
         PrivateKey authorityKey = PemFiles.readPrivateKey(authorityDirectory.resolve(AUTHORITY_KEY_FILE));
         X509Certificate authority = CertificateChains.readChain(
@@ -136,14 +134,15 @@ public final class ClusterAuthority {
                 .get(0);
         X500Name issuer =
                 X500Name.getInstance(authority.getSubjectX500Principal().getEncoded());
-        GeneralName[] alternativeNames = Stream.concat(Stream.of("localhost", "127.0.0.1", "::1"), hosts.stream())
+        Stream<GeneralName> hostNames = Stream.concat(Stream.of("localhost", "127.0.0.1", "::1"), hosts.stream())
                 .distinct()
                 .map(host -> new GeneralName(
                         NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)
                                 ? GeneralName.iPAddress
                                 : GeneralName.dNSName,
-                        host))
-                .toArray(GeneralName[]::new);
+                        host));
+        GeneralName[] alternativeNames =
+                Stream.concat(hostNames, scope.toAlternativeNames()).toArray(GeneralName[]::new);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         KeyPair keys = generateKeys();
         X509v3CertificateBuilder builder = createBuilder(issuer, createName(name), keys.getPublic(), NODE_VALIDITY)

@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.security.PrivateKey;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import javax.net.ssl.SSLException;
@@ -22,15 +23,28 @@ public final class TlsContexts {
     private final List<X509Certificate> authorities;
     private final List<X509Certificate> chain;
     private final PrivateKey key;
+    private final CertificateScope scope;
 
-    TlsContexts(List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey key) {
+    TlsContexts(List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey key)
+            throws CertificateParsingException {
         this.authorities = authorities;
         this.chain = chain;
         this.key = key;
+        scope = CertificateScope.fromCertificate(chain.get(0));
     }
 
     public SslContext createServerContext() {
         return buildContext(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
+    }
+
+    /** Returns a context for a port that also serves clients without TLS, and so asks for no certificate. */
+    public SslContext createOneWayServerContext() {
+        return buildContext(SslContextBuilder.forServer(key, chain));
+    }
+
+    /** Returns the scope of this process's certificate. */
+    public CertificateScope getScope() {
+        return scope;
     }
 
     public SslContext createClientContext() {

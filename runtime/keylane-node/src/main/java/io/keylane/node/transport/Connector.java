@@ -22,6 +22,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -51,6 +52,7 @@ final class Connector implements Network, AutoCloseable {
     private final Map<String, String> failureReasons = new HashMap<>();
 
     private volatile NetworkFaults faults = NetworkFaults.NONE;
+    private volatile List<NodeEndpoint> coordinators = List.of();
     private long nextRefusalLogNanos;
 
     /** {@code acceptor} receives the connections that complete their handshake. */
@@ -74,6 +76,11 @@ final class Connector implements Network, AutoCloseable {
     /** Any thread may call it. */
     void setFaults(NetworkFaults newFaults) {
         faults = newFaults;
+    }
+
+    /** Any thread may call it. */
+    void setCoordinators(List<NodeEndpoint> endpoints) {
+        coordinators = endpoints;
     }
 
     /** Returns the bound port. Blocks, so it is not for the main loop. */
@@ -208,6 +215,12 @@ final class Connector implements Network, AutoCloseable {
         @Override
         public NetworkFaults getFaults() {
             return faults;
+        }
+
+        @Override
+        public boolean isCoordinatorName(String nodeName) {
+            return coordinators.stream()
+                    .anyMatch(coordinator -> coordinator.name().equals(nodeName));
         }
 
         @Override

@@ -3,16 +3,22 @@ package io.keylane.node.transport;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.node.loop.SocketLoop;
+import io.keylane.node.security.CertificateScope;
 import io.keylane.protocol.channel.Connection;
 import io.keylane.protocol.channel.ConnectionListener;
 import io.keylane.protocol.channel.Payload;
+import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.MessageCodec;
+import io.keylane.protocol.message.Role;
 import io.keylane.protocol.message.TrafficClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +40,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
         NetworkFaults getFaults();
 
+        boolean isCoordinatorName(String nodeName);
+
         /** Called once. {@code result} is null if the handshake did not complete. */
         void handleClosed(Handshake.@Nullable Result result, Closure closure);
     }
@@ -44,6 +52,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private final Handshake handshake;
     private final Listener listener;
     private final FrameDecoder decoder = new FrameDecoder();
+    private CertificateScope peerScope = CertificateScope.UNRESTRICTED;
     private Handshake.@Nullable Result result;
     private @Nullable ConnectionListener packetListener;
 
@@ -167,10 +176,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         if (packetListener == null) {
             ByteReader frame = decoder.readFrame(input, Handshake.MAX_FRAME_BYTES);
             if (frame != null) {
-                result = handshake.handleFrame(frame.readBytes(frame.getRemainingBytes()), this::sendPayload);
-            }
-            if (result != null) {
-                packetListener = listener.handleEstablished(this, result);
+                handleHandshakeFrame(frame.readBytes(frame.getRemainingBytes()));
             }
             return;
         }
@@ -185,9 +191,45 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         } else {
             long sequenceNumber = nextSequenceNumber;
             nextSequenceNumber = 0;
-            packetListener.handlePayload(
-                    sequenceNumber, frame.getRemainingBytes(), () -> MessageCodec.readMessage(frame));
+            packetListener.handlePayload(sequenceNumber, frame.getRemainingBytes(), () -> readMessage(frame));
         }
+    }
+
+    private void handleHandshakeFrame(byte[] frame) {
+        Handshake.Result authenticated = handshake.handleFrame(frame, this::sendPayload);
+        if (authenticated == null) {
+            return;
+        }
+        String peerName = authenticated.peer().nodeName();
+        peerScope = readPeerScope();
+        String violation =
+                peerScope.findViolation(peerName, listener.isCoordinatorName(peerName) ? Role.COORDINATOR : null);
+        if (violation != null) {
+            throw new MalformedBytesException(violation);
+        }
+        result = authenticated;
+        packetListener = listener.handleEstablished(this, authenticated);
+    }
+
+    private CertificateScope readPeerScope() {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        try {
+            return tls == null
+                    ? CertificateScope.UNRESTRICTED
+                    : CertificateScope.fromCertificate(
+                            (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+        } catch (SSLException | CertificateException exception) {
+            throw new MalformedBytesException("Cannot read the peer's certificate: " + exception);
+        }
+    }
+
+    private Message readMessage(ByteReader frame) {
+        Message message = MessageCodec.readMessage(frame);
+        if (!peerScope.permitsMessage(message)) {
+            throw new MalformedBytesException("The peer's certificate has roles=%s, but a %s requires one of %s"
+                    .formatted(peerScope.roles(), message.getClass().getSimpleName(), Role.getSenders(message)));
+        }
+        return message;
     }
 
     private boolean checkInputCut() {

@@ -3,6 +3,7 @@ package io.keylane.node.transport;
 import io.keylane.node.loop.SocketLoop;
 import io.keylane.node.security.ClusterCredentials;
 import io.keylane.node.security.TlsContexts;
+import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.channel.ChannelTransport;
 import io.keylane.protocol.channel.ConnectionListener;
 import io.keylane.protocol.channel.TransportCounters;
@@ -39,6 +40,11 @@ public final class TcpTransport implements MeterBinder, AutoCloseable {
 
     public Transport getChannels() {
         return channels;
+    }
+
+    /** Reserves the names of {@code coordinators} for peers whose certificate has that role. */
+    public void setCoordinators(List<NodeEndpoint> coordinators) {
+        connector.setCoordinators(coordinators);
     }
 
     public void setFaults(NetworkFaults faults) {

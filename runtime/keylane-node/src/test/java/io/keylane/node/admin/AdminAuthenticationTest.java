@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.keylane.node.admin.AdminAuthenticator.BearerAccess;
 import io.keylane.node.security.ClusterAuthority;
 import io.keylane.node.security.ClusterCredentials;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -98,11 +99,13 @@ class AdminAuthenticationTest {
 
     @Test
     void acceptsSignatureOnceAndOnlyForItsUri() {
-        assertThat(authenticator.authenticateRequest(signRequest("/stop", "/latency")))
+        assertThat(authenticator.authenticateRequest(signRequest("/stop", "/latency"), BearerAccess.NONE))
                 .isFalse();
         HttpRequest request = signRequest("/stop", "/stop");
-        assertThat(authenticator.authenticateRequest(request)).isTrue();
-        assertThat(authenticator.authenticateRequest(request)).isFalse();
+        assertThat(authenticator.authenticateRequest(request, BearerAccess.NONE))
+                .isTrue();
+        assertThat(authenticator.authenticateRequest(request, BearerAccess.NONE))
+                .isFalse();
     }
 
     private HttpRequest signRequest(String signedUri, String sentUri) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminClient;
 import io.keylane.node.admin.AdminServer;
+import io.keylane.node.security.CertificateScope;
 import io.keylane.node.security.ClusterAuthority;
 import io.keylane.node.security.ClusterCredentials;
 import java.io.IOException;
@@ -52,7 +53,8 @@ class CompanyCertificateTest extends TransportFixture {
     void createAuthorities() throws Exception {
         root = issueCertificate("root", "EC", null, 30);
         intermediate = issueCertificate("intermediate", "EC", root, 30);
-        ClusterAuthority.issueCredentials(directory.resolve("own"), target, "node", List.of(), true);
+        ClusterAuthority.issueCredentials(
+                directory.resolve("own"), target, "node", List.of(), CertificateScope.UNRESTRICTED);
         Files.writeString(
                 target.resolve("ca.crt"),
                 Files.readString(target.resolve("ca.crt")) + "# Zürich\n" + root.certificate());

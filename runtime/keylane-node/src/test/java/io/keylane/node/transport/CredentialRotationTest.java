@@ -3,6 +3,7 @@ package io.keylane.node.transport;
 import static io.keylane.node.Await.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.node.security.CertificateScope;
 import io.keylane.node.security.ClusterAuthority;
 import io.keylane.node.security.ClusterCredentials;
 import java.io.IOException;
@@ -19,7 +20,8 @@ class CredentialRotationTest extends TransportFixture {
 
     @Test
     void connectsNodesOfAdjacentStepsAndFinallyRefusesOldSecret() throws Exception {
-        ClusterAuthority.issueCredentials(directory.resolve("own"), target, "node", List.of(), true);
+        ClusterAuthority.issueCredentials(
+                directory.resolve("own"), target, "node", List.of(), CertificateScope.UNRESTRICTED);
         TestNode original = startNode("original", true);
 
         replaceFile("ca.crt", "own", "foreign");

@@ -4,6 +4,7 @@ import static io.keylane.node.Await.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.node.security.CertificateScope;
 import io.keylane.node.security.ClusterAuthority;
 import io.keylane.node.security.ClusterCredentials;
 import io.keylane.node.security.UntrustedClients;
@@ -27,7 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransportSecurityTest extends TransportFixture {
     /** Copies the own security directory, with {@code fileNames} from the foreign one. */
     private static ClusterCredentials mixCredentials(Path target, String... fileNames) throws IOException {
-        ClusterAuthority.issueCredentials(directory.resolve("own"), target, "mixed", List.of(), true);
+        ClusterAuthority.issueCredentials(
+                directory.resolve("own"), target, "mixed", List.of(), CertificateScope.UNRESTRICTED);
         for (String name : fileNames) {
             Files.writeString(
                     target.resolve(name),

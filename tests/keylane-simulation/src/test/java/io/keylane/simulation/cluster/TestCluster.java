@@ -15,6 +15,7 @@ import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.MessageCodec;
+import io.keylane.protocol.message.Role;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNetwork;
 import io.keylane.protocol.testing.SimulatedNode;
@@ -77,6 +78,7 @@ public final class TestCluster {
                 .map(name -> new CoordinatorHost(this, name))
                 .toList();
         getNetwork().requireEndpoints();
+        getNetwork().addInterceptor(TestCluster::checkSenderRole);
         this.mainJob = new CheckedJob(this, ProgramJob.NAME, destination);
         jobs.add(mainJob);
         if (LOG.isDebugEnabled()) {
@@ -295,5 +297,19 @@ public final class TestCluster {
             failsNextCallback = false;
             throw new InternalError(PromiseChecker.INJECTED_FAULT_MARKER);
         }
+    }
+
+    /** With TLS, a node refuses a message that the role of its sender does not permit. */
+    private static Message checkSenderRole(String senderName, String receiverName, Message message) {
+        Role role = senderName.startsWith("storage")
+                ? Role.STORAGE
+                : senderName.startsWith("coordinator")
+                        ? Role.COORDINATOR
+                        : senderName.contains("worker") ? Role.WORKER : Role.ADMIN;
+        if (!Role.getSenders(message).contains(role)) {
+            throw new AssertionError("Role.RULES forbids the %s from '%s' to '%s'"
+                    .formatted(message.getClass().getSimpleName(), senderName, receiverName));
+        }
+        return message;
     }
 }

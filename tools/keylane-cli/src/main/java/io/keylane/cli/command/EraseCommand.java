@@ -16,7 +16,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "erase", description = "Deletes all state and timers of keys, also from the storage nodes' files.")
+@Command(
+        name = "erase",
+        description = "Deletes all state and timers of keys, also from the storage nodes' files and from savepoints.")
 final class EraseCommand implements Callable<Integer> {
     @Mixin
     ClusterTarget target;
@@ -38,7 +40,10 @@ final class EraseCommand implements Callable<Integer> {
     @Nullable
     Path keysFile;
 
-    @Option(names = "--savepoint", paramLabel = "SAVEPOINT", description = "Erases the keys from it too; repeatable.")
+    @Option(
+            names = "--savepoint",
+            paramLabel = "SAVEPOINT",
+            description = "One that savepoint list omits, such as a copy; repeatable.")
     List<Path> savepoints = new ArrayList<>();
 
     @Parameters(index = "0", paramLabel = "OPERATOR", description = "The name of a keyed operator.")
@@ -60,8 +65,9 @@ final class EraseCommand implements Callable<Integer> {
         target.runOperation(
                 client -> new StateEraser(client, target.getJobName(), graph, Duration.ofSeconds(timeoutSeconds))
                         .eraseKeys(operator, keys, savepoints, System.out::println));
-        System.out.println("No storage node's files hold the erased entries any more.");
-        System.out.println("Earlier exports still do, and so do savepoints that were not given with --savepoint.");
+        System.out.println("No storage node's files hold the erased entries any more, nor do the job's savepoints.");
+        System.out.println(
+                "Earlier exports still do, and so do savepoints that neither 'savepoint list' nor --savepoint names.");
         return 0;
     }
 }

@@ -4,14 +4,19 @@ import io.keylane.launcher.process.Settings;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.node.config.Setting;
+import io.keylane.node.config.SettingParsers;
+import io.keylane.node.security.CertificateScope;
 import io.keylane.node.security.ClusterAuthority;
+import io.keylane.protocol.message.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -46,8 +51,36 @@ public final class InitCommand implements Callable<Integer> {
                 description = "A name or address of that machine.")
         List<String> hosts = new ArrayList<>();
 
-        @Option(names = "--no-admin-token", description = "For a machine that runs only workers and storage nodes.")
-        boolean omitsAdminToken;
+        @Option(
+                names = "--role",
+                split = ",",
+                paramLabel = "ROLE",
+                description =
+                        "What the machine may run: coordinator, storage, worker or admin (commands). Default: all.")
+        List<Role> roles = new ArrayList<>();
+
+        @Option(
+                names = "--node",
+                split = ",",
+                paramLabel = "NAME",
+                description = "The names that its nodes may have. Default: any.")
+        List<String> nodeNames = new ArrayList<>();
+
+        CertificateScope createScope() {
+            Set<Role> grantedRoles = roles.isEmpty() ? EnumSet.allOf(Role.class) : EnumSet.copyOf(roles);
+            if (grantedRoles.contains(Role.COORDINATOR)) {
+                // A coordinator verifies admin requests with the admin token.
+                grantedRoles.add(Role.ADMIN);
+            }
+            try {
+                return new CertificateScope(
+                        grantedRoles,
+                        nodeNames.stream().map(SettingParsers::parseName).toList());
+            } catch (IllegalArgumentException exception) {
+                throw new StartupException(
+                        "Invalid --node in %s: %s".formatted(nodeNames, exception.getMessage()), exception);
+            }
+        }
     }
 
     @Option(names = "--dir", required = true, paramLabel = "DIRECTORY", description = "Receives the files.")
@@ -67,12 +100,16 @@ public final class InitCommand implements Callable<Integer> {
         if (issuance == null) {
             ClusterAuthority.createCluster(securityDirectory);
         } else {
+            CertificateScope scope = issuance.createScope();
             ClusterAuthority.issueCredentials(
                     issuance.authorityDirectory.resolve(SECURITY_DIRECTORY_NAME),
                     securityDirectory,
                     issuance.hosts.get(0),
                     issuance.hosts,
-                    !issuance.omitsAdminToken);
+                    scope);
+            System.out.printf(
+                    "The certificate permits the roles %s, and %s.%n",
+                    scope.roles(), scope.nodeNames().isEmpty() ? "any node name" : "the nodes " + scope.nodeNames());
         }
         PrivateFiles.writeFile(configurationFile, formatExample());
         System.out.printf("Created %s and %s.%n", securityDirectory, configurationFile);

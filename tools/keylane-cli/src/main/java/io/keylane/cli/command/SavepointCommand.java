@@ -1,6 +1,9 @@
 package io.keylane.cli.command;
 
 import io.keylane.api.JobGraph;
+import io.keylane.coordinator.admin.SavepointLocation;
+import io.keylane.node.StartupException;
+import io.keylane.transfer.savepoint.RegisteredSavepoints;
 import io.keylane.transfer.savepoint.Savepoint;
 import io.keylane.transfer.savepoint.SavepointManifest;
 import io.keylane.transfer.savepoint.SavepointWriter;
@@ -8,6 +11,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,6 +70,54 @@ public final class SavepointCommand {
         JobGraph graph = target.loadJob(classPath.classPaths);
         target.runOperation(client -> new StateLoads(client, target.getJobName(), graph, replacesJob, repeatsOutput)
                 .restoreSavepoint(directory));
+    }
+
+    @Command(
+            name = "list",
+            description = "Lists the savepoints that the cluster has written or restored. An erasure covers them.")
+    void listSavepoints(@Mixin ClusterTarget target) throws IOException {
+        target.runOperation(client -> {
+            for (SavepointLocation location :
+                    client.listSavepoints(client.getStatus().job())) {
+                String failure = RegisteredSavepoints.findAccessFailure(location);
+                System.out.printf(
+                        "%s on %s, checkpoint %s%s%n",
+                        location.path(), location.host(), location.checkpoint(), failure == null ? "" : ": " + failure);
+            }
+        });
+    }
+
+    @Command(name = "forget", description = "Removes deleted savepoints from the list. It deletes no file.")
+    void forgetSavepoints(
+            @Mixin ClusterTarget target,
+            @Option(names = "--missing", description = "All that this machine has written and no longer has.")
+                    boolean includesMissing,
+            @Parameters(paramLabel = "SAVEPOINT") @Nullable List<Path> directories)
+            throws IOException {
+        if (directories == null && !includesMissing) {
+            throw new StartupException("Expected a SAVEPOINT or --missing");
+        }
+        target.runOperation(client -> {
+            var savepoints = new RegisteredSavepoints(client, client.getStatus().job());
+            Set<SavepointLocation> locations = new LinkedHashSet<>();
+            for (Path directory : directories == null ? List.<Path>of() : directories) {
+                List<SavepointLocation> matches = savepoints.findLocations(directory);
+                if (matches.isEmpty()) {
+                    throw new StartupException(
+                            "%s is not in the output of 'keylane savepoint list'".formatted(directory));
+                }
+                locations.addAll(matches);
+            }
+            if (includesMissing) {
+                savepoints.listLocations().stream()
+                        .filter(RegisteredSavepoints::isMissing)
+                        .forEach(locations::add);
+            }
+            for (SavepointLocation location : locations) {
+                client.registerSavepoint(location, false);
+                System.out.printf("Forgot %s on %s.%n", location.path(), location.host());
+            }
+        });
     }
 
     private static void printSavepoint(String action, SavepointManifest manifest) {

@@ -4,6 +4,7 @@ import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.api.JobGraph;
+import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.edit.DiskPurge;
@@ -13,7 +14,9 @@ import io.keylane.engine.edit.StateEditor;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.message.EditMessage.EditGrant;
+import io.keylane.transfer.savepoint.RegisteredSavepoints;
 import io.keylane.transfer.savepoint.SavepointEraser;
+import io.keylane.transfer.savepoint.SavepointManifest;
 import io.keylane.transfer.session.ToolSession;
 import io.keylane.transfer.state.PinnedScan;
 import io.keylane.transfer.state.StateFormat;
@@ -22,10 +25,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -54,7 +57,7 @@ public final class StateEraser {
         this.purgeTimeout = purgeTimeout;
     }
 
-    /** Erases the keys from the job and from {@code savepoints}. Fails afterwards if a key had no entry in any of them. */
+    /** Erases the keys from the job, its registered savepoints and {@code savepoints}. Fails afterwards if a key had no entry in any of them. */
     public void eraseKeys(String operator, List<KeyArgument> arguments, List<Path> savepoints, Consumer<String> output)
             throws IOException {
         // A wrong argument must not interrupt the job.
@@ -65,9 +68,11 @@ public final class StateEraser {
         List<byte[]> keys = arguments.stream()
                 .map(argument -> argument.serializeKey(keyFormat))
                 .toList();
-        Map<Path, SavepointEraser> savepointErasers = new LinkedHashMap<>();
+        Set<Path> namedSavepoints = new LinkedHashSet<>();
         for (Path savepoint : savepoints) {
-            savepointErasers.put(savepoint.toRealPath(), new SavepointEraser(savepoint, graph));
+            StateFormat.listFormats(
+                    graph, SavepointManifest.readManifest(savepoint).catalog());
+            namedSavepoints.add(savepoint.toRealPath());
         }
         Set<ByteBuffer> unmatchedKeys =
                 keys.stream().map(ByteBuffer::wrap).collect(Collectors.toCollection(HashSet::new));
@@ -75,17 +80,45 @@ public final class StateEraser {
             unmatchedKeys.retainAll(erasure.unmatchedKeys());
             output.accept("Erased %d entries at checkpoint %s.".formatted(erasure.entryCount(), erasure.checkpoint()));
         });
-        for (var savepoint : savepointErasers.entrySet()) {
-            Set<ByteBuffer> matchedKeys = savepoint.getValue().eraseKeys(operator, keys);
-            unmatchedKeys.removeAll(matchedKeys);
-            output.accept("Erased %d keys from %s.".formatted(matchedKeys.size(), savepoint.getKey()));
-        }
+        eraseFromSavepoints(operator, keys, namedSavepoints, output).forEach(unmatchedKeys::remove);
         requireNoMismatch(
                 operator,
                 IntStream.range(0, keys.size())
                         .filter(index -> unmatchedKeys.contains(ByteBuffer.wrap(keys.get(index))))
                         .mapToObj(arguments::get)
                         .toList());
+    }
+
+    /** Returns the keys that had an entry. If a savepoint is unreachable, it fails after erasing from all others. */
+    private Set<ByteBuffer> eraseFromSavepoints(
+            String operator, List<byte[]> keys, Set<Path> namedSavepoints, Consumer<String> output) {
+        Set<Path> directories = new LinkedHashSet<>(namedSavepoints);
+        List<String> failures = new ArrayList<>();
+        for (SavepointLocation location : client.listSavepoints(jobName)) {
+            String failure = RegisteredSavepoints.findAccessFailure(location);
+            if (failure == null) {
+                directories.add(Path.of(location.path()));
+            } else {
+                failures.add("%s on %s (%s)".formatted(location.path(), location.host(), failure));
+            }
+        }
+        Set<ByteBuffer> allMatchedKeys = new HashSet<>();
+        for (Path directory : directories) {
+            try {
+                Set<ByteBuffer> matchedKeys = new SavepointEraser(directory, graph).eraseKeys(operator, keys);
+                allMatchedKeys.addAll(matchedKeys);
+                output.accept("Erased %d keys from %s.".formatted(matchedKeys.size(), directory));
+            } catch (IOException | StartupException exception) {
+                failures.add("%s (%s)"
+                        .formatted(directory, exception instanceof IOException ? exception : exception.getMessage()));
+            }
+        }
+        if (!failures.isEmpty()) {
+            throw new StartupException(("The keys are erased from the job, but may remain in these savepoints: %s.%n"
+                            + "Repeat the command on a machine that can write them. For one that no longer exists, run 'keylane savepoint forget'")
+                    .formatted(String.join("; ", failures)));
+        }
+        return allMatchedKeys;
     }
 
     private static void requireNoMismatch(String operator, List<KeyArgument> unmatched) {

@@ -41,6 +41,8 @@ public final class SavepointRestorer {
                                     manifest.jobInstanceId(),
                                     manifest.checkpoint(),
                                     manifest.streamCount()));
+            new RegisteredSavepoints(client, jobName)
+                    .registerSavepoint(directory, manifest.jobInstanceId(), manifest.checkpoint());
             new StateImporter(client, jobName, graph, source, replacesJob, guard.withExistingOutput(graph))
                     .importState();
             return manifest;

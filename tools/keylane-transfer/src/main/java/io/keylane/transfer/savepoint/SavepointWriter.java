@@ -64,6 +64,8 @@ public final class SavepointWriter {
 
         PinnedCheckpoint pin = scanner.getCheckpoint();
         String jobName = waitUntilPublished(pin.checkpoint());
+        // Before the first file, because an interrupted savepoint holds state too.
+        new RegisteredSavepoints(client, jobName).registerSavepoint(directory, pin.jobInstanceId(), pin.checkpoint());
         long creationEpochMillis = System.currentTimeMillis();
         SavepointRuns runs =
                 new RunDownloader(pin, directory, baseDirectory, downloadedBytes).downloadRuns(client.getAccess());

@@ -1,0 +1,16 @@
+package io.keylane.coordinator.admin;
+
+import io.keylane.protocol.CheckpointId;
+
+/**
+ * A savepoint that the cluster has written or restored.
+ *
+ * @param host the machine on which the command ran
+ * @param path the absolute path on {@code host}
+ * @param jobInstanceId with {@code checkpoint}, identifies the savepoint on any machine
+ */
+public record SavepointLocation(String job, String host, String path, String jobInstanceId, CheckpointId checkpoint) {
+    public boolean hasSameDirectory(SavepointLocation other) {
+        return host.equals(other.host) && path.equals(other.path);
+    }
+}

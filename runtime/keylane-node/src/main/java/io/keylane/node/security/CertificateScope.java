@@ -1,0 +1,69 @@
+package io.keylane.node.security;
+
+import io.keylane.protocol.message.Message;
+import io.keylane.protocol.message.Role;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The roles and node names for which a certificate was issued, as URIs among its subject alternative names. A certificate that
+ * names no role has all, and one that names no node may take any name.
+ */
+public record CertificateScope(Set<Role> roles, List<String> nodeNames) {
+    public static final CertificateScope UNRESTRICTED = new CertificateScope(EnumSet.allOf(Role.class), List.of());
+
+    /** Starts the random node name of a command. */
+    public static final String TOOL_NAME_PREFIX = "tool-";
+
+    private static final String ROLE_PREFIX = "urn:keylane:role:";
+    private static final String NODE_PREFIX = "urn:keylane:node:";
+
+    public static CertificateScope fromCertificate(X509Certificate certificate) throws CertificateParsingException {
+        List<String> roleNames = listUriSuffixes(certificate, ROLE_PREFIX);
+        Set<Role> roles = EnumSet.allOf(Role.class);
+        roles.removeIf(role -> !roleNames.isEmpty() && !roleNames.contains(role.toString()));
+        return new CertificateScope(roles, listUriSuffixes(certificate, NODE_PREFIX));
+    }
+
+    /** Returns why the holder may not be {@code nodeName} in {@code role}, or null. A null {@code role} is not checked. */
+    public @Nullable String findViolation(String nodeName, @Nullable Role role) {
+        if (role != null && !roles.contains(role)) {
+            return "The certificate of '%s' has roles=%s, expected %s".formatted(nodeName, roles, role);
+        }
+        boolean isTool = roles.contains(Role.ADMIN) && nodeName.startsWith(TOOL_NAME_PREFIX);
+        return isTool || nodeNames.isEmpty() || nodeNames.contains(nodeName)
+                ? null
+                : "The certificate of '%s' was issued only for the nodes %s".formatted(nodeName, nodeNames);
+    }
+
+    public boolean permitsMessage(Message message) {
+        return !Collections.disjoint(roles, Role.getSenders(message));
+    }
+
+    Stream<GeneralName> toAlternativeNames() {
+        return Stream.concat(
+                        roles.stream().map(role -> ROLE_PREFIX + role),
+                        nodeNames.stream().map(name -> NODE_PREFIX + name))
+                .map(uri -> new GeneralName(GeneralName.uniformResourceIdentifier, uri));
+    }
+
+    private static List<String> listUriSuffixes(X509Certificate certificate, String prefix)
+            throws CertificateParsingException {
+        Collection<List<?>> names = Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.of());
+        return names.stream()
+                .filter(name -> name.get(0).equals(GeneralName.uniformResourceIdentifier))
+                .map(name -> (String) name.get(1))
+                .filter(uri -> uri.startsWith(prefix))
+                .map(uri -> uri.substring(prefix.length()))
+                .toList();
+    }
+}

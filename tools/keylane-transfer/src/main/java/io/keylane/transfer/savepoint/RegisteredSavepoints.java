@@ -1,0 +1,71 @@
+package io.keylane.transfer.savepoint;
+
+import io.keylane.admin.ClusterClient;
+import io.keylane.coordinator.admin.SavepointLocation;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.CheckpointId;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The savepoints that the coordinators remember for one job, as seen from this machine. */
+public record RegisteredSavepoints(ClusterClient client, String jobName) {
+    public List<SavepointLocation> listLocations() {
+        return client.listSavepoints(jobName);
+    }
+
+    void registerSavepoint(Path directory, String jobInstanceId, CheckpointId checkpoint) throws IOException {
+        client.registerSavepoint(
+                new SavepointLocation(jobName, getHostName(), toRegisteredPath(directory), jobInstanceId, checkpoint),
+                true);
+    }
+
+    /** Returns the locations of {@code directory} on all machines. It need not exist. */
+    public List<SavepointLocation> findLocations(Path directory) throws IOException {
+        List<String> paths = List.of(directory.toString(), toRegisteredPath(directory));
+        return listLocations().stream()
+                .filter(location -> paths.contains(location.path()))
+                .toList();
+    }
+
+    /** Returns whether this machine wrote the savepoint, and no longer has its directory. */
+    public static boolean isMissing(SavepointLocation location) {
+        return location.host().equals(getHostName()) && Files.notExists(Path.of(location.path()));
+    }
+
+    /** Returns why this machine cannot read the savepoint at {@code location}, or null. */
+    public static @Nullable String findAccessFailure(SavepointLocation location) {
+        Path directory = Path.of(location.path());
+        if (Files.notExists(directory)) {
+            return "This machine has no such directory";
+        }
+        try {
+            SavepointManifest manifest = SavepointManifest.readManifest(directory);
+            return manifest.jobInstanceId().equals(location.jobInstanceId())
+                            && manifest.checkpoint().equals(location.checkpoint())
+                    ? null
+                    : "This machine has another savepoint there";
+        } catch (StartupException exception) {
+            return exception.getMessage();
+        } catch (IOException exception) {
+            return exception.toString();
+        }
+    }
+
+    private static String toRegisteredPath(Path directory) throws IOException {
+        return directory.toFile().getCanonicalPath();
+    }
+
+    private static String getHostName() {
+        try {
+            return InetAddress.getLocalHost().getHostName();
+        } catch (UnknownHostException exception) {
+            // The message starts with the name that does not resolve.
+            return String.valueOf(exception.getMessage()).split(":", 2)[0];
+        }
+    }
+}
