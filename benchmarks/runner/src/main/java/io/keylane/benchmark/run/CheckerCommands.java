@@ -75,9 +75,9 @@ final class CheckerCommands {
         process.waitFor();
     }
 
-    /** Returns when the running job has committed the whole preload phase. */
-    void completePreload() throws IOException, InterruptedException {
-        ChildProcess producer = startProducer("--phase=preload");
+    /** Returns when the running job has committed the whole preload phase. A {@code rate} of 0 is unlimited. */
+    void completePreload(long rate) throws IOException, InterruptedException {
+        ChildProcess producer = startProducer("--phase=preload", "--rate=" + rate);
         ChildProcess watcher = startWatcher(List.of("--phase=preload"));
         producer.waitForSuccess();
         WatchReport report = watcher.waitForReport(WatchReport.class);

@@ -109,7 +109,7 @@ public final class SlotRunner {
                 flink.limitStateMemory(
                         keylaneOptions.createCgroup(slot.basePort(), Long.MAX_VALUE), plan.getStateMemoryBytes());
             }
-            preloadSystem(checker, flink, benchmarkCase.getSystemArguments());
+            preloadSystem(benchmarkCase, checker, flink, benchmarkCase.getSystemArguments());
             flink.limitPageCache();
             watch = new MeasuredPhase(plan, checker, flink, figures).measurePhase(fault -> {});
         }
@@ -142,11 +142,11 @@ public final class SlotRunner {
             checker.startBroker();
             keylane.startJob(benchmarkCase.getSystemArguments());
             keylane.limitStorageMemory(plan.getStateMemoryBytes());
-            checker.completePreload();
+            checker.completePreload(benchmarkCase.getPreloadRate());
             return;
         }
         if (!plan.reusesPreload() && !benchmarkCase.restartsAfterPreload()) {
-            preloadSystem(checker, keylane, benchmarkCase.getSystemArguments());
+            preloadSystem(benchmarkCase, checker, keylane, benchmarkCase.getSystemArguments());
             return;
         }
         List<Object> key = List.of(
@@ -155,7 +155,7 @@ public final class SlotRunner {
             copyDirectory(snapshotDirectory, slot.getDataDirectory());
             checker.startBroker();
         } else {
-            preloadSystem(checker, keylane, List.of());
+            preloadSystem(benchmarkCase, checker, keylane, List.of());
             keylane.stopJob();
             if (plan.reusesPreload()) {
                 checker.stopBroker();
@@ -172,11 +172,12 @@ public final class SlotRunner {
         return slot.getDataDirectory().resolve("system");
     }
 
-    private static void preloadSystem(CheckerCommands checker, MeasuredSystem system, List<String> arguments)
+    private static void preloadSystem(
+            Case benchmarkCase, CheckerCommands checker, MeasuredSystem system, List<String> arguments)
             throws IOException, InterruptedException {
         checker.startBroker();
         system.startJob(arguments);
-        checker.completePreload();
+        checker.completePreload(benchmarkCase.getPreloadRate());
     }
 
     /** Replaces {@code target}. It is synchronized with the disk, so that no write-back disturbs a measurement. */

@@ -38,6 +38,7 @@ public final class Case {
     private String target = "";
     private Fault fault = Fault.NONE;
     private long rate;
+    private long preloadRate;
     private long seconds;
     private double stateMemoryShare;
     private int liveBytesPerPreloadEvent;
@@ -71,6 +72,12 @@ public final class Case {
 
     Case setRate(long eventsPerSecond) {
         rate = eventsPerSecond;
+        return this;
+    }
+
+    /** The partitions of a backlog diverge in event time, which would leave far more windows open than in a steady state. */
+    Case setPreloadRate(long eventsPerSecond) {
+        preloadRate = eventsPerSecond;
         return this;
     }
 
@@ -152,6 +159,11 @@ public final class Case {
                 * REPLICA_COUNT
                 * liveBytesPerPreloadEvent
                 * load.workload().getPreloadEventCount());
+    }
+
+    /** Returns 0 for a backlog. */
+    public long getPreloadRate() {
+        return preloadRate;
     }
 
     public boolean measuresTimers() {
