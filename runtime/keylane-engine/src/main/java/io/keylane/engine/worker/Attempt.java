@@ -6,9 +6,11 @@ import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
+import io.keylane.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,8 @@ final class Attempt {
     final AttemptRouter router;
     final AttemptReporter reporter;
     private final AttemptComponents components;
+    private final EventLoop loop;
+    private final long startNanos;
     private final PreparedJob job;
     private final ControlMessage.Assignment assignment;
     private final Runnable onReportChanged;
@@ -46,6 +50,8 @@ final class Attempt {
 
     Attempt(WorkerContext context, ControlMessage.Assignment assignment, int workerIndex, Runnable onReportChanged) {
 
+        this.loop = context.environment().getMainLoop();
+        this.startNanos = loop.getNanos();
         this.job = context.job();
         this.assignment = assignment;
         this.workerIndex = workerIndex;
@@ -202,6 +208,12 @@ final class Attempt {
         public void handlePublisherProgress() {
             recordVisibleEpoch();
             updatePause();
+            if (!isTakeoverReported) {
+                LOG.info(
+                        "Attempt {} took over the output in {} ms",
+                        assignment.attempt(),
+                        TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - startNanos));
+            }
             // The published epoch otherwise travels with the next report.
             if (!isTakeoverReported || isStopping) {
                 isTakeoverReported = true;
