@@ -1,5 +1,6 @@
 package io.keylane.coordinator.leader;
 
+import io.keylane.coordinator.admin.CheckpointPhase;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.admin.PhaseDuration;
 import java.time.Duration;
@@ -8,20 +9,20 @@ import java.util.List;
 
 /**
  * The time between two checkpoints of one job. A result waits for up to one interval and then for the phases, and each
- * checkpoint has a fixed CPU cost. So an adaptive interval is what the recent phases leave of a latency budget
- * (journal/production-conditions.md).
+ * checkpoint has a fixed CPU cost. So an adaptive interval is what the slowest recent checkpoints leave of a latency
+ * budget (journal/production-conditions.md).
  */
 final class CheckpointInterval {
-    /** Of a p99 of 250 ms, the rest is for the input's way through the source, and for the slowest checkpoints. */
-    private static final long BUDGET_NANOS = Duration.ofMillis(155).toNanos();
+    /** Leaves a margin to a p99 of 250 ms. */
+    private static final long BUDGET_NANOS = Duration.ofMillis(230).toNanos();
 
     private static final long MIN_NANOS = Duration.ofMillis(30).toNanos();
     private static final long MAX_NANOS = Duration.ofMillis(100).toNanos();
 
     /** Longer phases indicate an overload or a slow sink, which more checkpoints would make worse. */
-    private static final long OVERLOAD_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long OVERLOAD_NANOS = Duration.ofMillis(300).toNanos();
 
-    private static final int SAMPLE_COUNT = 100;
+    private static final int SAMPLE_COUNT = 300;
 
     private final CoordinatorSettings.Checkpoints settings;
     private final ArrayDeque<Long> recentNanos = new ArrayDeque<>();
@@ -40,15 +41,21 @@ final class CheckpointInterval {
         if (!settings.isIntervalAdaptive()) {
             return;
         }
-        recentNanos.addLast(
-                1000 * phases.stream().mapToLong(PhaseDuration::durationMicros).sum());
+        recentNanos.addLast(estimateLatencyNanos(phases));
         if (recentNanos.size() > SAMPLE_COUNT) {
             recentNanos.removeFirst();
         }
         long[] sorted = recentNanos.stream().mapToLong(Long::longValue).sorted().toArray();
-        long p90Nanos = sorted[sorted.length * 9 / 10];
+        long p99Nanos = sorted[sorted.length * 99 / 100];
         intervalNanos = sorted[sorted.length / 2] > OVERLOAD_NANOS
                 ? settings.interval().toNanos()
-                : Math.max(MIN_NANOS, Math.min(MAX_NANOS, BUDGET_NANOS - p90Nanos));
+                : Math.max(MIN_NANOS, Math.min(MAX_NANOS, BUDGET_NANOS - p99Nanos));
+    }
+
+    /** Publication counts twice: the input's path to the worker is not measured, and resembles the output's. */
+    private static long estimateLatencyNanos(List<PhaseDuration> phases) {
+        return phases.stream()
+                .mapToLong(phase -> phase.durationMicros() * (phase.phase() == CheckpointPhase.PUBLICATION ? 2000 : 1000))
+                .sum();
     }
 }

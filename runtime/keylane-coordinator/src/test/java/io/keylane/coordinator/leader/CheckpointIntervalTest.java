@@ -16,20 +16,21 @@ final class CheckpointIntervalTest {
             new CheckpointInterval(new Checkpoints(Duration.ofMillis(50), Duration.ofSeconds(5), 8, true));
 
     @ParameterizedTest
-    @CsvSource({"10, 100", "100, 55", "200, 30", "400, 50"})
+    @CsvSource({"10, 100", "100, 70", "150, 30", "400, 50"})
     void followsRecentPhases(long phaseMillis, long expectedIntervalMillis) {
-        recordCheckpoints(100, 140);
-        recordCheckpoints(100, phaseMillis);
+        recordCheckpoints(300, 140);
+        recordCheckpoints(300, phaseMillis);
 
         assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(expectedIntervalMillis);
     }
 
-    @Test
-    void ignoresFewSlowCheckpoints() {
-        recordCheckpoints(95, 100);
-        recordCheckpoints(5, 2000);
+    @ParameterizedTest
+    @CsvSource({"2, 70", "3, 30"})
+    void shortensIntervalOnceOnePercentOfCheckpointsIsSlow(int slowCount, long expectedIntervalMillis) {
+        recordCheckpoints(300, 100);
+        recordCheckpoints(slowCount, 2000);
 
-        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(55);
+        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(expectedIntervalMillis);
     }
 
     @Test
