@@ -1,7 +1,7 @@
 package io.keylane.coordinator.leader;
 
-import io.keylane.coordinator.admin.CheckpointPhase;
 import io.keylane.coordinator.CoordinatorSettings;
+import io.keylane.coordinator.admin.CheckpointPhase;
 import io.keylane.coordinator.admin.PhaseDuration;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -55,7 +55,8 @@ final class CheckpointInterval {
     /** Publication counts twice: the input's path to the worker is not measured, and resembles the output's. */
     private static long estimateLatencyNanos(List<PhaseDuration> phases) {
         return phases.stream()
-                .mapToLong(phase -> phase.durationMicros() * (phase.phase() == CheckpointPhase.PUBLICATION ? 2000 : 1000))
+                .mapToLong(
+                        phase -> phase.durationMicros() * (phase.phase() == CheckpointPhase.PUBLICATION ? 2000 : 1000))
                 .sum();
     }
 }

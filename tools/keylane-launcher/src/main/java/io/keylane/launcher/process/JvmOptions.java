@@ -65,15 +65,14 @@ final class JvmOptions {
         }
         int threadCount =
                 Math.min(MAX_COLLECTOR_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
-        List<String> options = new ArrayList<>(
-                role == Role.STORAGE
-                        // Flushes keep replacing old objects, and a full collection takes 200 ms. What survives two
-                        // young
-                        // collections belongs to a memtable or a run (journal/storage-cpu.md).
-                        ? List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30", "-XX:MaxTenuringThreshold=1")
-                        : List.of("-XX:+UseParallelGC"));
-        options.addAll(List.of("-XX:ParallelGCThreads=" + threadCount, "-XX:+UseTransparentHugePages"));
-        return options;
+        // Caches and memtables keep replacing old objects, and a full parallel collection takes 140 to 440 ms
+        // (journal/production-conditions.md). What survives two young collections belongs to one of them.
+        return List.of(
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=30",
+                "-XX:MaxTenuringThreshold=1",
+                "-XX:ParallelGCThreads=" + threadCount,
+                "-XX:+UseTransparentHugePages");
     }
 
     private static List<String> selectHeap(Role role, Configuration configuration, int localNodeCount) {
@@ -86,7 +85,7 @@ final class JvmOptions {
                 yield formatHeap(
                         memory.getOldGenerationBytes(), memory.getYoungGenerationBytes() / MEBIBYTE, localNodeCount);
             }
-            // Beside the cache: evicted entries until a full collection, pending records, segments and outboxes.
+            // Beside the cache: evicted entries until they are collected, pending records, segments and outboxes.
             case WORKER ->
                 sizeHeap(
                         3 * configuration.get(WorkerConfiguration.STATE_CACHE)
