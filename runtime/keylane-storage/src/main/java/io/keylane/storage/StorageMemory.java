@@ -20,14 +20,17 @@ public record StorageMemory(long limitBytes, Optional<Long> cacheBytes, Optional
     /** Compiled code, classes, thread stacks, mapped libraries and direct buffers, under load. */
     private static final long NON_HEAP_BYTES = 192 * MEBIBYTE;
     /** The collector's tables. */
-    private static final int HEAP_BYTES_PER_NON_HEAP_BYTE = 16;
+    private static final int HEAP_BYTES_PER_NON_HEAP_BYTE = 32;
 
-    private static final long MIN_YOUNG_BYTES = 32 * MEBIBYTE;
+    private static final long MIN_YOUNG_BYTES = 64 * MEBIBYTE;
     private static final long MAX_YOUNG_BYTES = 256 * MEBIBYTE;
-    private static final long MIN_BUFFER_BYTES = 96 * MEBIBYTE;
+    private static final long MIN_BUFFER_BYTES = 128 * MEBIBYTE;
     private static final long MAX_BUFFER_BYTES = 768 * MEBIBYTE;
     private static final long MIN_CACHE_BYTES = 16 * MEBIBYTE;
     private static final long MAX_CACHE_BYTES = 680 * MEBIBYTE;
+
+    /** A part of the buffers. An epoch is applied faster than it is flushed, and may exceed the reserve of a small cache. */
+    private static final long BURST_BYTES = 16 * MEBIBYTE;
 
     /** The resident size of the smallest node under load, without any memtable, filter, index or cached entry. */
     public static final long EMPTY_NODE_BYTES = NON_HEAP_BYTES + MIN_YOUNG_BYTES + MIN_BUFFER_BYTES;
@@ -58,12 +61,14 @@ public record StorageMemory(long limitBytes, Optional<Long> cacheBytes, Optional
     StoreMemory planStoreMemory(long heapBytes) {
         long freeBytes = limitBytes - NON_HEAP_BYTES - heapBytes - heapBytes / HEAP_BYTES_PER_NON_HEAP_BYTE;
         return new StoreMemory(
-                getCacheBytes(heapBytes), offHeapBytes.orElse(Math.max(MIN_CACHE_BYTES, freeBytes / 8 * 7)));
+                getCacheBytes(heapBytes),
+                offHeapBytes.orElse(Math.max(MIN_CACHE_BYTES, freeBytes / 10 * 9)),
+                BURST_BYTES);
     }
 
     private long getCacheBytes(long heapBytes) {
         long maxBytes = Math.min(MAX_CACHE_BYTES, heapBytes / 2);
-        return cacheBytes.orElse(Math.min(maxBytes, Math.max(MIN_CACHE_BYTES, getSpareBytes() / 6)));
+        return cacheBytes.orElse(Math.min(maxBytes, Math.max(MIN_CACHE_BYTES, getSpareBytes() / 10)));
     }
 
     /** Returns the heap for staged segments, repair pages and responses. */

@@ -25,12 +25,12 @@ public final class StorageRole implements NodeRole {
     public static final Setting<Optional<Long>> CACHE = new Setting<>(
             "storage.cache",
             "auto",
-            "Heap memory for memtables, and for the filters and indexes of a small store; auto is 680MiB, or less with under 4.3 GiB of memory.",
+            "Heap memory for memtables, and for the filters and indexes of a small store; auto is 680MiB, or less with under 7 GiB of memory.",
             SettingParsers.createOptionalParser("auto", SettingParsers.createByteSizeParser("16MiB", "4096GiB")));
     public static final Setting<Optional<Long>> OFF_HEAP_CACHE = new Setting<>(
             "storage.off-heap-cache",
             "auto",
-            "The most memory outside the heap for entries, filters and indexes; auto is 7/8 of what the JVM leaves of the memory limit.",
+            "The most memory outside the heap for entries, filters and indexes; auto is 90% of what the JVM leaves of the memory limit.",
             SettingParsers.createOptionalParser("auto", SettingParsers.createByteSizeParser("16MiB", "4096GiB")));
     public static final Setting<LatencyProfile> LATENCY = new Setting<>(
             "storage.latency",

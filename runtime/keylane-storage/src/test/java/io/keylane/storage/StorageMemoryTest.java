@@ -18,7 +18,7 @@ class StorageMemoryTest {
         StoreMemory store = memory.planStoreMemory(heapBytes);
 
         assertThat(heapBytes).isLessThan(2_000_000_000L);
-        assertThat(memory.limitBytes() - heapBytes - store.offHeapBytes()).isGreaterThan(190 << 20);
+        assertThat(memory.limitBytes() - heapBytes - store.offHeapBytes()).isGreaterThan(192 << 20);
         assertThat(store.heapBytes() + store.offHeapBytes()).isBetween(spareBytes * 6 / 10, spareBytes);
     }
 
@@ -34,6 +34,6 @@ class StorageMemoryTest {
         var memory = new StorageMemory(64L << 30, Optional.of(8L << 30), Optional.of(1L << 30));
 
         assertThat(memory.getOldGenerationBytes()).isGreaterThan(10L << 30);
-        assertThat(memory.planStoreMemory(11L << 30)).isEqualTo(new StoreMemory(8L << 30, 1L << 30));
+        assertThat(memory.planStoreMemory(11L << 30)).isEqualTo(new StoreMemory(8L << 30, 1L << 30, 16 << 20));
     }
 }

@@ -77,7 +77,7 @@ public final class ScaleModelBenchmark implements Callable<Integer> {
     public Integer call() throws IOException {
         Workload workload = Workload.loadFile(workloadFile, overrides);
         try (StateStore store = StateStores.open(
-                directory, new StoreMemory(cacheMib << 20, offHeapMib << 20), workload.seed(), meters)) {
+                directory, new StoreMemory(cacheMib << 20, offHeapMib << 20, 16 << 20), workload.seed(), meters)) {
             replayEvents(
                     new PaymentReplay(workload, store, shardCount, batchSize),
                     store.getPosition(0).checkpoint().epoch());
@@ -127,7 +127,8 @@ public final class ScaleModelBenchmark implements Callable<Integer> {
                                 takeIncrease("background", sumBackgroundCpuNanos() / 1e3) / intervalEventCount,
                                 takeIncrease("write.stall.seconds"),
                                 1 + takeIncrease("compacted.bytes") / flushedBytes));
-        for (String name : List.of("disk.used", "disk.file", "metadata", "filter", "index", "entry.cache")) {
+        for (String name :
+                List.of("disk.used", "disk.file", "metadata", "filter", "index", "entry.cache", "table.cache")) {
             line.append(" %s_mb=%.1f".formatted(name, readMeter(name + ".bytes") / 1e6));
         }
         System.out.println(line.append(" runs=%.0f".formatted(readMeter("runs"))));

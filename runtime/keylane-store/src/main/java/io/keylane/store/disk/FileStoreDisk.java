@@ -2,6 +2,7 @@ package io.keylane.store.disk;
 
 import io.keylane.store.StoreException;
 import io.keylane.store.disk.linux.BatchedReads;
+import io.keylane.store.disk.linux.FileSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -24,6 +25,7 @@ public final class FileStoreDisk implements StoreDisk {
     /** Bounds the direct buffer that the JDK keeps for each thread. */
     private static final int MAX_TRANSFER_BYTES = 512 << 10;
 
+    private static final long MAX_PREALLOCATED_BYTES = 64 << 20;
     private static final List<String> MANIFEST_NAMES = List.of("manifest", "manifest.copy");
 
     private final Path directory;
@@ -148,12 +150,24 @@ public final class FileStoreDisk implements StoreDisk {
     public void writeData(long address, byte[] source, int offset, int length) {
         try {
             if (isCacheBypassed && directWrites != null && length >= DirectWrites.MIN_WRITE_BYTES) {
+                extendFile(address + length);
                 directWrites.writePages(address, source, offset, length);
             } else {
                 writeFully(writeChannel, address, source, offset, length);
             }
         } catch (IOException e) {
             throw createFailure("write", e);
+        }
+    }
+
+    /** On ext4, a direct write that extends the file locks out all direct reads until the device has completed it. */
+    private void extendFile(long endAddress) {
+        long fileBytes = getDataBytes();
+        if (endAddress > fileBytes && batchedReads != null) {
+            FileSpace.tryAllocateRange(
+                    dataPath,
+                    fileBytes,
+                    endAddress - fileBytes + Math.min(MAX_PREALLOCATED_BYTES, DataFile.roundToPages(fileBytes / 128)));
         }
     }
 

@@ -85,7 +85,8 @@ final class BatchReader {
                 keys,
                 groups,
                 key -> shards[key].demand,
-                BLOCK_BYTES_PER_CELL_BYTE * maxBytes);
+                BLOCK_BYTES_PER_CELL_BYTE * maxBytes,
+                context.bypassesPageCache());
         cachedLookups.addCells(context.cache(), keys, shards, versions);
     }
 

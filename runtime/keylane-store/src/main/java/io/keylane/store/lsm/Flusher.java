@@ -94,6 +94,7 @@ final class Flusher implements BackgroundTask {
         sealed.snapshots().forEach(RunSnapshot::captureRuns);
         writeBuffer.removeFlushedMemtable(sealed);
         compactor.addCandidate(shard);
+        context.requestMetadata(shard, run);
         committer.recordChange(replacedRuns);
         requestCommitIfFlushed();
     }

@@ -96,7 +96,7 @@ public final class LsmStateStore implements StateStore {
         try {
             LsmStateStore store = new LsmStateStore(StoreLoader.loadStore(
                     disk,
-                    new MemoryBudget(memory.heapBytes(), memory.offHeapBytes(), sizes),
+                    new MemoryBudget(memory.heapBytes(), memory.offHeapBytes(), memory.burstBytes(), sizes),
                     runtime,
                     hashSeed,
                     meters));
@@ -136,6 +136,7 @@ public final class LsmStateStore implements StateStore {
                 () -> runs.getMetadataBytes() + runs.getOffHeapFilterBytes() + runs.getOffHeapIndexBytes());
         registerGauge("off.heap.bytes", context.pages()::getUsedBytes);
         registerGauge("entry.cache.bytes", this::getEntryCacheBytes);
+        registerGauge("table.cache.bytes", runs::getCachedTableBytes);
         registerGauge("filter.bytes", () -> runs.getFilterBytes() + runs.getOffHeapFilterBytes());
         registerGauge("index.bytes", () -> context.indexes().getResidentBytes() + runs.getOffHeapIndexBytes());
         registerGauge("runs", context.runs()::getRunCount);

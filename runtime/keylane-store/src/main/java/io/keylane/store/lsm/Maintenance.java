@@ -27,9 +27,7 @@ final class Maintenance implements BackgroundTask {
 
     @Override
     public void runStep() {
-        context.disk()
-                .setCacheBypassed(
-                        context.budget().bypassesPageCache(context.runs().getDataBytes()));
+        context.disk().setCacheBypassed(context.bypassesPageCache());
         context.runs()
                 .interleaveFilters(context.shards().listShards().stream()
                         .flatMap(shard -> Arrays.stream(shard.view.runGroups()))

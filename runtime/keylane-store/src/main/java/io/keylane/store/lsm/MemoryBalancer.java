@@ -83,7 +83,11 @@ final class MemoryBalancer implements BackgroundTask {
         limitCache((long) (cacheFraction * maxBytes));
         List<MetadataPlanner.ShardRuns> descriptions =
                 shards.stream().map(this::describeShard).toList();
-        planner.planAllRuns(descriptions, lookupCount, (long) ((1 - RESERVED_FRACTION - cacheFraction) * maxBytes));
+        planner.planAllRuns(
+                descriptions,
+                lookupCount,
+                (long) ((1 - RESERVED_FRACTION - cacheFraction) * maxBytes),
+                context.bypassesPageCache());
 
         record RankedLoad(Load load, double bytesPerLookup) {}
         List<Load> shrunkRuns = new ArrayList<>();

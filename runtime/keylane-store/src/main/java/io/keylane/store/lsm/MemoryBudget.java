@@ -7,9 +7,9 @@ import io.keylane.store.run.RunLayout;
 /**
  * Divides a store's memory. Of {@code totalBytes} on the heap, Bloom filters may take 50% and indexes 20%; 10% is for
  * buffers, and memtables get the rest. Once the data outgrows those, merges write compact runs, whose filters and indexes
- * share {@code offHeapBytes} with the entry cache. Blocks grow with the data, so that their indexes still fit.
+ * share {@code offHeapBytes} with the entry and table caches. Blocks grow with the data, so that their indexes still fit.
  */
-record MemoryBudget(long totalBytes, long offHeapBytes, StoreSizes sizes) {
+record MemoryBudget(long totalBytes, long offHeapBytes, long burstBytes, StoreSizes sizes) {
     private static final long MIN_TOTAL_BYTES = 64 << 10;
 
     /** Up to this size, a block costs the device no more than a smaller one. */
@@ -58,11 +58,11 @@ record MemoryBudget(long totalBytes, long offHeapBytes, StoreSizes sizes) {
 
     /** Bounds the time and scratch space of one sort or rehash. */
     long getMaxShardMemtableBytes() {
-        return Math.min(sizes.maxShardMemtableBytes(), totalBytes / 64);
+        return Math.min(sizes.maxShardMemtableBytes(), Math.max(totalBytes / 64, burstBytes / 4));
     }
 
     ChunkPool createChunkPool() {
-        long chunkBytes = Math.max(256, Math.min(32 << 10, totalBytes >> 16));
+        long chunkBytes = Math.max(256, Math.min(32 << 10, (totalBytes + burstBytes) >> 16));
         return new ChunkPool(Integer.highestOneBit((int) chunkBytes));
     }
 
@@ -84,7 +84,7 @@ record MemoryBudget(long totalBytes, long offHeapBytes, StoreSizes sizes) {
 
     /** Returns whether the page cache would evict nearly all written and loaded pages before their first read. */
     boolean bypassesPageCache(long storeDataBytes) {
-        return storeDataBytes / MAX_DATA_BYTES_PER_CACHED_BYTE > offHeapBytes;
+        return (double) storeDataBytes / MAX_DATA_BYTES_PER_CACHED_BYTE > sizes.cachedDataRatio() * offHeapBytes;
     }
 
     /** {@code inputBytes} is the size of the runs that are merged, or 0 for a flush, whose run is soon replaced. */

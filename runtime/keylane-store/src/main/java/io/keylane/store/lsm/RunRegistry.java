@@ -125,9 +125,12 @@ final class RunRegistry {
         return sumOverSlices(RunSlice::getOffHeapIndexBytes);
     }
 
+    long getCachedTableBytes() {
+        return sumOverSlices(RunSlice::getCachedTableBytes);
+    }
+
     private long sumOverSlices(ToLongFunction<RunSlice> function) {
         return allocatedRuns.stream()
-                .filter(Run::isCompact)
                 .flatMap(run -> run.getSlices().stream())
                 .mapToLong(function)
                 .sum();

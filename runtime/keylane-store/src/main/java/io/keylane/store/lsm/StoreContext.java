@@ -67,6 +67,10 @@ record StoreContext(
         return roles.getOrDefault(shard.id, Role.INDEPENDENT);
     }
 
+    boolean bypassesPageCache() {
+        return budget.bypassesPageCache(runs.getDataBytes());
+    }
+
     StoreSizes getSizes() {
         return budget.sizes();
     }
@@ -77,7 +81,7 @@ record StoreContext(
 
     /** Has the metadata of a run that the shard has just got loaded without delay. The caller holds the lock. */
     void requestMetadata(Shard shard, @Nullable Run run) {
-        if (run != null && run.isCompact()) {
+        if (run != null && (run.isCompact() || bypassesPageCache())) {
             shardsWithNewRuns.add(shard);
         }
     }

@@ -121,7 +121,8 @@ final class WriteBuffer {
         while (growingBytes > sharedBytes - waitReserve.getBytes(maxBytes)) {
             requestSeal(growingShards.iterator().next());
         }
-        while (growingBytes + dueBytes + flushQueue.getWaitingBytes() > sharedBytes) {
+        while (growingBytes + dueBytes + flushQueue.getWaitingBytes()
+                > sharedBytes + context.budget().burstBytes() / 2) {
             waitReserve.recordShortage();
             if (dueShards.isEmpty()) {
                 flushQueue.stopWaiting(flushQueue.listWaitingShards().get(0));
@@ -130,11 +131,11 @@ final class WriteBuffer {
             }
         }
         limitFreeChunks(maxBytes);
-        return getMemoryBytes() <= maxBytes;
+        return getMemoryBytes() <= maxBytes + context.budget().burstBytes();
     }
 
     private void limitFreeChunks(long maxBytes) {
-        chunks.limitFreeBytes(maxBytes - getMemoryBytes());
+        chunks.limitFreeBytes(maxBytes + context.budget().burstBytes() / 2 - getMemoryBytes());
     }
 
     private long getMaxBytes() {

@@ -14,6 +14,10 @@ public final class LookupDemand {
     final float[] absentCounts = new float[Section.KEY_CLASS_COUNT];
     final float[] presentCounts = new float[Section.KEY_CLASS_COUNT];
 
+    final float[] mergeCounts = new float[Section.KEY_CLASS_COUNT];
+    /** All lookups so far, in steps of {@link #SAMPLING_INTERVAL}. */
+    final long[] totalCounts = new long[Section.KEY_CLASS_COUNT];
+
     private int lookupsUntilSample;
 
     /** Returns whether the next lookup is sampled. */
@@ -26,13 +30,15 @@ public final class LookupDemand {
     }
 
     void countSampledLookup(byte[] key, int offset, int length, boolean isPresent) {
-        (isPresent ? presentCounts : absentCounts)[Section.getKeyClass(key, offset, length)]++;
+        int keyClass = Section.getKeyClass(key, offset, length);
+        (isPresent ? presentCounts : absentCounts)[keyClass]++;
+        totalCounts[keyClass] += SAMPLING_INTERVAL;
     }
 
     /** Counts the query with which a merge decides whether a key needs a tombstone. */
     public void countMergeQuery(byte[] key, int offset, int length, long hash) {
         if ((hash & MERGE_QUERY_SAMPLING_MASK) == 0) {
-            countSampledLookup(key, offset, length, false);
+            mergeCounts[Section.getKeyClass(key, offset, length)]++;
         }
     }
 
@@ -40,13 +46,14 @@ public final class LookupDemand {
         for (int keyClass = 0; keyClass < Section.KEY_CLASS_COUNT; keyClass++) {
             absentCounts[keyClass] *= factor;
             presentCounts[keyClass] *= factor;
+            mergeCounts[keyClass] *= factor;
         }
     }
 
     public float sumCounts() {
         float sum = 0;
         for (int keyClass = 0; keyClass < Section.KEY_CLASS_COUNT; keyClass++) {
-            sum += absentCounts[keyClass] + presentCounts[keyClass];
+            sum += absentCounts[keyClass] + presentCounts[keyClass] + mergeCounts[keyClass];
         }
         return sum;
     }

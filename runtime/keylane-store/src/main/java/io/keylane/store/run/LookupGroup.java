@@ -17,6 +17,9 @@ public final class LookupGroup {
     public final int[] keyOffsets = new int[MAX_KEY_COUNT];
     public final int[] keyLengths = new int[MAX_KEY_COUNT];
     public final long[] hashes = new long[MAX_KEY_COUNT];
+    /** Valid for the keys whose cell is from a run. */
+    public final boolean[] isInTableCache = new boolean[MAX_KEY_COUNT];
+
     public byte[] keyBytes = Keys.EMPTY;
     public int keyCount;
 

@@ -15,7 +15,7 @@ import java.util.function.BiPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives slices the filters and indexes that the {@link MetadataPlanner} has planned. The caller is in a read epoch. */
+/** Gives slices the filters, indexes and tables that the {@link MetadataPlanner} has planned. The caller is in a read epoch. */
 public final class MetadataLoader {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataLoader.class);
 
@@ -51,13 +51,15 @@ public final class MetadataLoader {
 
     public static boolean exceedsPlan(Run run) {
         return hasSection(
-                run,
-                (slice, section) ->
-                        section.getLevel() > slice.plannedLevel || (slice.index != null && !slice.isIndexPlanned));
+                        run,
+                        (slice, section) -> section.getLevel() > slice.plannedLevel
+                                || (slice.index != null && !slice.isIndexPlanned))
+                || run.streamTableCaches().anyMatch(TableCache::exceedsPlan);
     }
 
     /** Frees what exceeds the plan. */
     public void shrinkRun(Run run) {
+        run.streamTableCaches().forEach(TableCache::dropUnplannedTables);
         for (RunSlice slice : run.slices) {
             if (!slice.isIndexPlanned) {
                 slice.dropIndex();
@@ -73,7 +75,8 @@ public final class MetadataLoader {
     }
 
     public static boolean needsLoad(Run run) {
-        return hasSection(run, (slice, section) -> needsFilter(slice, section) || needsIndex(slice));
+        return hasSection(run, (slice, section) -> needsFilter(slice, section) || needsIndex(slice))
+                || run.streamTableCaches().anyMatch(TableCache::needsLoad);
     }
 
     private static boolean hasSection(Run run, BiPredicate<RunSlice, Section> condition) {
@@ -117,6 +120,7 @@ public final class MetadataLoader {
         }
         loadFilters(batch);
         slices.stream().filter(MetadataLoader::needsIndex).forEach(this::loadIndex);
+        runs.stream().flatMap(Run::streamTableCaches).forEach(cache -> cache.loadPlannedTables(file, pool, scratch));
     }
 
     private void loadFilters(List<FilterLoad> loads) {

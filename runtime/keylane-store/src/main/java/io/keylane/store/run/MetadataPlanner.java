@@ -1,11 +1,14 @@
 package io.keylane.store.run;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides the filter level of each {@link RunSlice}, and whether it has a {@link CompactIndex}. Memory goes where it saves
+ * Decides the filter level of each {@link RunSlice}, whether it has a {@link CompactIndex}, and the tables of its {@link TableCache}.
+ * Memory goes where it saves
  * the most reads per byte. So a replica that gets only hedges keeps little, and so does a state whose lookups always find
  * their key. Not thread-safe.
  */
@@ -19,8 +22,12 @@ public final class MetadataPlanner {
     /** Memtables make better use of the heap than Bloom filters whose whole budget would save fewer reads per lookup. */
     private static final float MIN_SAVED_READS_PER_LOOKUP = 0.05f;
 
+    /** A key class with fewer samples gets no tables. */
+    private static final float MIN_LOOKUP_COUNT = 0.5f;
+
     private final FilterCache filters;
     private final int pageBytes;
+    private boolean cachesTables;
     private MemoryAllocation heap = new MemoryAllocation();
     private MemoryAllocation offHeap = new MemoryAllocation();
 
@@ -30,7 +37,8 @@ public final class MetadataPlanner {
     }
 
     /** {@code lookupCount} is the sum of all demand. */
-    public void planAllRuns(List<ShardRuns> shards, float lookupCount, long maxOffHeapBytes) {
+    public void planAllRuns(List<ShardRuns> shards, float lookupCount, long maxOffHeapBytes, boolean newCachesTables) {
+        cachesTables = newCachesTables;
         heap = new MemoryAllocation();
         offHeap = new MemoryAllocation();
         shards.forEach(shard -> requestMemory(shard, run -> true, false));
@@ -43,10 +51,10 @@ public final class MetadataPlanner {
         shards.forEach(shard -> requestMemory(shard, run -> true, true));
     }
 
-    /** Plans the compact runs that are newer than the last plan, by that plan's thresholds, and returns them. */
+    /** Plans the runs that are newer than the last plan, by that plan's thresholds, and returns them. */
     public List<Run> planNewRuns(ShardRuns shard) {
         List<Run> runs = Arrays.stream(shard.runs())
-                .filter(run -> !run.isPlanned && run.isCompact())
+                .filter(run -> !run.isPlanned && (run.isCompact() || cachesTables))
                 .toList();
         requestMemory(shard, runs::contains, true);
         return runs;
@@ -57,7 +65,7 @@ public final class MetadataPlanner {
     }
 
     /**
-     * Assumes that all keys of a class are equally likely to be read. A filter is then queried in vain for each absent key
+     * Until a slice has counts of its own, all keys of a class count as equally likely to be read. A filter is queried in vain for each absent key
      * and for each key of an older run. Unless {@code isDeciding}, it only counts the requests.
      */
     private void requestMemory(ShardRuns shard, Predicate<Run> selector, boolean isDeciding) {
@@ -65,21 +73,48 @@ public final class MetadataPlanner {
         for (Run run : shard.runs()) {
             run.slices.forEach(slice -> keyCounts[slice.keyClass] += slice.estimateKeyCount());
         }
-        float[] queryCounts = shard.demand().absentCounts.clone();
+        LookupDemand demand = shard.demand();
+        float[] queryCounts = demand.absentCounts.clone();
         for (int age = shard.runs().length - 1; age >= 0; age--) {
             Run run = shard.runs()[age];
             boolean isSelected = selector.test(run);
             for (RunSlice slice : run.slices) {
-                float presentCount = shard.demand().presentCounts[slice.keyClass] + shard.assumedLookupCount();
-                float hitCount = presentCount * slice.estimateKeyCount() / keyCounts[slice.keyClass];
+                float keyShare = slice.estimateKeyCount() / keyCounts[slice.keyClass];
+                float presentCount = demand.presentCounts[slice.keyClass];
+                float lookupCount = presentCount + demand.absentCounts[slice.keyClass];
+                TableCache cache = isSelected ? updateTableCache(slice, demand, lookupCount) : slice.tableCache;
+                float hitCount = cache == null || !cachesTables || lookupCount < MIN_LOOKUP_COUNT
+                        ? presentCount * keyShare
+                        : lookupCount * cache.estimateHitRate(presentCount * keyShare / lookupCount);
+                hitCount += shard.assumedLookupCount() * keyShare;
                 if (isSelected) {
-                    requestMemory(
-                            slice, queryCounts[slice.keyClass] + shard.assumedLookupCount(), hitCount, isDeciding);
+                    float queryCount = queryCounts[slice.keyClass]
+                            + demand.mergeCounts[slice.keyClass]
+                            + shard.assumedLookupCount();
+                    requestMemory(slice, queryCount, hitCount, isDeciding);
+                }
+                if (isSelected && cache != null) {
+                    BitSet tables = cachesTables && lookupCount >= MIN_LOOKUP_COUNT
+                            ? cache.requestTables(offHeap, lookupCount, hitCount / lookupCount, pageBytes)
+                            : new BitSet(0);
+                    if (isDeciding) {
+                        cache.setPlan(tables);
+                    }
                 }
                 queryCounts[slice.keyClass] += hitCount;
             }
             run.isPlanned |= isSelected;
         }
+    }
+
+    private @Nullable TableCache updateTableCache(RunSlice slice, LookupDemand demand, float lookupCount) {
+        TableCache cache = slice.tableCache;
+        if (cache != null) {
+            cache.updateCounts(demand.totalCounts[slice.keyClass]);
+        } else if (cachesTables && lookupCount >= MIN_LOOKUP_COUNT) {
+            slice.tableCache = new TableCache(slice.getTables(), demand.totalCounts[slice.keyClass]);
+        }
+        return slice.tableCache;
     }
 
     private void requestMemory(RunSlice slice, float queryCount, float hitCount, boolean isDeciding) {

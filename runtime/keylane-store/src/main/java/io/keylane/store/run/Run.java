@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable sorted sequence of one shard's entries. Any thread may read it, until {@link #freeExtents}. */
@@ -180,6 +181,10 @@ public final class Run {
         return slices;
     }
 
+    Stream<TableCache> streamTableCaches() {
+        return slices.stream().map(slice -> slice.tableCache).filter(Objects::nonNull);
+    }
+
     public boolean isCompact() {
         return directory.isCompact();
     }
@@ -188,6 +193,7 @@ public final class Run {
     public void freeExtents() {
         Arrays.stream(sections).forEach(section -> section.limitPlanes(0));
         slices.forEach(RunSlice::dropIndex);
+        slices.forEach(RunSlice::dropTables);
         freeTables(file, indexes, Arrays.asList(tables));
         freeFilters(file, directory.sections());
         file.freeExtent(reference.address(), directory.getExtentBytes(reference.directoryBytes()));

@@ -33,7 +33,8 @@ public final class RunLookups {
             LookupGroup keys,
             RunGroup[] groups,
             IntFunction<LookupDemand> demands,
-            long maxBytes) {
+            long maxBytes,
+            boolean cachesTables) {
         for (int key = 0; key < keys.keyCount; key++) {
             groups[key] = keys.hasCell(key) ? RunGroup.EMPTY : groups[key];
             openKeys[key] = key;
@@ -43,7 +44,7 @@ public final class RunLookups {
                 + ribbonProbes.queryFilters(groups, keys, exclusions);
         int openCount = selectRuns(keys, groups, keys.keyCount);
         for (; openCount > 0; openCount = selectRuns(keys, groups, openCount)) {
-            Table[] tables = findTables(keys, groups, openCount);
+            Table[] tables = findTables(keys, groups, openCount, cachesTables);
             tableLookups.findCells(file, indexes, keys, openKeys, tables, maxBytes);
         }
         for (int key = 0; key < keys.keyCount; key++) {
@@ -89,7 +90,7 @@ public final class RunLookups {
     }
 
     /** The array is new, because storing a reference into an old array costs the garbage collector more. */
-    private Table[] findTables(LookupGroup keys, RunGroup[] groups, int openCount) {
+    private Table[] findTables(LookupGroup keys, RunGroup[] groups, int openCount, boolean cachesTables) {
         long sum = 0;
         for (int index = 0; index < openCount; index++) {
             int key = openKeys[index];
@@ -106,7 +107,7 @@ public final class RunLookups {
         for (int index = 0; index < openCount; index++) {
             int key = openKeys[index];
             Table onlyTable = groups[key].onlyTables[ages[key]];
-            tables[index] = onlyTable != null
+            tables[index] = onlyTable != null && !cachesTables
                     ? onlyTable
                     : tableLookups.findTable(index, groups[key].slices[ages[key]], keys, key);
         }

@@ -20,6 +20,9 @@ public final class RunSlice {
     final int firstTable;
     final int lastTable;
     volatile @Nullable CompactIndex index;
+    /** Exists once the store is far larger than the page cache, if the key class is read. */
+    volatile @Nullable TableCache tableCache;
+
     volatile int plannedLevel;
     volatile boolean isIndexPlanned;
     boolean isIndexUnreadable;
@@ -106,6 +109,18 @@ public final class RunSlice {
     public long getOffHeapIndexBytes() {
         CompactIndex residentIndex = index;
         return residentIndex == null ? 0 : residentIndex.records().getLength();
+    }
+
+    public long getCachedTableBytes() {
+        TableCache cache = tableCache;
+        return cache == null ? 0 : cache.getResidentBytes();
+    }
+
+    void dropTables() {
+        TableCache cache = tableCache;
+        if (cache != null) {
+            cache.dropAllTables();
+        }
     }
 
     void dropIndex() {

@@ -2,7 +2,9 @@ package io.keylane.store.run;
 
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.disk.RangeBatch;
+import io.keylane.store.memory.PagedBytes;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Looks up many keys in one table each, with one batch of reads for missing indexes and one for blocks. Not thread-safe. */
 final class TableLookups {
@@ -13,12 +15,23 @@ final class TableLookups {
     /** For each lookup, the start and the end of its block in the high and low halves, or 0 until they are known. */
     private final long[] blockRanges = new long[LookupGroup.MAX_KEY_COUNT];
 
+    private final int[] lookupsByRange = new int[LookupGroup.MAX_KEY_COUNT];
     private final int[] searchedKeyNumbers = new int[LookupGroup.MAX_KEY_COUNT];
+
+    /** The table cache of each lookup's slice, and the blocks that it has for the lookup's table. */
+    private final @Nullable TableCache[] tableCaches = new TableCache[LookupGroup.MAX_KEY_COUNT];
+
+    private final @Nullable PagedBytes[] cachedTables = new PagedBytes[LookupGroup.MAX_KEY_COUNT];
 
     /** Returns the key's table for the next {@link #findCells}. If the slice has its index, it also finds the block. */
     Table findTable(int lookup, RunSlice slice, LookupGroup keys, int key) {
         int number = slice.findTableNumber(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]);
         Table table = slice.run.tables[number];
+        TableCache tableCache = slice.tableCache;
+        if (tableCache != null) {
+            tableCaches[lookup] = tableCache;
+            cachedTables[lookup] = tableCache.accessTable(number - slice.firstTable);
+        }
         CompactIndex index = slice.index;
         if (index != null) {
             blockRanges[lookup] = index.findBlock(
@@ -39,20 +52,28 @@ final class TableLookups {
     void findCells(DataFile file, IndexCache cache, LookupGroup keys, int[] keyNumbers, Table[] tables, long maxBytes) {
         try {
             findRemainingBlocks(cache, keys, keyNumbers, tables);
-            long remainingBytes = maxBytes - keys.cells.getSize();
+
             for (int lookup = 0; lookup < tables.length; lookup++) {
-                if (lookup > 0 && ranges.getByteCount() >= remainingBytes) {
+                if (lookup > 0 && ranges.getByteCount() + keys.cells.getSize() >= maxBytes) {
                     keys.keyCount = keyNumbers[lookup];
                     break;
                 }
                 int start = (int) (blockRanges[lookup] >>> Integer.SIZE);
                 int end = (int) blockRanges[lookup];
-                ranges.addRange(tables[lookup], start, end - start);
+                PagedBytes cachedTable = cachedTables[lookup];
+                if (cachedTable == null) {
+                    lookupsByRange[ranges.addRange(tables[lookup], start, end - start)] = lookup;
+                } else {
+                    cachedTable.getBytes(start, blocks.prepareBuffer(end - start), end - start);
+                    searchBlock(keys, keyNumbers[lookup], tables[lookup], lookup);
+                }
             }
             readBlocks(file, keys, keyNumbers, tables);
         } finally {
             ranges.clear();
             Arrays.fill(blockRanges, 0, tables.length, 0);
+            Arrays.fill(tableCaches, 0, tables.length, null);
+            Arrays.fill(cachedTables, 0, tables.length, null);
         }
     }
 
@@ -86,13 +107,22 @@ final class TableLookups {
 
             @Override
             public void handleRange(int range) {
-                int start = ranges.getOffset(range);
-                int key = keyNumbers[range];
-                blocks.openBlock(tables[range], start, start + ranges.getLength(range), 0);
-                if (blocks.findCell(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key], keys.cells)) {
-                    keys.finishCell(key);
-                }
+                int lookup = lookupsByRange[range];
+                searchBlock(keys, keyNumbers[lookup], tables[lookup], lookup);
             }
         });
+    }
+
+    /** Requires the lookup's block at the start of the buffer. */
+    private void searchBlock(LookupGroup keys, int key, Table table, int lookup) {
+        blocks.openBlock(table, (int) (blockRanges[lookup] >>> Integer.SIZE), (int) blockRanges[lookup], 0);
+        if (blocks.findCell(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key], keys.cells)) {
+            keys.finishCell(key);
+            keys.isInTableCache[key] = cachedTables[lookup] != null;
+            TableCache tableCache = tableCaches[lookup];
+            if (tableCache != null) {
+                tableCache.countHit();
+            }
+        }
     }
 }

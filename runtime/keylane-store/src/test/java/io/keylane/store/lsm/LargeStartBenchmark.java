@@ -83,7 +83,8 @@ final class LargeStartBenchmark implements StoreDisk {
     public static void main(String[] arguments) throws InterruptedException {
         StoreMemory memory = new StoreMemory(680 << 20, Long.parseLong(arguments[1]) << 30);
         StoreDisk disk = new LargeStartBenchmark(
-                Path.of(arguments[0]), new MemoryBudget(memory.heapBytes(), memory.offHeapBytes(), StoreSizes.DEFAULT));
+                Path.of(arguments[0]),
+                new MemoryBudget(memory.heapBytes(), memory.offHeapBytes(), 0, StoreSizes.DEFAULT));
         MeterRegistry meters = new SimpleMeterRegistry();
         ToDoubleFunction<String> gigabytes =
                 name -> meters.get("keylane.store." + name + ".bytes").gauge().value() / 1e9;

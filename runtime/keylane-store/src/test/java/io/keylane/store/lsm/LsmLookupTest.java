@@ -23,9 +23,11 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -177,6 +179,39 @@ class LsmLookupTest {
         assertThat(readValues(0, hotKeys, Integer.MAX_VALUE)).containsOnlyNulls();
         waitUntil(() -> meters.get("keylane.store.off.heap.bytes").gauge().value()
                 == meters.get("keylane.store.entry.cache.bytes").gauge().value());
+    }
+
+    @Test
+    void cachesUnreadKeysOfFrequentRangeAndFollowsItsChange() {
+        ManualRuntime runtime = new ManualRuntime();
+        meters = new SimpleMeterRegistry();
+        store = LsmStateStore.open(
+                new SimulatedStoreDisk(), new StoreMemory(256 << 10, 1 << 20), 1, StoreSizes.DEFAULT, runtime, meters);
+        List<String> keys = createKeys("\1", 100_000).stream().sorted().toList();
+        Segment segment = new Segment();
+        keys.forEach(key -> segment.put(key, key.repeat(20)));
+        store.applySegment(0, createPosition(1), segment.encode());
+        runtime.runUntil(store.purgeShards(List.of(0L))::isDone);
+
+        for (int start = 10_000; start < keys.size(); start += 20_000) {
+            List<String> range = new ArrayList<>(keys.subList(start, start + 2000));
+            Collections.shuffle(range, new Random(start));
+            for (int offset = 0; offset < 1500; offset += 300) {
+                for (int repeat = 0; repeat < 40; repeat++) {
+                    readValues(0, range.subList(offset, offset + 300), Integer.MAX_VALUE);
+                }
+                long endNanos = runtime.getNanos() + 2_000_000_000;
+                runtime.runUntil(() -> runtime.getNanos() >= endNanos);
+            }
+
+            List<String> unreadKeys = range.subList(1500, 2000);
+            assertThat(countDiskReads(0, unreadKeys)).as("start=%d", start).isZero();
+            assertThat(readValues(0, unreadKeys, 1000))
+                    .isEqualTo(unreadKeys.stream().map(key -> key.repeat(20)).toList());
+        }
+        store.deleteShard(0);
+        assertThat(meters.get("keylane.store.off.heap.bytes").gauge().value())
+                .isEqualTo(meters.get("keylane.store.entry.cache.bytes").gauge().value());
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.keylane.store.disk.linux;
 
+import com.sun.jna.Memory;
+import com.sun.jna.Pointer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -14,7 +16,11 @@ final class DeviceReader implements AutoCloseable {
     static final int MAX_RANGE_BYTES = BUFFER_BYTES - 2 * Libc.MAX_SECTOR_BYTES;
     private static final int MIN_SECTOR_BYTES = 512;
 
-    private final ByteBuffer buffer = Libc.allocateBuffer(BUFFER_BYTES);
+    /** Unlike a direct buffer, it is not cleared, so the part that no batch needs takes no memory. */
+    private final Memory memory = new Memory(BUFFER_BYTES + Libc.MAX_SECTOR_BYTES);
+
+    private final ByteBuffer buffer =
+            memory.getByteBuffer(-Pointer.nativeValue(memory) & (Libc.MAX_SECTOR_BYTES - 1), BUFFER_BYTES);
     private final long bufferPointer = Libc.getAddress(buffer);
     private final AioQueue queue;
     private final int[] bufferOffsets = new int[AioQueue.CAPACITY];
@@ -69,5 +75,6 @@ final class DeviceReader implements AutoCloseable {
     @Override
     public void close() {
         queue.close();
+        memory.close();
     }
 }

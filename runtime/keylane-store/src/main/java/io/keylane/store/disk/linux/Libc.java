@@ -13,6 +13,7 @@ final class Libc {
     static final int EAGAIN = 11;
     static final int EINVAL = 22;
     static final int O_RDONLY = 0;
+    static final int O_WRONLY = 1;
     static final int O_CLOEXEC = 0x80000;
     static final int O_DIRECT = Platform.isIntel() ? 0x4000 : 0x10000;
     static final int PROT_READ = 1;
@@ -33,6 +34,8 @@ final class Libc {
     static native int open(String path, int flags);
 
     static native int close(int descriptor);
+
+    static native int fallocate(int descriptor, int mode, long offset, long length);
 
     static native int getpid();
 
