@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The unit of work is a bundle: a partition with the key groups whose keyed input it holds, as far as one task has
  * them. Moving a bundle adds no shuffle. A bundle is split only on the busiest task or around a hot key group, which
- * then keeps the partition only if that is hot too.
+ * then keeps the partition only if that is hot too. At last, that partition moves to a task of its own: reading it costs
+ * more than the shuffle, and one thread limits the hot key.
  *
  * <p>Invariants: each move lowers the higher load of its two tasks, and each task keeps a key group.
  */
@@ -29,6 +30,9 @@ final class LoadBalancer {
     private static final double TOLERATED_LOAD_RATIO = 1.1;
     /** A partition with this multiple of the mean is hot. */
     private static final double HOT_PARTITION_RATIO = 2;
+
+    /** Above this multiple of the mean load, a task does not read the partition of its own hot key group. */
+    private static final double SEPARATE_READER_LOAD_RATIO = 2;
 
     /** {@code partitions} are indexes into the attempt's partitions. */
     private record Bundle(List<Integer> keyGroups, List<Integer> partitions) {
@@ -114,9 +118,15 @@ final class LoadBalancer {
         if (move == null) {
             move = selectMove(splittable.stream().map(this::splitOffColdPart), source, target);
         }
-        return move != null
+        if (move == null) {
+            move = selectMove(splittable.stream().flatMap(LoadBalancer::splitOffKeyGroups), source, target);
+        }
+        return move != null || taskLoads[source] < SEPARATE_READER_LOAD_RATIO * meanTaskLoad
                 ? move
-                : selectMove(splittable.stream().flatMap(LoadBalancer::splitOffKeyGroups), source, target);
+                : selectMove(
+                        splittable.stream().map(bundle -> new Move(bundle, new Bundle(List.of(), bundle.partitions()))),
+                        source,
+                        target);
     }
 
     private @Nullable Move selectMove(Stream<Move> moves, int source, int target) {

@@ -29,8 +29,9 @@ final class LoadBalancerTest {
                 .hasSize(1);
         assertThat(profile.computeMaxLoad(balanced)).isLessThanOrEqualTo(profile.computeMaxLoad(even));
         if (taskCount <= partitionCount) {
-            assertThat(balanced.partitionReaders()[HOT_CARD_KEY_GROUP % partitionCount])
-                    .isEqualTo(owners[HOT_CARD_KEY_GROUP]);
+            assertThat(balanced.partitionReaders()[HOT_CARD_KEY_GROUP % partitionCount] == owners[HOT_CARD_KEY_GROUP])
+                    .as("the card's task reads its partition, which is below twice the mean load only with 16 tasks")
+                    .isEqualTo(taskCount == 16);
             // Only the two bundles with a hot key group are split.
             assertThat(countUnaligned(balanced)).isLessThanOrEqualTo(2L * keyGroupCount / partitionCount);
         }

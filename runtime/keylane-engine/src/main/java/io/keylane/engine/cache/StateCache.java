@@ -42,6 +42,9 @@ public final class StateCache {
     private long completedEpoch;
     private long evictedEpoch;
 
+    /** The part of the budget that the index and the last {@code reservedBytes} leave for pages. */
+    private long pageBudgetBytes;
+
     /** Consumes the loads that only serve as prefetches, which the compiler would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
     private int prefetchSink;
@@ -49,6 +52,7 @@ public final class StateCache {
     public StateCache(long budgetBytes, long parentEpoch) {
         this.budgetBytes = Math.min(budgetBytes, PageLog.MAX_BUDGET_BYTES);
         pages = new PageLog(budgetBytes);
+        pageBudgetBytes = this.budgetBytes;
         newestEpoch = parentEpoch + 1;
         completedEpoch = parentEpoch;
         evictedEpoch = parentEpoch;
@@ -137,7 +141,7 @@ public final class StateCache {
         int address = index.getAddress(slot);
         CachePage page = pages.getPage(address);
         int offset = PageLog.getOffset(address);
-        if (pages.getAge(page) > budgetBytes / 2 && page.getEpoch(offset) <= completedEpoch) {
+        if (pages.getAge(page) > pageBudgetBytes / 2 && page.getEpoch(offset) <= completedEpoch) {
             cursor.readCell(reader);
             int bodyOffset = offset + CachePage.HEADER_BYTES;
             int length = reader.getPosition() - bodyOffset;
@@ -239,6 +243,7 @@ public final class StateCache {
      * that.
      */
     public boolean evictPages(long reservedBytes) {
+        pageBudgetBytes = Math.max(budgetBytes / 4, budgetBytes - reservedBytes - index.getByteCount());
         CachePage page;
         while (getByteCount() + reservedBytes > budgetBytes && (page = pages.getOldestPage()) != null) {
             if (page.pinEpoch > completedEpoch) {

@@ -46,6 +46,7 @@ public final class FlowController {
     private double recentRoundNanos;
     private double recentFinishedBytes;
     private double recentFinishedCount;
+    private double recentShareBytes;
     private double effectBytesPerInputByte;
 
     /**
@@ -53,8 +54,10 @@ public final class FlowController {
      *
      * @param durationNanos includes the wait for the thread, behind the rounds of other tasks
      * @param effectBytes the writes and output that the round has added, and its large reads
+     * @param shareBytes the part of the finished bytes of all flows that this flow could have claimed
      */
-    public record Round(long durationNanos, long finishedCount, long finishedBytes, long effectBytes) {}
+    public record Round(
+            long durationNanos, long finishedCount, long finishedBytes, long effectBytes, long shareBytes) {}
 
     public FlowController(long maxBytes, long epochBytes, long drainTimeNanos, int workerCount, long nowNanos) {
         this.maxBytes = maxBytes;
@@ -93,6 +96,7 @@ public final class FlowController {
         lastRoundNanos = nowNanos;
         recentRoundNanos = weight * recentRoundNanos + round.durationNanos();
         recentFinishedBytes = weight * recentFinishedBytes + round.finishedBytes();
+        recentShareBytes = weight * recentShareBytes + round.shareBytes();
         recentFinishedCount = weight * recentFinishedCount + round.finishedCount();
         // Large values take effect at once, and are forgotten over one limit's worth of input.
         double roundRatio = (double) round.effectBytes() / round.finishedBytes();
@@ -114,7 +118,7 @@ public final class FlowController {
         hasSlowQueue = queueRecordCount < Long.MAX_VALUE;
         double queueBytes = queueRecordCount * getMeanRecordBytes();
         if (recentRoundNanos > drainTimeNanos) {
-            queueBytes = Math.min(queueBytes, recentFinishedBytes * drainTimeNanos / recentRoundNanos);
+            queueBytes = Math.min(queueBytes, recentShareBytes * drainTimeNanos / recentRoundNanos);
         }
         double memoryBytes = Math.min((double) maxBytes, epochBytes / effectBytesPerInputByte);
         long boundBytes = (long) Math.max(1, Math.min(memoryBytes, Math.max((double) MIN_QUEUE_BYTES, queueBytes)));

@@ -9,6 +9,8 @@ public final class InputFlow {
     /** Windows and held records let a flow reach this multiple of a constant limit. */
     private static final int MAX_OVERDRAFT_FACTOR = 4;
 
+    private static final int ALIGNMENT_AVERAGE_WEIGHT = 8;
+
     /** Receives the finished bytes of one sending worker. */
     public interface CreditConsumer {
         void acceptCredit(int flowIndex, int senderIndex, long byteCount);
@@ -21,6 +23,10 @@ public final class InputFlow {
     private long unfinishedCount;
     private long unfinishedBytes;
     private long heldCount;
+
+    /** The moving average of the bytes that were held at a barrier. */
+    private long alignmentBytes;
+
     private long finishedBytes;
     private long burstFetchedBytes;
     private boolean hasMadeCalls;
@@ -97,6 +103,10 @@ public final class InputFlow {
         return finishedBytes;
     }
 
+    public long getRoundFinishedBytes() {
+        return roundFinishedBytes;
+    }
+
     public long getRoundFinishedCount() {
         return roundFinishedCount;
     }
@@ -111,26 +121,46 @@ public final class InputFlow {
         return unfinishedBytes > controller.getInitialBytes();
     }
 
-    /** Alignment takes longer in a large cluster, and is no queue delay. So held records may take a second limit. */
+    /** Returns how much the task's own sources or timers may add. */
     public long getFreeBytes() {
-        long limitBytes = controller.getLimitBytes();
-        long heldBytes = heldCount == 0 ? 0 : unfinishedBytes / unfinishedCount * heldCount;
-        return limitBytes + Math.min(limitBytes, heldBytes) - unfinishedBytes;
+        return computeExtendedLimit(getHeldBytes()) - unfinishedBytes;
+    }
+
+    /** Returns how much all workers together may have unfinished. */
+    public long getWindowBytes() {
+        return computeExtendedLimit(alignmentBytes);
+    }
+
+    /** Must be called when a barrier is aligned, before the held records are released. */
+    public void finishEpoch() {
+        controller.finishEpoch();
+        alignmentBytes += (getHeldBytes() - alignmentBytes) / ALIGNMENT_AVERAGE_WEIGHT;
     }
 
     /**
      * Updates the limit after a round.
      *
+     * @param minShareBytes see {@link FlowController.Round#shareBytes}
      * @param addedEpochBytes what all flows have added to the task's epochs, in which an entry counts once
      * @param replayRecordCount see {@link ReplayMarks#computeRecordLimit}
      * @param queueRecordCount see {@link FlowController#updateLimit}
      */
     public void finishRound(
-            long durationNanos, long addedEpochBytes, long replayRecordCount, long queueRecordCount, long nowNanos) {
+            long durationNanos,
+            long minShareBytes,
+            long addedEpochBytes,
+            long replayRecordCount,
+            long queueRecordCount,
+            long nowNanos) {
         if (roundFinishedCount > 0) {
             long effectBytes = Math.min(roundWrittenBytes, addedEpochBytes) + roundFetchedBytes;
             controller.recordRound(
-                    new FlowController.Round(durationNanos, roundFinishedCount, roundFinishedBytes, effectBytes),
+                    new FlowController.Round(
+                            durationNanos,
+                            roundFinishedCount,
+                            roundFinishedBytes,
+                            effectBytes,
+                            Math.max(roundFinishedBytes, minShareBytes)),
                     nowNanos);
             roundFetchedBytes = 0;
         }
@@ -154,5 +184,14 @@ public final class InputFlow {
             }
         }
         hasCredit = false;
+    }
+
+    private long getHeldBytes() {
+        return heldCount == 0 ? 0 : unfinishedBytes / unfinishedCount * heldCount;
+    }
+
+    /** Alignment takes longer in a large cluster, and is no queue delay. So held records may take a second limit. */
+    private long computeExtendedLimit(long heldBytes) {
+        return controller.getLimitBytes() + Math.min(controller.getLimitBytes(), heldBytes);
     }
 }

@@ -28,6 +28,8 @@ public final class OutputCredits {
     /** The local tasks that have sent a chunk. With fewer partitions than tasks, most never do. */
     private final BitSet senders = new BitSet();
 
+    private final RecentShares senderShares;
+
     /** Each local task starts with {@code maxCreditBytes}. */
     public OutputCredits(int localTaskCount, int taskCount, int workerCount, long maxCreditBytes, Listener listener) {
         this.listener = listener;
@@ -35,6 +37,7 @@ public final class OutputCredits {
         sentBytes = new long[taskCount];
         grants = new long[taskCount];
         shares = new RecentShares(taskCount);
+        senderShares = new RecentShares(localTaskCount);
         creditBytes = new long[localTaskCount];
         Arrays.fill(grants, FlowController.computeInitialBytes(workerCount) / workerCount);
         Arrays.fill(creditBytes, maxCreditBytes);
@@ -46,6 +49,7 @@ public final class OutputCredits {
 
     public void recordSentBytes(int localIndex, int receivingTask, long byteCount) {
         senders.set(localIndex);
+        senderShares.addBytes(localIndex, byteCount, maxCreditBytes);
         creditBytes[localIndex] -= byteCount;
         sentBytes[receivingTask] += byteCount;
         shares.addBytes(receivingTask, byteCount, maxCreditBytes);
@@ -60,12 +64,16 @@ public final class OutputCredits {
         return grants[receivingTask] - sentBytes[receivingTask];
     }
 
-    /** Corrects each credit that is off by a factor of 2. Unless a grant is exceeded, there is credit for one record. */
+    /**
+     * Corrects each credit that is off by a factor of 2. A task gets its recent share, and at least an equal part. Unless a
+     * grant is exceeded, there is credit for one record.
+     */
     public void adjustCredits() {
         long totalBytes = computeTotalCredit();
         int senderCount = senders.cardinality();
         for (int localIndex = 0; localIndex < creditBytes.length; localIndex++) {
-            long shareBytes = totalBytes / (senders.get(localIndex) ? senderCount : creditBytes.length);
+            long shareBytes = Math.max(totalBytes / (senders.get(localIndex) ? senderCount : creditBytes.length), (long)
+                    (totalBytes * senderShares.computeShare(localIndex, 0)));
             long targetBytes = totalBytes < 0 ? 0 : Math.max(1, Math.min(maxCreditBytes, shareBytes));
             long changeBytes = targetBytes - creditBytes[localIndex];
             if (changeBytes > targetBytes / 2 || changeBytes < -targetBytes) {

@@ -121,6 +121,9 @@ final class KeyQueue {
         owner = invocation;
         if (invocation.timerKey != null) {
             Objects.requireNonNull(dueTimers).remove(invocation.timerKey);
+            if (dueTimers.isEmpty()) {
+                dueTimers = null;
+            }
         } else {
             startedCount++;
             firstRecord = invocation.nextRecord;

@@ -29,13 +29,19 @@ final class InputLimits {
     /** Returns whether any limit has risen. */
     boolean finishRound(long durationNanos, long addedEpochBytes, long nowNanos) {
         long callLimit = updateCallLimit();
+        long finishedBytes = 0;
+        for (int flowIndex = 0; flowIndex < parts.flows.getFlowCount(); flowIndex++) {
+            finishedBytes += parts.flows.getFlow(flowIndex).getRoundFinishedBytes();
+        }
         boolean hasHigherLimit = false;
         for (int flowIndex = 0; flowIndex < parts.flows.getFlowCount(); flowIndex++) {
             InputFlow flow = parts.flows.getFlow(flowIndex);
             FlowController controller = flow.getController();
             long oldLimitBytes = controller.getLimitBytes();
+            // Timers precede the sources, and so may claim the whole thread.
             flow.finishRound(
                     durationNanos,
+                    finishedBytes / (flow == parts.flows.getTimerFlow() ? 1 : parts.flows.getSourceFlowCount()),
                     addedEpochBytes,
                     parts.replayMarks.computeRecordLimit(flowIndex),
                     Math.min(
@@ -72,7 +78,7 @@ final class InputLimits {
     /** Reports nothing that lets senders continue while the task is paused, and no change of less than an eighth. */
     private void reportChanges(InputFlow flow) {
         boolean acceptsInput = parts.budgets.canReturnCredit();
-        long limitBytes = flow.getController().getLimitBytes();
+        long limitBytes = flow.getWindowBytes();
         long oldBytes = reportedLimitBytes[flow.getIndex()];
         if (Math.abs(limitBytes - oldBytes) > oldBytes / 8 && (acceptsInput || limitBytes < oldBytes)) {
             reportedLimitBytes[flow.getIndex()] = limitBytes;

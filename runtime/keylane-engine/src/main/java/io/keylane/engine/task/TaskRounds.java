@@ -34,7 +34,8 @@ final class TaskRounds {
         parts.processingTimers.admitDueTimers();
         int admissionCount = parts.inputs.admitInput(MAX_ADMISSIONS_PER_ROUND);
         long pollStartNanos = parts.loop.getNanos();
-        admissionCount += parts.polling.pollRecords(parts.inputs.isEmpty() ? MAX_ADMISSIONS_PER_ROUND : 0);
+        admissionCount += parts.polling.pollRecords(
+                parts.inputs.isEmpty() && !parts.timerAdmission.shouldPauseSources() ? MAX_ADMISSIONS_PER_ROUND : 0);
         // A barrier does not wait for the reading of sources, whose records may also finish on other tasks.
         long pollNanos = parts.loop.getNanos() - pollStartNanos;
         parts.idlePartitions.setBackpressured(parts.polling.isBackpressured());

@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
  * <p>Thread ownership: the task's loop.
  */
 public final class TimerAdmission implements TimerService.DueTimerHandler {
-    private static final int MAX_TIMERS_PER_ROUND = 1024;
+    private static final int MAX_TIMERS_PER_ROUND = 4096;
 
     /** Passes a due timer to the executor. */
     public interface Dispatcher {
@@ -26,6 +26,7 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
     private boolean wasHeldInEpoch;
     private int roundCount;
     private boolean hasRefusedTimer;
+    private boolean isWaitingForCapacity;
 
     public TimerAdmission(TimerExecutor executor, Dispatcher dispatcher, TimerQuota quota, BooleanSupplier hasBudget) {
         this.executor = executor;
@@ -40,6 +41,7 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
         quota.refillTokens();
         roundCount = 0;
         hasRefusedTimer = false;
+        isWaitingForCapacity = false;
     }
 
     public void beginEpoch() {
@@ -55,6 +57,11 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
 
     public int getRoundCount() {
         return roundCount;
+    }
+
+    /** Returns whether due timers need the capacity of sources that have a backlog, and so no latency to lose. */
+    public boolean shouldPauseSources() {
+        return isWaitingForCapacity && quota.hasBacklog();
     }
 
     public boolean hasRefusedTimer() {
@@ -77,9 +84,11 @@ public final class TimerAdmission implements TimerService.DueTimerHandler {
     public boolean canAcceptTimer() {
         quota.consumeTokens(executor.getDueTimersSet() - chargedDueTimerCount);
         chargedDueTimerCount = executor.getDueTimersSet();
-        boolean canAccept = roundCount < MAX_TIMERS_PER_ROUND && hasBudget.getAsBoolean() && quota.requestToken();
-        hasRefusedTimer |= !canAccept;
-        return canAccept;
+        boolean hasToken = quota.requestToken();
+        boolean hasCapacity = roundCount < MAX_TIMERS_PER_ROUND && hasBudget.getAsBoolean();
+        isWaitingForCapacity |= hasToken && !hasCapacity;
+        hasRefusedTimer |= !hasToken || !hasCapacity;
+        return hasToken && hasCapacity;
     }
 
     @Override

@@ -9,20 +9,19 @@ import java.util.function.LongSupplier;
  *
  * <ul>
  *   <li>A burst fires at the lowest even rate that ends it within {@link #SPREAD_NANOS}.
- *   <li>One that cannot end by then fires at {@code timersPerSecond}, so that records keep their latency.
+ *   <li>One that cannot end within {@link #DEADLINE_NANOS} fires at {@code timersPerSecond}, so that records keep their latency.
+ *   <li>While the sources have a backlog, the rate is above what a task can run.
  *   <li>Timers always fire at least as fast as they are being set.
  * </ul>
  *
  * <p>Thread ownership: the task's loop.
  */
 public final class TimerQuota {
-    /** With the latency of input and output, a burst is visible within 1 s. */
-    private static final long SPREAD_NANOS = 600_000_000;
+    /** With the reads of the last timers, the watermark passes within 300 ms. */
+    private static final long SPREAD_NANOS = 230_000_000;
 
-    /** A burst that a stall has delayed keeps its rate for this long, and makes up for the stall gradually. */
-    private static final long GRACE_NANOS = 100_000_000;
-
-    private static final long MIN_REMAINING_NANOS = 30_000_000;
+    /** With the latency of input and output, a burst that ends by then is visible within 1 s. */
+    private static final long DEADLINE_NANOS = 700_000_000;
 
     private static final long REFILL_INTERVAL_NANOS = 10_000_000;
     private static final long SAMPLE_INTERVAL_NANOS = 100_000_000;
@@ -33,8 +32,8 @@ public final class TimerQuota {
 
     // Multiples of timersPerSecond.
     private static final double MIN_RATE_FACTOR = 0.1;
-    private static final double MAX_RATE_FACTOR = 5;
-    private static final double BACKLOG_RATE_FACTOR = 16;
+    private static final double MAX_RATE_FACTOR = 6;
+    private static final double BACKLOG_RATE_FACTOR = 64;
 
     /** Sources that are this far behind have no latency that the quota could protect. */
     private static final double BACKLOG_SECONDS = 1;
@@ -121,6 +120,10 @@ public final class TimerQuota {
         hasUncountedTimers = true;
     }
 
+    boolean hasBacklog() {
+        return hasBacklog;
+    }
+
     /** After the end of the input, no record is left to protect. */
     void removeLimit() {
         isUnlimited = true;
@@ -136,10 +139,10 @@ public final class TimerQuota {
         double maxRate = MAX_RATE_FACTOR * timersPerSecond;
         if (hasBacklog) {
             return BACKLOG_RATE_FACTOR * timersPerSecond + setTimersPerSecond;
-        } else if (missingCount > maxRate * (double) (remainingNanos + GRACE_NANOS) / NANOS_PER_SECOND) {
+        } else if (missingCount > maxRate * (double) (burstStartNanos + DEADLINE_NANOS - nowNanos) / NANOS_PER_SECOND) {
             return timersPerSecond + setTimersPerSecond;
         }
-        double evenRate = missingCount * NANOS_PER_SECOND / (double) Math.max(MIN_REMAINING_NANOS, remainingNanos);
+        double evenRate = missingCount * NANOS_PER_SECOND / (double) Math.max(REFILL_INTERVAL_NANOS, remainingNanos);
         double minRate = (hasUncountedTimers || remainingNanos <= 0 ? 1 : MIN_RATE_FACTOR) * timersPerSecond;
         return Math.max(Math.min(evenRate, maxRate), minRate + setTimersPerSecond);
     }

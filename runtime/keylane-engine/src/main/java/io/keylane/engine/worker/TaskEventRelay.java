@@ -10,7 +10,7 @@ import java.util.List;
 /** Moves the events of one task and exchange from the task's loop to the main loop, until the attempt is closed. */
 final class TaskEventRelay implements TaskListener {
     /** A task with this much output per epoch, as for a hot key, limits the job. So the main loop compresses its outbox. */
-    private static final int MIN_OFFLOADED_BYTES = 1 << 20;
+    private static final int MIN_OFFLOADED_BYTES = 384 << 10;
 
     /** A larger outbox would delay the main loop's messages. */
     private static final int MAX_OFFLOADED_BYTES = 8 << 20;

@@ -68,7 +68,12 @@ class FlowControllerTest {
         for (int round = 0; round < roundCount; round++) {
             nowNanos += 10 * MILLISECOND;
             flow.recordRound(
-                    new FlowController.Round(durationNanos, recordCount, recordCount * RECORD_BYTES, effectBytes),
+                    new FlowController.Round(
+                            durationNanos,
+                            recordCount,
+                            recordCount * RECORD_BYTES,
+                            effectBytes,
+                            recordCount * RECORD_BYTES),
                     nowNanos);
             flow.updateLimit(0, Long.MAX_VALUE);
         }

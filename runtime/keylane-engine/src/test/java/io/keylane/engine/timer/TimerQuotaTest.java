@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TimerQuotaTest {
     private static final int TIMERS_PER_SECOND = 25_000;
@@ -41,15 +41,17 @@ class TimerQuotaTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {3_000, 25_000, 70_000})
-    void spreadsBurstEvenlyAndEndsItInTime(long burstCount) {
+    @CsvSource({"3000,5", "25000,5", "70000,10"})
+    void spreadsBurstEvenlyAndEndsItInTime(long burstCount, int sliceCount) {
         dueCount = burstCount;
 
-        List<Long> firedCounts = runSlices(13);
+        List<Long> firedCounts = runSlices(sliceCount);
 
+        long evenCount = burstCount / sliceCount;
         assertThat(dueCount).isZero();
-        assertThat(firedCounts.get(0)).isLessThan(burstCount / 12 + 300);
-        assertThat(firedCounts.subList(1, 11)).allMatch(count -> count > burstCount / 18 && count < burstCount / 9);
+        assertThat(firedCounts.get(0)).isLessThan(evenCount * 4 / 3 + 300);
+        assertThat(firedCounts.subList(1, sliceCount - 1))
+                .allMatch(count -> count > evenCount * 2 / 3 && count < evenCount * 4 / 3);
     }
 
     @Test
