@@ -21,6 +21,9 @@ record FragmentClient(boolean hasState, EventLoop loop, StateClient client) impl
     }
 
     @Override
+public void addWaitingTasks(int count) { client.addWaitingTasks(count); }
+
+@Override
     public void setReadFloor(CheckpointId floor) {
         client.setReadFloor(floor);
     }

@@ -1,5 +1,6 @@
 package io.keylane.engine.client;
 
+import org.jspecify.annotations.Nullable;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
@@ -20,7 +21,8 @@ final class EntryReader {
     private final LargeEntryReader largeEntryReader;
     private final RequestTable<StateClient.Read> table;
 
-    private final EntryCursor cursor = new EntryCursor();
+    private final ResponseUrgency urgency;
+private final EntryCursor cursor = new EntryCursor();
     private final long[] readIds = new long[BATCH_SIZE];
     private final int[] cellOffsets = new int[BATCH_SIZE];
     private final int[] cellLengths = new int[BATCH_SIZE];
@@ -43,7 +45,7 @@ final class EntryReader {
         this.context = context;
         this.selector = selector;
         this.isShared = taskCount > 1;
-        this.floor = floor;
+        this.floor = floor; this.urgency = new ResponseUrgency(context.loop());
         this.table = new RequestTable<>(
                 context,
                 selector,
@@ -64,8 +66,12 @@ final class EntryReader {
 
     /** Adds a read to the next request for its node. A flush must follow. */
     void startRead(StateClient.Read read, RemoteStateClient client, long nowNanos) {
-        table.startRequest(read.getShard(), read, client, nowNanos);
+        urgency.countRead(read, 1); table.startRequest(read.getShard(), read, client, nowNanos);
     }
+
+void addWaitingTasks(int count) { urgency.addWaitingTasks(count); urgency.updateUrgency(table); }
+
+boolean isResponseUrgent() { return urgency.isUrgent(); }
 
     /** Sends the started reads. If tasks share this reader, those whose rounds are queued add their reads first. */
     void requestFlush() {
@@ -81,12 +87,12 @@ final class EntryReader {
         table.handleSessionReset(nodeName);
     }
 
-    void handleResponse(StorageMessage.ReadResponse response) {
+    void handleResponse(StorageMessage.ReadResponse response, long arrivalNanos) {
         long nowNanos = context.loop().getNanos();
         ByteReader results = new ByteReader(response.results());
         while (results.getRemainingBytes() > 0 && !isClosed) {
             if (response.status() == StorageMessage.Status.OK) {
-                completeBatch(results, nowNanos);
+                completeBatch(results, arrivalNanos, nowNanos);
             } else if (response.status() == StorageMessage.Status.TOO_LARGE) {
                 readLargeEntry(results.readVarLong(), results.readVarInt(), nowNanos);
             } else {
@@ -108,8 +114,13 @@ final class EntryReader {
         }
     }
 
-    private void readLargeEntry(long readId, int cellBytes, long nowNanos) {
-        StateClient.Read read = table.completeRequest(readId, nowNanos);
+    private StateClient.@Nullable Read completeRead(long readId, long arrivalNanos) {
+StateClient.Read read = table.completeRequest(readId, arrivalNanos);
+if (read != null) { urgency.countRead(read, -1); }
+return read; }
+
+private void readLargeEntry(long readId, int cellBytes, long nowNanos) {
+        StateClient.Read read = completeRead(readId, nowNanos);
         if (read == null) {
             return;
         }
@@ -124,7 +135,7 @@ final class EntryReader {
     }
 
     /** Completes the next reads in several passes, so that their accesses to slots and requests overlap. */
-    private void completeBatch(ByteReader results, long nowNanos) {
+    private void completeBatch(ByteReader results, long arrivalNanos, long nowNanos) {
         int resultCount = 0;
         for (; resultCount < BATCH_SIZE && results.getRemainingBytes() > 0; resultCount++) {
             readIds[resultCount] = results.readVarLong();
@@ -139,7 +150,7 @@ final class EntryReader {
         }
         prefetchSink += bits;
         for (int index = 0; index < resultCount && !isClosed; index++) {
-            StateClient.Read read = table.completeRequest(readIds[index], nowNanos);
+            StateClient.Read read = completeRead(readIds[index], arrivalNanos);
             if (read != null && table.getLastClient().completeRead(table.getLastLatencyNanos(), nowNanos)) {
                 read.handleCell(results.getArray(), cellOffsets[index], cellLengths[index]);
             }
@@ -167,11 +178,9 @@ final class EntryReader {
         @Override
         public void flushRequests() {
             for (int nodeId = 0; nodeId < batchesByNodeId.size(); nodeId++) {
-                sendBatch(nodeId);
-            }
-        }
+                sendBatch(nodeId); } urgency.updateUrgency(table); }
 
-        private void sendBatch(int nodeId) {
+private void sendBatch(int nodeId) {
             ByteWriter batch = batchesByNodeId.get(nodeId);
             if (batch.getSize() > 0) {
                 var request = new StorageMessage.ReadRequest(context.client(), floor, batch.toByteArray());

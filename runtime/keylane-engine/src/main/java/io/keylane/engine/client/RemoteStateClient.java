@@ -40,6 +40,9 @@ final class RemoteStateClient implements StateClient {
     }
 
     @Override
+public void addWaitingTasks(int count) { entryReader.addWaitingTasks(count); }
+
+@Override
     public void setReadFloor(CheckpointId floor) {
         entryReader.raiseFloor(floor);
     }

@@ -32,7 +32,11 @@ final class RequestTable<T> {
     /** The timer runs at most this often per hedge delay. */
     private static final int TIMER_RESOLUTION_DIVISOR = 6;
 
-    private static final class Slot<T> {
+    private static final double TIMED_OUT_SHARE_WEIGHT = 1.0 / 4096;
+/** With this many expected timeouts, the probability of none is 14%. */
+private static final int MIN_EXPECTED_TIMEOUT_COUNT = 2;
+
+private static final class Slot<T> {
         final int index;
 
         /** The id of the first transmission of the current request, or of the next one if the slot is free. */
@@ -80,7 +84,7 @@ final class RequestTable<T> {
     private final BitSet usedSlots = new BitSet();
     private Slot<T>[] slots = createSlotArray();
     private int nextSlotIndex;
-    private int requestCount;
+    private int requestCount; private int timedOutCount; private double timedOutShare;
     private @Nullable RemoteStateClient lastClient;
     private long lastLatencyNanos;
     private EventLoop.@Nullable ScheduledAction timer;
@@ -99,7 +103,10 @@ final class RequestTable<T> {
         return requestCount == maxRequestCount;
     }
 
-    /** Returns the client of the request that completed last, which must have had one. */
+    /** Returns whether the oldest requests can end soon: they were repeated, or probably none of all will need a hedge. */
+boolean mayDrainBeforeTimeout() { return timedOutCount > 0 || (requestCount > 0 && requestCount * timedOutShare < MIN_EXPECTED_TIMEOUT_COUNT); }
+
+/** Returns the client of the request that completed last, which must have had one. */
     RemoteStateClient getLastClient() {
         return Objects.requireNonNull(lastClient);
     }
@@ -153,7 +160,10 @@ final class RequestTable<T> {
         } else if (slot.hasUsedBudget) {
             policy.refundHedge();
         }
-        lastClient = slot.client;
+        int timedOutRequests = Math.min(1, slot.timeoutCount);
+timedOutCount -= timedOutRequests;
+timedOutShare += TIMED_OUT_SHARE_WEIGHT * (timedOutRequests - timedOutShare);
+lastClient = slot.client;
         T request = slot.request;
         slot.request = null;
         slot.firstRequestId += generationIncrement;
@@ -225,8 +235,7 @@ final class RequestTable<T> {
 
     private void handleTimeout(Slot<T> slot, long nowNanos) {
         NodeHealth previousNode = selector.getNode(slot.lastNodeId);
-        if (slot.timeoutCount == 0) {
-            previousNode.recordMiss(nowNanos, policy.getHedgeDelayNanos());
+        if (slot.timeoutCount == 0) { timedOutCount++; previousNode.recordMiss(nowNanos, policy.getHedgeDelayNanos());
         }
         if (slot.transmission == 0) {
             previousNode.postponeProbe(nowNanos);

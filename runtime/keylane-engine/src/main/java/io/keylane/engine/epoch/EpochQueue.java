@@ -74,7 +74,10 @@ public final class EpochQueue {
         return openEpoch;
     }
 
-    /** Returns the open epoch or a later one. */
+    /** Returns the first epoch that is not staged. */
+public Epoch getOldestEpoch() { return oldestEpoch; }
+
+/** Returns the open epoch or a later one. */
     public Epoch getEpoch(long number) {
         if (number < openEpoch.getNumber()) {
             throw new IllegalStateException(

@@ -70,6 +70,9 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
     }
 
     @Override
+public boolean isUrgent() { return callbackCountAtRequest > 0; }
+
+@Override
     public void handleCell(byte[] array, int offset, int length) {
         setCell(Status.FETCHED, array, offset, length);
         loader.completeFetch(this);

@@ -17,6 +17,8 @@ final class TaskRounds {
     private final TaskComponents parts;
     private final InputLimits inputLimits;
 
+private boolean isWaitingForReads;
+
     TaskRounds(TaskComponents parts, Runnable scheduleRound) {
         this.parts = parts;
         inputLimits = new InputLimits(parts, scheduleRound);
@@ -64,7 +66,9 @@ final class TaskRounds {
                 || hasHigherLimit;
         boolean hasWaitingWork =
                 !parts.inputs.isEmpty() || parts.polling.mayHaveRecords() || parts.timerAdmission.hasRefusedTimer();
-        boolean hasTimerWork = parts.processingTimers.hasChanged() || parts.processingTimers.finishInput();
+        if (isWaitingForReads != (hasWaitingWork || parts.epochs.getOldestEpoch() != parts.sources.getEpoch())) {
+isWaitingForReads = !isWaitingForReads; parts.client.addWaitingTasks(isWaitingForReads ? 1 : -1); }
+boolean hasTimerWork = parts.processingTimers.hasChanged() || parts.processingTimers.finishInput();
         return hasReadyKeys
                 || hasTimerWork
                 || releasedCount >= MAX_RELEASES_PER_ROUND

@@ -60,7 +60,7 @@ final class AttemptRouter {
         StorageMessage.Client client = response.client();
         if (isSameAttempt(client.jobId(), client.attempt())) {
             if (client.index() >= 0 && client.index() < components.groups.size()) {
-                components.groups.get(client.index()).callReader(reader -> reader.handleResponse(response));
+                components.groups.get(client.index()).passResponse(response);
             } else if (client.index() == AttemptComponents.MAIN_LOOP_CLIENT_INDEX) {
                 components.outboxReader.handleResponse(response);
                 components.stager.handleResponse(nodeName, response);

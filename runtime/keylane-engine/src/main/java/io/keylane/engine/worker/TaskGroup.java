@@ -43,7 +43,12 @@ final class TaskGroup {
         return reader;
     }
 
-    void callReader(Consumer<ReplicaReader> call) {
+    void passResponse(StorageMessage response) {
+long arrivalNanos = loop.getNanos();
+taskMailbox.queueAction(() -> reader.handleQueuedResponse(response, arrivalNanos));
+if (reader.isUrgent(response)) { taskMailbox.scheduleWakeUp(false); } }
+
+void callReader(Consumer<ReplicaReader> call) {
         executeOnThread(() -> call.accept(reader), false);
     }
 
