@@ -4,20 +4,24 @@ package io.keylane.engine.client;
  * The delays and the budget of repeated transmissions. The hedge delay is a multiple of the 90th percentile of the
  * latency. Each request earns a tenth of a hedge, and a hedge that wins is refunded, so only useless hedges are limited.
  * Retries of requests that a node may still be working on draw from the same budget.
+ *
+ * <p>A thread reads mostly from one node, so that percentile follows the node if it slows down. The delay is therefore also
+ * limited to a multiple of the time that hedges take. One hedge at a time is timed, even if it loses.
  */
 final class HedgePolicy {
     private static final double QUANTILE = 0.9;
     private static final double STEP = 1.0 / 64;
     private static final double DELAY_FACTOR = 1.2;
     private static final double MAX_LATENCY_NANOS = 10e9;
-    private static final int RETRY_TIMEOUT_FACTOR = 4;
+    private static final double HEDGE_LATENCY_FACTOR = 3; private static final double MAX_LIMIT_STEP = 1.3; private static final double MIN_LIMIT_STEP = 0.9; private static final long NO_REQUEST = -1;
+private static final int RETRY_TIMEOUT_FACTOR = 4;
     private static final int TOKENS_PER_HEDGE = 10;
     private static final int INITIAL_TOKENS = 32 * TOKENS_PER_HEDGE;
     private static final int MAX_TOKENS = 2048 * TOKENS_PER_HEDGE;
 
     private final ClientSettings settings;
     private final double minLatencyNanos;
-    private double latencyQuantileNanos;
+    private double latencyQuantileNanos; private double maxQuantileNanos; private long timedHedgeId = NO_REQUEST; private long timedHedgeNanos;
     private int tokenCount = INITIAL_TOKENS;
     private long refillNanos;
 
@@ -25,11 +29,11 @@ final class HedgePolicy {
         this.refillNanos = nowNanos;
         this.settings = settings;
         this.minLatencyNanos = Math.max(1, settings.minHedgeDelayNanos() / DELAY_FACTOR);
-        this.latencyQuantileNanos = 1.5 * minLatencyNanos;
+        this.latencyQuantileNanos = 1.5 * minLatencyNanos; this.maxQuantileNanos = HEDGE_LATENCY_FACTOR * latencyQuantileNanos;
     }
 
     long getHedgeDelayNanos() {
-        return (long) Math.ceil(latencyQuantileNanos * DELAY_FACTOR);
+        return (long) Math.ceil(Math.min(latencyQuantileNanos, maxQuantileNanos) * DELAY_FACTOR);
     }
 
     /** Returns how long a request waits after {@code timeoutCount} timeouts. The first two waits are equal. */
@@ -41,7 +45,7 @@ final class HedgePolicy {
 
     /** Returns the age from which a request is also repeated on avoided nodes, and without hedging. */
     long getRetryTimeoutNanos() {
-        return Math.max(settings.retryTimeoutNanos(), RETRY_TIMEOUT_FACTOR * getHedgeDelayNanos());
+        return Math.max(settings.retryTimeoutNanos(), (long) (RETRY_TIMEOUT_FACTOR * DELAY_FACTOR * latencyQuantileNanos));
     }
 
     /** Moves the estimate by a stochastic approximation step, which is at rest where a tenth of the samples is above. */
@@ -49,11 +53,25 @@ final class HedgePolicy {
         if (latencyNanos > latencyQuantileNanos) {
             latencyQuantileNanos = Math.min(MAX_LATENCY_NANOS, latencyQuantileNanos * (1 + STEP * QUANTILE));
         } else {
-            latencyQuantileNanos = Math.max(minLatencyNanos, latencyQuantileNanos * (1 - STEP * (1 - QUANTILE)));
+            latencyQuantileNanos = Math.max(minLatencyNanos, latencyQuantileNanos * (1 - STEP * (1 - QUANTILE))); maxQuantileNanos = Math.min(maxQuantileNanos, HEDGE_LATENCY_FACTOR * latencyQuantileNanos);
         }
     }
 
-    void recordRequest() {
+    /** Starts to time the repeated transmission {@code requestId}, unless a recent one is still unanswered. */
+void recordRepetition(long requestId, long nowNanos) {
+if ((double) (nowNanos - timedHedgeNanos) > maxQuantileNanos / 2) { recordResponse(timedHedgeId, nowNanos); }
+if (timedHedgeId == NO_REQUEST) { timedHedgeId = requestId; timedHedgeNanos = nowNanos; }
+}
+
+/** Receives each answer, also those of ended requests. */
+void recordResponse(long requestId, long nowNanos) {
+if (requestId == timedHedgeId && requestId != NO_REQUEST) {
+timedHedgeId = NO_REQUEST;
+double sampleNanos = Math.max(minLatencyNanos, HEDGE_LATENCY_FACTOR * (nowNanos - timedHedgeNanos));
+maxQuantileNanos = Math.max(maxQuantileNanos * MIN_LIMIT_STEP, Math.min(maxQuantileNanos * MAX_LIMIT_STEP, sampleNanos));
+} }
+
+void recordRequest() {
         tokenCount = Math.min(MAX_TOKENS, tokenCount + 1);
     }
 

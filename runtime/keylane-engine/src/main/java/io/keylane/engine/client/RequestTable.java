@@ -146,7 +146,7 @@ boolean mayDrainBeforeTimeout() { return timedOutCount > 0 || (requestCount > 0 
 
     /** Ends the request with an answer and returns it, or returns null if it has already ended. */
     @Nullable
-    T completeRequest(long requestId, long nowNanos) {
+    T completeRequest(long requestId, long nowNanos) { policy.recordResponse(requestId, nowNanos);
         Slot<T> slot = findSlot(requestId);
         if (slot == null) {
             return null;
@@ -160,7 +160,8 @@ boolean mayDrainBeforeTimeout() { return timedOutCount > 0 || (requestCount > 0 
         } else if (slot.hasUsedBudget) {
             policy.refundHedge();
         }
-        int timedOutRequests = Math.min(1, slot.timeoutCount);
+        
+int timedOutRequests = Math.min(1, slot.timeoutCount);
 timedOutCount -= timedOutRequests;
 timedOutShare += TIMED_OUT_SHARE_WEIGHT * (timedOutRequests - timedOutShare);
 lastClient = slot.client;
@@ -273,7 +274,7 @@ lastClient = slot.client;
         }
         slot.isUnsent = false;
         slot.lastNodeId = nodeId;
-        slot.transmission = slot.transmission % TRANSMISSION_MASK + 1;
+        slot.transmission = slot.transmission % TRANSMISSION_MASK + 1; policy.recordRepetition(slot.getLastRequestId(), loop.getNanos());
         sender.sendRequest(nodeId, slot.getLastRequestId(), Objects.requireNonNull(slot.request));
     }
 

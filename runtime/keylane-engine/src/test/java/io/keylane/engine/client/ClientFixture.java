@@ -32,7 +32,10 @@ final class ClientFixture {
     final StateClient client;
     final EpochStager stager;
     final List<Long> latencyMillis = new ArrayList<>();
-    int issuedReadCount;
+    /** Reads go to this many shards in turn. */
+int readShardCount = SHARD_COUNT;
+
+boolean areReadsUrgent = true; int issuedReadCount;
     int completedReadCount;
 
     ClientFixture(long seed, ClientSettings settings) {
@@ -94,7 +97,7 @@ final class ClientFixture {
     private final class CheckedRead implements StateClient.Read {
         private final int number;
         private final long startNanos;
-        private boolean isAnswered;
+        private final boolean isUrgent = areReadsUrgent; private boolean isAnswered;
 
         CheckedRead(int number, long startNanos) {
             this.number = number;
@@ -103,7 +106,7 @@ final class ClientFixture {
 
         @Override
         public int getShard() {
-            return number % SHARD_COUNT;
+            return number % readShardCount;
         }
 
         @Override
@@ -114,6 +117,9 @@ final class ClientFixture {
         }
 
         @Override
+public boolean isUrgent() { return isUrgent; }
+
+@Override
         public void handleCell(byte[] array, int offset, int length) {
             EntryCursor cursor = new EntryCursor();
             cursor.readCell(new ByteReader(array, offset, length));
