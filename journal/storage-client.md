@@ -70,3 +70,15 @@ for the segment that continues a chain, and evicts that one last.
 Fresh seeds then found two more. The eviction could pick a request that was already evicted (seed 227002661). And with a backlog
 of one byte, each waiting request took an fsync of its own, so all nodes stayed saturated and the slowest never acknowledged again
 (seed 226000662). Waiting requests now enter the log together. Each seed passes with only these changes.
+
+## A slow node that counted as healthy
+
+With one node 10 times slower, the p99 was 250 to 285 ms instead of 165. Placement gives a thread's shards the same first replica, so its latency percentile was that node's.
+Once the hedge delay had followed it, no request missed the delay. The unit tests had spread their reads over all nodes.
+
+| Limit of the delay | Outcome |
+|---|---|
+| It falls when a hedge wins, and rises when one loses | Follows a gradual slowdown: hedges that are sent just before the answer lose. |
+| A multiple of the hedges' own latency, from late answers too | Chosen. One hedge is timed at a time, so a freed slot keeps nothing. |
+
+Zstandard's hash size and minimum match length changed neither its time nor its ratio by more than the noise.

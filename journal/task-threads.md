@@ -55,3 +55,18 @@ compression of its outbox. At 200,000 events/s on one card, with 2 workers of 4 
 compresses large outboxes, and the pending records may take 24 MiB instead of 10. With 500 tasks on separate machines, alignment took 40 ms and the
 hot card's partition lagged by up to 4 s, so records that wait for a barrier may now take a second limit. These three changes were not
 measured alone.
+
+## Fewer wake-ups
+
+A batch's responses arrive over five polls, and each woke the thread for a few records whose objects had left the processor's cache. Two designs were run once
+each, with 2 workers of 10 tasks, 83,000 events/s, TLS and checkpoints every 35 ms, on 4 cores of a busy machine. All runs were verified.
+
+| Design | Task threads, us per event | Workers | Storage |
+|---|---|---|---|
+| Before, two builds | 12.1, 12.0 | 20.0, 19.3 | 16.3, 16.5 |
+| `worker.batch-delay=35ms` | 12.2 | 19.9 | 16.2 |
+| A response wakes the thread only if it can end a wait (`ResponseUrgency`; kept) | 11.2 | 18.3 | 16.1 |
+| Also: slow sources are read only at the trigger, so that an epoch is one batch (not kept) | 11.1 | 18.3 | 16.1 |
+
+The last design cut the task threads' switches by a third and gained nothing. Hedges, their late originals and timers' reads still put a packet
+on most connections at most polls.

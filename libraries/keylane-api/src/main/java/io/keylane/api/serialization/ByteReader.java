@@ -44,24 +44,27 @@ public final class ByteReader {
 
     public long readVarLong() {
         long value = readByte();
-        return value >= 0 ? value : readVarLongWord(); }
+        return value >= 0 ? value : readVarLongWord();
+    }
 
-/** Decodes the number whose first byte was read, without a loop whose exit would be mispredicted. */
-private long readVarLongWord() {
-int start = position - 1;
-long word = start + Long.BYTES <= array.length ? (long) ByteWriter.WORD_VIEW.get(array, start) : -1;
-long endBits = ~word & ByteWriter.CONTINUATION_BITS;
-int end = position + Long.numberOfTrailingZeros(endBits) / Byte.SIZE;
-if (endBits == 0 || end > limit) { return readVarLongBytes(); }
-position = end;
-word &= endBits ^ (endBits - 1);
-word = (word & 0x7f007f007f007fL) | ((word & 0x7f007f007f007f00L) >>> 1);
-word = (word & 0x3fff00003fffL) | ((word & 0x3fff00003fff0000L) >>> 2);
-return (word & 0xfffffffL) | ((word & 0xfffffff00000000L) >>> 4);
-}
+    /** Decodes the number whose first byte was read, without a loop whose exit would be mispredicted. */
+    private long readVarLongWord() {
+        int start = position - 1;
+        long word = start + Long.BYTES <= array.length ? (long) ByteWriter.WORD_VIEW.get(array, start) : -1;
+        long endBits = ~word & ByteWriter.CONTINUATION_BITS;
+        int end = position + Long.numberOfTrailingZeros(endBits) / Byte.SIZE;
+        if (endBits == 0 || end > limit) {
+            return readVarLongBytes();
+        }
+        position = end;
+        word &= endBits ^ (endBits - 1);
+        word = (word & 0x7f007f007f007fL) | ((word & 0x7f007f007f007f00L) >>> 1);
+        word = (word & 0x3fff00003fffL) | ((word & 0x3fff00003fff0000L) >>> 2);
+        return (word & 0xfffffffL) | ((word & 0xfffffff00000000L) >>> 4);
+    }
 
-private long readVarLongBytes() {
-long value = array[position - 1] & 0x7f;
+    private long readVarLongBytes() {
+        long value = array[position - 1] & 0x7f;
         for (int shift = 7; shift < Long.SIZE; shift += 7) {
             byte next = readByte();
             value |= (next & 0x7fL) << shift;

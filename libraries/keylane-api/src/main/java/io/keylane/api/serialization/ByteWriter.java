@@ -14,8 +14,8 @@ public final class ByteWriter {
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     static final VarHandle WORD_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-static final long CONTINUATION_BITS = 0x8080808080808080L;
-private static final int MAX_VAR_LONG_BYTES = 10;
+    static final long CONTINUATION_BITS = 0x8080808080808080L;
+    private static final int MAX_VAR_LONG_BYTES = 10;
     private static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
 
     private byte[] array;
@@ -49,18 +49,25 @@ private static final int MAX_VAR_LONG_BYTES = 10;
     /** Writes an unsigned number in 1 to 10 bytes. */
     public void writeVarLong(long value) {
         ensureCapacity(MAX_VAR_LONG_BYTES);
-        if (value >>> 7 == 0) { array[size++] = (byte) value; return; } else if (value >>> 56 != 0) { writeVarLongBytes(value); return; }
-// A loop's exit would be mispredicted for most numbers. This stores 8 bytes, and keeps lastIndex + 1 of them.
-int lastIndex = (63 - Long.numberOfLeadingZeros(value | 1)) / 7;
-long word = (value & 0xfffffffL) | ((value & 0xfffffff0000000L) << 4);
-word = (word & 0x3fff00003fffL) | ((word & 0xfffc0000fffc000L) << 2);
-word = (word & 0x7f007f007f007fL) | ((word & 0x3f803f803f803f80L) << 1);
-WORD_VIEW.set(array, size, word | (CONTINUATION_BITS & ~(-1L << (Byte.SIZE * lastIndex))));
-size += lastIndex + 1;
-}
+        if (value >>> 7 == 0) {
+            array[size++] = (byte) value;
+            return;
+        } else if (value >>> 56 != 0) {
+            writeVarLongBytes(value);
+            return;
+        }
+        // A loop's exit would be mispredicted for most numbers. This stores 8 bytes, and keeps lastIndex + 1 of them.
+        int lastIndex = (63 - Long.numberOfLeadingZeros(value | 1)) / 7;
+        long word = (value & 0xfffffffL) | ((value & 0xfffffff0000000L) << 4);
+        word = (word & 0x3fff00003fffL) | ((word & 0xfffc0000fffc000L) << 2);
+        word = (word & 0x7f007f007f007fL) | ((word & 0x3f803f803f803f80L) << 1);
+        WORD_VIEW.set(array, size, word | (CONTINUATION_BITS & ~(-1L << (Byte.SIZE * lastIndex))));
+        size += lastIndex + 1;
+    }
 
-/** Changes no byte after the number. */
-private void writeVarLongBytes(long value) { byte[] target = array;
+    /** Changes no byte after the number. */
+    private void writeVarLongBytes(long value) {
+        byte[] target = array;
         int position = size;
         while ((value & ~0x7fL) != 0) {
             target[position++] = (byte) (value | 0x80);
@@ -142,7 +149,8 @@ private void writeVarLongBytes(long value) { byte[] target = array;
         int extraByteCount = (31 - Integer.numberOfLeadingZeros(length)) / 7;
         ensureCapacity(MAX_VAR_LONG_BYTES);
         System.arraycopy(array, start, array, start + extraByteCount, length);
-        size = start - 1; writeVarLongBytes(length);
+        size = start - 1;
+        writeVarLongBytes(length);
         size += length;
         return length;
     }

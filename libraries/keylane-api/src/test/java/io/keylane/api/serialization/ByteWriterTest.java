@@ -1,31 +1,33 @@
 package io.keylane.api.serialization;
 
-import net.jqwik.api.constraints.IntRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ByteWriterTest {
-@Property
-void encodesEachBitWidthAsLeb128(@ForAll long bits, @ForAll @IntRange(max = 63) int shift) {
-long number = (bits | Long.MIN_VALUE) >>> shift;
-byte[] expected = new byte[(70 - shift) / 7];
-for (int index = 0; index < expected.length; index++) {
-expected[index] = (byte) (((number >>> (7 * index)) & 0x7f) | (index < expected.length - 1 ? 0x80 : 0));
-}
-ByteWriter writer = new ByteWriter();
-writer.writeVarLong(number);
+    @Property
+    void encodesEachBitWidthAsLeb128(@ForAll long bits, @ForAll @IntRange(max = 63) int shift) {
+        long number = (bits | Long.MIN_VALUE) >>> shift;
+        byte[] expected = new byte[(70 - shift) / 7];
+        for (int index = 0; index < expected.length; index++) {
+            expected[index] = (byte) (((number >>> (7 * index)) & 0x7f) | (index < expected.length - 1 ? 0x80 : 0));
+        }
+        ByteWriter writer = new ByteWriter();
+        writer.writeVarLong(number);
 
-assertThat(writer.toByteArray()).isEqualTo(expected);
-assertThat(new ByteReader(writer.getArray(), 0, expected.length).readVarLong()).isEqualTo(number);
-assertThatThrownBy(new ByteReader(writer.getArray(), 0, expected.length - 1)::readVarLong).isInstanceOf(MalformedBytesException.class);
-}
+        assertThat(writer.toByteArray()).isEqualTo(expected);
+        assertThat(new ByteReader(writer.getArray(), 0, expected.length).readVarLong())
+                .isEqualTo(number);
+        assertThatThrownBy(new ByteReader(writer.getArray(), 0, expected.length - 1)::readVarLong)
+                .isInstanceOf(MalformedBytesException.class);
+    }
 
     @Property
     void readsBackWhatWasWritten(@ForAll long number, @ForAll int smallNumber, @ForAll String text) {

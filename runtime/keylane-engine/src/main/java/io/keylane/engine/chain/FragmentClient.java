@@ -21,9 +21,11 @@ record FragmentClient(boolean hasState, EventLoop loop, StateClient client) impl
     }
 
     @Override
-public void addWaitingTasks(int count) { client.addWaitingTasks(count); }
+    public void addWaitingTasks(int count) {
+        client.addWaitingTasks(count);
+    }
 
-@Override
+    @Override
     public void setReadFloor(CheckpointId floor) {
         client.setReadFloor(floor);
     }

@@ -1,6 +1,5 @@
 package io.keylane.engine.client;
 
-import org.jspecify.annotations.Nullable;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
@@ -8,6 +7,7 @@ import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.message.StorageMessage;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads single entries, in one request per node and flush. Thread ownership: the client's loop. */
 final class EntryReader {
@@ -22,7 +22,7 @@ final class EntryReader {
     private final RequestTable<StateClient.Read> table;
 
     private final ResponseUrgency urgency;
-private final EntryCursor cursor = new EntryCursor();
+    private final EntryCursor cursor = new EntryCursor();
     private final long[] readIds = new long[BATCH_SIZE];
     private final int[] cellOffsets = new int[BATCH_SIZE];
     private final int[] cellLengths = new int[BATCH_SIZE];
@@ -45,7 +45,8 @@ private final EntryCursor cursor = new EntryCursor();
         this.context = context;
         this.selector = selector;
         this.isShared = taskCount > 1;
-        this.floor = floor; this.urgency = new ResponseUrgency(context.loop());
+        this.floor = floor;
+        this.urgency = new ResponseUrgency(context.loop());
         this.table = new RequestTable<>(
                 context,
                 selector,
@@ -66,12 +67,18 @@ private final EntryCursor cursor = new EntryCursor();
 
     /** Adds a read to the next request for its node. A flush must follow. */
     void startRead(StateClient.Read read, RemoteStateClient client, long nowNanos) {
-        urgency.countRead(read, 1); table.startRequest(read.getShard(), read, client, nowNanos);
+        urgency.countRead(read, 1);
+        table.startRequest(read.getShard(), read, client, nowNanos);
     }
 
-void addWaitingTasks(int count) { urgency.addWaitingTasks(count); urgency.updateUrgency(table); }
+    void addWaitingTasks(int count) {
+        urgency.addWaitingTasks(count);
+        urgency.updateUrgency(table);
+    }
 
-boolean isResponseUrgent() { return urgency.isUrgent(); }
+    boolean isResponseUrgent() {
+        return urgency.isUrgent();
+    }
 
     /** Sends the started reads. If tasks share this reader, those whose rounds are queued add their reads first. */
     void requestFlush() {
@@ -115,11 +122,14 @@ boolean isResponseUrgent() { return urgency.isUrgent(); }
     }
 
     private StateClient.@Nullable Read completeRead(long readId, long arrivalNanos) {
-StateClient.Read read = table.completeRequest(readId, arrivalNanos);
-if (read != null) { urgency.countRead(read, -1); }
-return read; }
+        StateClient.Read read = table.completeRequest(readId, arrivalNanos);
+        if (read != null) {
+            urgency.countRead(read, -1);
+        }
+        return read;
+    }
 
-private void readLargeEntry(long readId, int cellBytes, long nowNanos) {
+    private void readLargeEntry(long readId, int cellBytes, long nowNanos) {
         StateClient.Read read = completeRead(readId, nowNanos);
         if (read == null) {
             return;
@@ -178,9 +188,12 @@ private void readLargeEntry(long readId, int cellBytes, long nowNanos) {
         @Override
         public void flushRequests() {
             for (int nodeId = 0; nodeId < batchesByNodeId.size(); nodeId++) {
-                sendBatch(nodeId); } urgency.updateUrgency(table); }
+                sendBatch(nodeId);
+            }
+            urgency.updateUrgency(table);
+        }
 
-private void sendBatch(int nodeId) {
+        private void sendBatch(int nodeId) {
             ByteWriter batch = batchesByNodeId.get(nodeId);
             if (batch.getSize() > 0) {
                 var request = new StorageMessage.ReadRequest(context.client(), floor, batch.toByteArray());

@@ -13,15 +13,21 @@ final class HedgePolicy {
     private static final double STEP = 1.0 / 64;
     private static final double DELAY_FACTOR = 1.2;
     private static final double MAX_LATENCY_NANOS = 10e9;
-    private static final double HEDGE_LATENCY_FACTOR = 3; private static final double MAX_LIMIT_STEP = 1.3; private static final double MIN_LIMIT_STEP = 0.9; private static final long NO_REQUEST = -1;
-private static final int RETRY_TIMEOUT_FACTOR = 4;
+    private static final double HEDGE_LATENCY_FACTOR = 3;
+    private static final double MAX_LIMIT_STEP = 1.3;
+    private static final double MIN_LIMIT_STEP = 0.9;
+    private static final long NO_REQUEST = -1;
+    private static final int RETRY_TIMEOUT_FACTOR = 4;
     private static final int TOKENS_PER_HEDGE = 10;
     private static final int INITIAL_TOKENS = 32 * TOKENS_PER_HEDGE;
     private static final int MAX_TOKENS = 2048 * TOKENS_PER_HEDGE;
 
     private final ClientSettings settings;
     private final double minLatencyNanos;
-    private double latencyQuantileNanos; private double maxQuantileNanos; private long timedHedgeId = NO_REQUEST; private long timedHedgeNanos;
+    private double latencyQuantileNanos;
+    private double maxQuantileNanos;
+    private long timedHedgeId = NO_REQUEST;
+    private long timedHedgeNanos;
     private int tokenCount = INITIAL_TOKENS;
     private long refillNanos;
 
@@ -29,7 +35,8 @@ private static final int RETRY_TIMEOUT_FACTOR = 4;
         this.refillNanos = nowNanos;
         this.settings = settings;
         this.minLatencyNanos = Math.max(1, settings.minHedgeDelayNanos() / DELAY_FACTOR);
-        this.latencyQuantileNanos = 1.5 * minLatencyNanos; this.maxQuantileNanos = HEDGE_LATENCY_FACTOR * latencyQuantileNanos;
+        this.latencyQuantileNanos = 1.5 * minLatencyNanos;
+        this.maxQuantileNanos = HEDGE_LATENCY_FACTOR * latencyQuantileNanos;
     }
 
     long getHedgeDelayNanos() {
@@ -45,7 +52,8 @@ private static final int RETRY_TIMEOUT_FACTOR = 4;
 
     /** Returns the age from which a request is also repeated on avoided nodes, and without hedging. */
     long getRetryTimeoutNanos() {
-        return Math.max(settings.retryTimeoutNanos(), (long) (RETRY_TIMEOUT_FACTOR * DELAY_FACTOR * latencyQuantileNanos));
+        return Math.max(
+                settings.retryTimeoutNanos(), (long) (RETRY_TIMEOUT_FACTOR * DELAY_FACTOR * latencyQuantileNanos));
     }
 
     /** Moves the estimate by a stochastic approximation step, which is at rest where a tenth of the samples is above. */
@@ -53,25 +61,33 @@ private static final int RETRY_TIMEOUT_FACTOR = 4;
         if (latencyNanos > latencyQuantileNanos) {
             latencyQuantileNanos = Math.min(MAX_LATENCY_NANOS, latencyQuantileNanos * (1 + STEP * QUANTILE));
         } else {
-            latencyQuantileNanos = Math.max(minLatencyNanos, latencyQuantileNanos * (1 - STEP * (1 - QUANTILE))); maxQuantileNanos = Math.min(maxQuantileNanos, HEDGE_LATENCY_FACTOR * latencyQuantileNanos);
+            latencyQuantileNanos = Math.max(minLatencyNanos, latencyQuantileNanos * (1 - STEP * (1 - QUANTILE)));
+            maxQuantileNanos = Math.min(maxQuantileNanos, HEDGE_LATENCY_FACTOR * latencyQuantileNanos);
         }
     }
 
     /** Starts to time the repeated transmission {@code requestId}, unless a recent one is still unanswered. */
-void recordRepetition(long requestId, long nowNanos) {
-if ((double) (nowNanos - timedHedgeNanos) > maxQuantileNanos / 2) { recordResponse(timedHedgeId, nowNanos); }
-if (timedHedgeId == NO_REQUEST) { timedHedgeId = requestId; timedHedgeNanos = nowNanos; }
-}
+    void recordRepetition(long requestId, long nowNanos) {
+        if ((double) (nowNanos - timedHedgeNanos) > maxQuantileNanos / 2) {
+            recordResponse(timedHedgeId, nowNanos);
+        }
+        if (timedHedgeId == NO_REQUEST) {
+            timedHedgeId = requestId;
+            timedHedgeNanos = nowNanos;
+        }
+    }
 
-/** Receives each answer, also those of ended requests. */
-void recordResponse(long requestId, long nowNanos) {
-if (requestId == timedHedgeId && requestId != NO_REQUEST) {
-timedHedgeId = NO_REQUEST;
-double sampleNanos = Math.max(minLatencyNanos, HEDGE_LATENCY_FACTOR * (nowNanos - timedHedgeNanos));
-maxQuantileNanos = Math.max(maxQuantileNanos * MIN_LIMIT_STEP, Math.min(maxQuantileNanos * MAX_LIMIT_STEP, sampleNanos));
-} }
+    /** Receives each answer, also those of ended requests. */
+    void recordResponse(long requestId, long nowNanos) {
+        if (requestId == timedHedgeId && requestId != NO_REQUEST) {
+            timedHedgeId = NO_REQUEST;
+            double sampleNanos = Math.max(minLatencyNanos, HEDGE_LATENCY_FACTOR * (nowNanos - timedHedgeNanos));
+            maxQuantileNanos = Math.max(
+                    maxQuantileNanos * MIN_LIMIT_STEP, Math.min(maxQuantileNanos * MAX_LIMIT_STEP, sampleNanos));
+        }
+    }
 
-void recordRequest() {
+    void recordRequest() {
         tokenCount = Math.min(MAX_TOKENS, tokenCount + 1);
     }
 

@@ -40,9 +40,11 @@ final class RemoteStateClient implements StateClient {
     }
 
     @Override
-public void addWaitingTasks(int count) { entryReader.addWaitingTasks(count); }
+    public void addWaitingTasks(int count) {
+        entryReader.addWaitingTasks(count);
+    }
 
-@Override
+    @Override
     public void setReadFloor(CheckpointId floor) {
         entryReader.raiseFloor(floor);
     }

@@ -31,14 +31,19 @@ public final class ReplicaReader {
     }
 
     /** Receives a response whose {@link StorageMessage#client} is that of the context. */
-    public void handleResponse(StorageMessage response) { handleQueuedResponse(response, context.loop().getNanos()); }
+    public void handleResponse(StorageMessage response) {
+        handleQueuedResponse(response, context.loop().getNanos());
+    }
 
-/** Any thread may call it, after it has queued {@code response} for this reader's loop. */
-public boolean isUrgent(StorageMessage response) {
-return !(response instanceof StorageMessage.ReadResponse readResponse && readResponse.status() == StorageMessage.Status.OK) || entryReader.isResponseUrgent(); }
+    /** Any thread may call it, after it has queued {@code response} for this reader's loop. */
+    public boolean isUrgent(StorageMessage response) {
+        return !(response instanceof StorageMessage.ReadResponse readResponse
+                        && readResponse.status() == StorageMessage.Status.OK)
+                || entryReader.isResponseUrgent();
+    }
 
-/** Receives a response that has waited since {@code arrivalNanos}. That wait is not the latency of its node. */
-public void handleQueuedResponse(StorageMessage response, long arrivalNanos) {
+    /** Receives a response that has waited since {@code arrivalNanos}. That wait is not the latency of its node. */
+    public void handleQueuedResponse(StorageMessage response, long arrivalNanos) {
         if (response instanceof StorageMessage.ReadResponse readResponse) {
             entryReader.handleResponse(readResponse, arrivalNanos);
         } else {

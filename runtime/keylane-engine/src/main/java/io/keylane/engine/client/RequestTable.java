@@ -33,10 +33,10 @@ final class RequestTable<T> {
     private static final int TIMER_RESOLUTION_DIVISOR = 6;
 
     private static final double TIMED_OUT_SHARE_WEIGHT = 1.0 / 4096;
-/** With this many expected timeouts, the probability of none is 14%. */
-private static final int MIN_EXPECTED_TIMEOUT_COUNT = 2;
+    /** With this many expected timeouts, the probability of none is 14%. */
+    private static final int MIN_EXPECTED_TIMEOUT_COUNT = 2;
 
-private static final class Slot<T> {
+    private static final class Slot<T> {
         final int index;
 
         /** The id of the first transmission of the current request, or of the next one if the slot is free. */
@@ -84,7 +84,9 @@ private static final class Slot<T> {
     private final BitSet usedSlots = new BitSet();
     private Slot<T>[] slots = createSlotArray();
     private int nextSlotIndex;
-    private int requestCount; private int timedOutCount; private double timedOutShare;
+    private int requestCount;
+    private int timedOutCount;
+    private double timedOutShare;
     private @Nullable RemoteStateClient lastClient;
     private long lastLatencyNanos;
     private EventLoop.@Nullable ScheduledAction timer;
@@ -104,9 +106,11 @@ private static final class Slot<T> {
     }
 
     /** Returns whether the oldest requests can end soon: they were repeated, or probably none of all will need a hedge. */
-boolean mayDrainBeforeTimeout() { return timedOutCount > 0 || (requestCount > 0 && requestCount * timedOutShare < MIN_EXPECTED_TIMEOUT_COUNT); }
+    boolean mayDrainBeforeTimeout() {
+        return timedOutCount > 0 || (requestCount > 0 && requestCount * timedOutShare < MIN_EXPECTED_TIMEOUT_COUNT);
+    }
 
-/** Returns the client of the request that completed last, which must have had one. */
+    /** Returns the client of the request that completed last, which must have had one. */
     RemoteStateClient getLastClient() {
         return Objects.requireNonNull(lastClient);
     }
@@ -146,7 +150,8 @@ boolean mayDrainBeforeTimeout() { return timedOutCount > 0 || (requestCount > 0 
 
     /** Ends the request with an answer and returns it, or returns null if it has already ended. */
     @Nullable
-    T completeRequest(long requestId, long nowNanos) { policy.recordResponse(requestId, nowNanos);
+    T completeRequest(long requestId, long nowNanos) {
+        policy.recordResponse(requestId, nowNanos);
         Slot<T> slot = findSlot(requestId);
         if (slot == null) {
             return null;
@@ -160,11 +165,11 @@ boolean mayDrainBeforeTimeout() { return timedOutCount > 0 || (requestCount > 0 
         } else if (slot.hasUsedBudget) {
             policy.refundHedge();
         }
-        
-int timedOutRequests = Math.min(1, slot.timeoutCount);
-timedOutCount -= timedOutRequests;
-timedOutShare += TIMED_OUT_SHARE_WEIGHT * (timedOutRequests - timedOutShare);
-lastClient = slot.client;
+
+        int timedOutRequests = Math.min(1, slot.timeoutCount);
+        timedOutCount -= timedOutRequests;
+        timedOutShare += TIMED_OUT_SHARE_WEIGHT * (timedOutRequests - timedOutShare);
+        lastClient = slot.client;
         T request = slot.request;
         slot.request = null;
         slot.firstRequestId += generationIncrement;
@@ -236,7 +241,9 @@ lastClient = slot.client;
 
     private void handleTimeout(Slot<T> slot, long nowNanos) {
         NodeHealth previousNode = selector.getNode(slot.lastNodeId);
-        if (slot.timeoutCount == 0) { timedOutCount++; previousNode.recordMiss(nowNanos, policy.getHedgeDelayNanos());
+        if (slot.timeoutCount == 0) {
+            timedOutCount++;
+            previousNode.recordMiss(nowNanos, policy.getHedgeDelayNanos());
         }
         if (slot.transmission == 0) {
             previousNode.postponeProbe(nowNanos);
@@ -274,7 +281,8 @@ lastClient = slot.client;
         }
         slot.isUnsent = false;
         slot.lastNodeId = nodeId;
-        slot.transmission = slot.transmission % TRANSMISSION_MASK + 1; policy.recordRepetition(slot.getLastRequestId(), loop.getNanos());
+        slot.transmission = slot.transmission % TRANSMISSION_MASK + 1;
+        policy.recordRepetition(slot.getLastRequestId(), loop.getNanos());
         sender.sendRequest(nodeId, slot.getLastRequestId(), Objects.requireNonNull(slot.request));
     }
 

@@ -16,8 +16,10 @@ public interface StateClient {
 
         byte[] getKey();
 
-/** Returns false if only the end of an epoch or waiting input depends on when the cell arrives. */
-default boolean isUrgent() { return true; }
+        /** Returns false if only the end of an epoch or waiting input depends on when the cell arrives. */
+        default boolean isUrgent() {
+            return true;
+        }
 
         /** Receives the cell in the format of {@code Entries}. The array is never modified and may be kept. */
         void handleCell(byte[] array, int offset, int length);
@@ -33,8 +35,8 @@ default boolean isUrgent() { return true; }
 
     void flushReads();
 
-/** Adds 1 while a checkpoint or refused input waits for the reads of a task or fragment, and -1 afterwards. */
-default void addWaitingTasks(int count) {}
+    /** Adds 1 while a checkpoint or refused input waits for the reads of a task or fragment, and -1 afterwards. */
+    default void addWaitingTasks(int count) {}
 
     /** Raises the lowest checkpoint that reads accept. It starts at the attempt's parent. */
     void setReadFloor(CheckpointId floor);

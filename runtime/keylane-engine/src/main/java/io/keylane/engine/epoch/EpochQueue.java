@@ -75,9 +75,11 @@ public final class EpochQueue {
     }
 
     /** Returns the first epoch that is not staged. */
-public Epoch getOldestEpoch() { return oldestEpoch; }
+    public Epoch getOldestEpoch() {
+        return oldestEpoch;
+    }
 
-/** Returns the open epoch or a later one. */
+    /** Returns the open epoch or a later one. */
     public Epoch getEpoch(long number) {
         if (number < openEpoch.getNumber()) {
             throw new IllegalStateException(

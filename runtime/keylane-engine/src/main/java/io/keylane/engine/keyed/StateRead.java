@@ -70,9 +70,11 @@ final class StateRead<V> implements StateFuture<V>, StateClient.Read {
     }
 
     @Override
-public boolean isUrgent() { return callbackCountAtRequest > 0; }
+    public boolean isUrgent() {
+        return callbackCountAtRequest > 0;
+    }
 
-@Override
+    @Override
     public void handleCell(byte[] array, int offset, int length) {
         setCell(Status.FETCHED, array, offset, length);
         loader.completeFetch(this);

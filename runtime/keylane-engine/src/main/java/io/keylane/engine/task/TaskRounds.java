@@ -17,7 +17,7 @@ final class TaskRounds {
     private final TaskComponents parts;
     private final InputLimits inputLimits;
 
-private boolean isWaitingForReads;
+    private boolean isWaitingForReads;
 
     TaskRounds(TaskComponents parts, Runnable scheduleRound) {
         this.parts = parts;
@@ -67,8 +67,10 @@ private boolean isWaitingForReads;
         boolean hasWaitingWork =
                 !parts.inputs.isEmpty() || parts.polling.mayHaveRecords() || parts.timerAdmission.hasRefusedTimer();
         if (isWaitingForReads != (hasWaitingWork || parts.epochs.getOldestEpoch() != parts.sources.getEpoch())) {
-isWaitingForReads = !isWaitingForReads; parts.client.addWaitingTasks(isWaitingForReads ? 1 : -1); }
-boolean hasTimerWork = parts.processingTimers.hasChanged() || parts.processingTimers.finishInput();
+            isWaitingForReads = !isWaitingForReads;
+            parts.client.addWaitingTasks(isWaitingForReads ? 1 : -1);
+        }
+        boolean hasTimerWork = parts.processingTimers.hasChanged() || parts.processingTimers.finishInput();
         return hasReadyKeys
                 || hasTimerWork
                 || releasedCount >= MAX_RELEASES_PER_ROUND

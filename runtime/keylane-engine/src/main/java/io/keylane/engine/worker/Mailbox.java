@@ -39,12 +39,20 @@ final class Mailbox {
         return isStarted;
     }
 
-    void addAction(Runnable action, boolean isUrgent) { queueAction(action); scheduleWakeUp(isUrgent); }
+    void addAction(Runnable action, boolean isUrgent) {
+        queueAction(action);
+        scheduleWakeUp(isUrgent);
+    }
 
-/** Adds an action that runs only when the consumer next calls {@link #runPendingActions}, or is woken. */
-void queueAction(Runnable action) { synchronized (lock) { pendingActions.add(action); hasPendingActions = true; } }
+    /** Adds an action that runs only when the consumer next calls {@link #runPendingActions}, or is woken. */
+    void queueAction(Runnable action) {
+        synchronized (lock) {
+            pendingActions.add(action);
+            hasPendingActions = true;
+        }
+    }
 
-void scheduleWakeUp(boolean isUrgent) {
+    void scheduleWakeUp(boolean isUrgent) {
         if (isUrgentWakeUpScheduled) {
             return;
         }

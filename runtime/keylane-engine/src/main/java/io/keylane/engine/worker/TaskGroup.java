@@ -44,11 +44,14 @@ final class TaskGroup {
     }
 
     void passResponse(StorageMessage response) {
-long arrivalNanos = loop.getNanos();
-taskMailbox.queueAction(() -> reader.handleQueuedResponse(response, arrivalNanos));
-if (reader.isUrgent(response)) { taskMailbox.scheduleWakeUp(false); } }
+        long arrivalNanos = loop.getNanos();
+        taskMailbox.queueAction(() -> reader.handleQueuedResponse(response, arrivalNanos));
+        if (reader.isUrgent(response)) {
+            taskMailbox.scheduleWakeUp(false);
+        }
+    }
 
-void callReader(Consumer<ReplicaReader> call) {
+    void callReader(Consumer<ReplicaReader> call) {
         executeOnThread(() -> call.accept(reader), false);
     }
 

@@ -33,9 +33,10 @@ final class ClientFixture {
     final EpochStager stager;
     final List<Long> latencyMillis = new ArrayList<>();
     /** Reads go to this many shards in turn. */
-int readShardCount = SHARD_COUNT;
+    int readShardCount = SHARD_COUNT;
 
-boolean areReadsUrgent = true; int issuedReadCount;
+    boolean areReadsUrgent = true;
+    int issuedReadCount;
     int completedReadCount;
 
     ClientFixture(long seed, ClientSettings settings) {
@@ -97,7 +98,8 @@ boolean areReadsUrgent = true; int issuedReadCount;
     private final class CheckedRead implements StateClient.Read {
         private final int number;
         private final long startNanos;
-        private final boolean isUrgent = areReadsUrgent; private boolean isAnswered;
+        private final boolean isUrgent = areReadsUrgent;
+        private boolean isAnswered;
 
         CheckedRead(int number, long startNanos) {
             this.number = number;
@@ -117,9 +119,11 @@ boolean areReadsUrgent = true; int issuedReadCount;
         }
 
         @Override
-public boolean isUrgent() { return isUrgent; }
+        public boolean isUrgent() {
+            return isUrgent;
+        }
 
-@Override
+        @Override
         public void handleCell(byte[] array, int offset, int length) {
             EntryCursor cursor = new EntryCursor();
             cursor.readCell(new ByteReader(array, offset, length));

@@ -181,39 +181,41 @@ class StateClientReadTest {
     }
 
     @Test
-void avoidsOnlyPreferredNodeWhenItSlowsDownGradually() {
-fixture.readShardCount = 1;
-for (int step = 1; step <= 10; step++) {
-long factor = step;
-fixture.nodes.get(0).latency = random -> factor * random.nextLong(2 * MILLISECOND, 10 * MILLISECOND);
-fixture.runLoad(200);
-}
+    void avoidsOnlyPreferredNodeWhenItSlowsDownGradually() {
+        fixture.readShardCount = 1;
+        for (int step = 1; step <= 10; step++) {
+            long factor = step;
+            fixture.nodes.get(0).latency = random -> factor * random.nextLong(2 * MILLISECOND, 10 * MILLISECOND);
+            fixture.runLoad(200);
+        }
 
-assertThat(getQuantile(fixture.runLoad(2000), 0.99)).isLessThan(40);
-}
+        assertThat(getQuantile(fixture.runLoad(2000), 0.99)).isLessThan(40);
+    }
 
-@Test
-void needsResponsesAtOnceOnlyIfTheyCanEndWait() {
-var response = new StorageMessage.ReadResponse(new StorageMessage.Client(1, 2, 0), Status.OK, new byte[0]);
-fixture.areReadsUrgent = false;
-fixture.runLoad(1000);
-fixture.issueReads(1000);
-assertThat(fixture.reader.isUrgent(response)).as("nothing waits").isFalse();
-fixture.client.addWaitingTasks(1);
-assertThat(fixture.reader.isUrgent(response)).as("some reads will need a hedge").isFalse();
-double oldHedgeCount = fixture.getCount(HEDGES);
-fixture.cluster.runUntil(() -> fixture.getCount(HEDGES) > oldHedgeCount, Duration.ofMillis(30));
-assertThat(fixture.reader.isUrgent(response)).as("hedges are in flight").isTrue();
+    @Test
+    void needsResponsesAtOnceOnlyIfTheyCanEndWait() {
+        var response = new StorageMessage.ReadResponse(new StorageMessage.Client(1, 2, 0), Status.OK, new byte[0]);
+        fixture.areReadsUrgent = false;
+        fixture.runLoad(1000);
+        fixture.issueReads(1000);
+        assertThat(fixture.reader.isUrgent(response)).as("nothing waits").isFalse();
+        fixture.client.addWaitingTasks(1);
+        assertThat(fixture.reader.isUrgent(response))
+                .as("some reads will need a hedge")
+                .isFalse();
+        double oldHedgeCount = fixture.getCount(HEDGES);
+        fixture.cluster.runUntil(() -> fixture.getCount(HEDGES) > oldHedgeCount, Duration.ofMillis(30));
+        assertThat(fixture.reader.isUrgent(response)).as("hedges are in flight").isTrue();
 
-fixture.client.addWaitingTasks(-1);
-assertThat(fixture.reader.isUrgent(response)).isFalse();
-fixture.areReadsUrgent = true;
-fixture.issueReads(1);
-fixture.cluster.runFor(Duration.ofMillis(1));
-assertThat(fixture.reader.isUrgent(response)).as("a callback waits").isTrue();
-}
+        fixture.client.addWaitingTasks(-1);
+        assertThat(fixture.reader.isUrgent(response)).isFalse();
+        fixture.areReadsUrgent = true;
+        fixture.issueReads(1);
+        fixture.cluster.runFor(Duration.ofMillis(1));
+        assertThat(fixture.reader.isUrgent(response)).as("a callback waits").isTrue();
+    }
 
-@Test
+    @Test
     void avoidsFaultyNodeAtLowRequestRate() {
         FakeStorageNode storage = fixture.nodes.get(0);
         storage.status = Status.UNAVAILABLE;
