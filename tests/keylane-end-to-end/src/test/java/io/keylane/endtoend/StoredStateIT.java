@@ -93,7 +93,9 @@ class StoredStateIT extends AccountClusterFixture {
         Path formerPath = directory.resolveSibling("before-move");
         runCommand("savepoint create", formerPath).requireSuccess();
         Path movedSavepoint = Files.move(formerPath, directory.resolveSibling("moved"));
-        runCommand("state erase", AccountJob.OPERATOR, "other").requireFailure(formerPath + " on ", "savepoint forget");
+        var incompleteErasure = runCommand("state erase", AccountJob.OPERATOR, "other");
+        assertThat(incompleteErasure.exitCode()).isOne();
+        assertThat(incompleteErasure.errors()).contains(formerPath + " on ", "savepoint forget");
         assertThat(runCommand("savepoint forget", "--missing").output())
                 .contains(formerPath.toString())
                 .hasLineCount(1);

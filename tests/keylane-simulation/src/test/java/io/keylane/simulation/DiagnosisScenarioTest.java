@@ -81,6 +81,45 @@ class DiagnosisScenarioTest extends Scenario {
     }
 
     @Test
+    void namesSingleSlowStorageNodeUntilItRecovers() {
+        cluster.getStorageNodes().get(1).setLatency("uniform:20ms-100ms");
+        runForSeconds(5);
+        assertCause(Cause.STORAGE_SLOW, "storage-1");
+
+        cluster.getStorageNodes().get(1).setLatency("none");
+        runForSeconds(5);
+        assertCause(Cause.HEALTHY);
+    }
+
+    @Test
+    void recordsConnectorOutageAsOneIncident() {
+        cluster.getDestination().setOutage("Kafka at broker:9092 is unreachable");
+        cluster.getDestination().setAvailable(false);
+        runForSeconds(6);
+        cluster.getDestination().setOutage("");
+        cluster.getDestination().setAvailable(true);
+        runForSeconds(8);
+
+        assertThat(getStatus().incidents()).singleElement().satisfies(incident -> {
+            assertThat(incident.description()).isEqualTo("Kafka at broker:9092 is unreachable");
+            assertThat(incident.outputGapMillis()).isBetween(5000L, 9000L);
+        });
+    }
+
+    @Test
+    void doesNotReportWorkerThatReturnedAndThenLeftAfterLeaderChange() {
+        getWorker(1).kill();
+        runForSeconds(4);
+        getWorker(1).start();
+        runForSeconds(10);
+        cluster.getWorkers().get(1).terminate(getWorker(1)::retire);
+        runForSeconds(4);
+        cluster.getLog().changeLeader();
+        runForSeconds(8);
+        assertCause(Cause.HEALTHY);
+    }
+
+    @Test
     void namesLostNodesAndKeepsTheirIncidentsAcrossLeaderChange() {
         Host follower = cluster.getCoordinators().stream()
                 .filter(host -> !host.getName().equals(cluster.getLog().getLeaderName()))

@@ -28,6 +28,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** The {@code keylane} command. It exits with 0 on success, 2 for a wrong command line and 1 for any other failure. */
 @Command(
         name = "keylane",
+        versionProvider = Main.VersionProvider.class,
         description = "Runs and inspects Keylane clusters.",
         subcommands = {
             DemoCommand.class,
@@ -52,6 +53,16 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Shows this help.")
     boolean isHelpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Shows the release.")
+    boolean isVersionRequested;
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"keylane " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
 
     public static void main(String[] arguments) {
         System.exit(createCommandLine().execute(arguments));

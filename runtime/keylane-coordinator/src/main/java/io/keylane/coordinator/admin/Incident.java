@@ -3,7 +3,7 @@ package io.keylane.coordinator.admin;
 /**
  * A fault to which the coordinators have reacted.
  *
- * @param node the faulty node, or the new leader
+ * @param node the faulty node, or the new leader; empty for an outage of a connector
  * @param description one line, without keys or values
  * @param epochMillis the leader's wall-clock time of the reaction
  * @param readmissionDelayMillis the time after {@code epochMillis} in which the worker gets no tasks

@@ -15,6 +15,9 @@ final class IncidentRecorder {
     private final Queue<Incident> pendingIncidents = new ArrayDeque<>();
     private final Set<String> availableNodes = new HashSet<>();
 
+    /** The last outage of a connector for all workers, until the output has resumed. */
+    private @Nullable Incident outage;
+
     IncidentRecorder(LeaderContext context) {
         this.context = context;
     }
@@ -45,6 +48,28 @@ final class IncidentRecorder {
                         Incident.Cause.COORDINATOR_LOST,
                         "coordinator '%s' is unreachable".formatted(node.name()));
             }
+        }
+    }
+
+    /**
+     * Records an outage when it has ended, because checkpoints continue during it and so do not show its gap.
+     *
+     * @param description what all workers cannot reach, or empty
+     */
+    void trackConnectorOutage(String description, long outputAgeMillis) {
+        if (outage == null && !description.isEmpty()) {
+            outage = new Incident(
+                    "",
+                    Incident.Cause.CONNECTOR_UNREACHABLE,
+                    description,
+                    context.environment.getEpochMillis(),
+                    0,
+                    outputAgeMillis);
+        } else if (outage != null && outputAgeMillis > outage.outputGapMillis()) {
+            outage = outage.withOutputGap(outputAgeMillis);
+        } else if (outage != null && description.isEmpty()) {
+            pendingIncidents.add(outage);
+            outage = null;
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +112,9 @@ final class JobMonitors {
             StatusResponse status = reporter.createStatus(controller, assessShards(controller, job), true);
             if (!job.lifecycle().needsNewWorker() && !job.attempt().workers().isEmpty()) {
                 controller.incidents.recordNodeLosses(status);
+                controller.incidents.trackConnectorOutage(
+                        findCommonOutage(observeWorkers(controller, job)),
+                        Objects.requireNonNullElse(getMonitor(job.name()).computeOutputAgeMillis(job), 0L));
             }
         }
     }
@@ -132,6 +136,12 @@ final class JobMonitors {
                         shards,
                         observeWorkers(controller, job),
                         showsKeys);
+    }
+
+    private static String findCommonOutage(List<WorkerObservation> workers) {
+        List<String> outages =
+                workers.stream().map(WorkerObservation::connectorOutage).toList();
+        return outages.isEmpty() || outages.contains("") ? "" : outages.get(0);
     }
 
     private static ShardHealth assessShards(JobController controller, JobRecord job) {

@@ -21,10 +21,8 @@ import io.keylane.protocol.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -49,7 +47,7 @@ public final class JobMonitor {
     private final TaskLoads taskLoads = new TaskLoads();
     private final RecentPhases recentPhases = new RecentPhases();
     private final Map<String, Received> statisticsByWorker = new TreeMap<>();
-    private final Set<String> seenWorkers = new HashSet<>();
+    private final StagingLatencies stagingLatencies = new StagingLatencies();
     private final ArrayDeque<JobSample> samples = new ArrayDeque<>();
     private final ArrayDeque<Commit> unpublishedCommits = new ArrayDeque<>();
     private List<GraphVertex> graph = List.of();
@@ -70,7 +68,6 @@ public final class JobMonitor {
 
     public void handleStatistics(String workerName, WorkerStatistics statistics) {
         statisticsByWorker.put(workerName, new Received(statistics, getNanos()));
-        seenWorkers.add(workerName);
         graph = statistics.graph();
         maxEventTimeLeadMillis = statistics.maxEventTimeLeadMillis();
     }
@@ -124,9 +121,15 @@ public final class JobMonitor {
         var findings = new Findings();
         findings.addFinding(progress.findHalt());
         findings.addFindings(new StorageDiagnosis(status, shards, progress.isCheckpointOverdue()).listFindings());
-        findings.addFindings(new NodeDiagnosis(status, workers, seenWorkers, settings.expectedWorkerCount(), nowMillis)
+        findings.addFindings(new NodeDiagnosis(
+                        status,
+                        workers,
+                        state.getIncidents(job.name()).returnedWorkers(),
+                        settings.expectedWorkerCount(),
+                        nowMillis)
                 .listFindings());
         findings.addFindings(createSpeedDiagnosis(status, workers).listFindings());
+        findings.addFindings(stagingLatencies.findSlowNodes(status.storageNodes()));
         findings.addFinding(
                 EventTimeDiagnosis.findFutureWatermark(job.recoveryPoint(), nowMillis, maxEventTimeLeadMillis));
         findings.addFinding(EventTimeDiagnosis.findRecentCount(status.recordCounts(), nowMillis));
@@ -190,7 +193,7 @@ public final class JobMonitor {
     }
 
     /** Until output becomes visible in this leadership, the replicated time of the last output applies. */
-    private @Nullable Long computeOutputAgeMillis(JobRecord job) {
+    public @Nullable Long computeOutputAgeMillis(JobRecord job) {
         long epochMillis =
                 visibleEpochMillis == 0 ? state.getIncidents(job.name()).outputEpochMillis() : visibleEpochMillis;
         return epochMillis == 0 ? null : Math.max(0, environment.getEpochMillis() - epochMillis);
@@ -198,6 +201,9 @@ public final class JobMonitor {
 
     private void addSample(JobRecord job) {
         statisticsByWorker.values().removeIf(received -> getNanos() - received.nanos() > STATISTICS_LIFETIME_NANOS);
+        stagingLatencies.addSample(statisticsByWorker.values().stream()
+                .map(received -> received.statistics().stagingMillisByNode())
+                .toList());
         Measurements figures = combineMeasurements();
         long newWatermark =
                 Arrays.stream(job.recoveryPoint().keyGroupWatermarks()).min().orElseThrow();

@@ -22,12 +22,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the workers, coordinators, links and connectors that are down.
  *
- * @param seenWorkers those that have run during this leadership
+ * @param returnedWorkers those that have had tasks since their last incident
  */
 record NodeDiagnosis(
         StatusResponse status,
         List<WorkerObservation> workers,
-        Set<String> seenWorkers,
+        List<String> returnedWorkers,
         int expectedWorkerCount,
         long nowMillis) {
     /** After this time, a lost worker counts as replaced if the job has {@code expectedWorkerCount} workers. */
@@ -74,10 +74,11 @@ record NodeDiagnosis(
     private Set<String> findLostWorkers(Map<String, Incident> lastIncidents) {
         boolean lacksWorkers = workers.size() < expectedWorkerCount;
         Set<String> names = new TreeSet<>();
-        // A new leader knows a lost worker only from its incident. One that it has seen since then has left on request.
+        // A new leader knows a lost worker only from its incident. One that has returned since then has left on
+        // request.
         lastIncidents.values().stream()
                 .filter(incident -> incident.cause() == Incident.Cause.WORKER_LOST
-                        && !seenWorkers.contains(incident.node())
+                        && !returnedWorkers.contains(incident.node())
                         && (lacksWorkers || isRecent(incident)))
                 .forEach(incident -> names.add(incident.node()));
         for (WorkerStatus worker : status.workers()) {

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  * The most recent incidents of a job, oldest first. Immutable.
  *
  * @param outputEpochMillis the completion time of the last checkpoint that raised {@code visibleEpoch}, or 0
+ * @param returnedWorkers those that an attempt has included since their last incident
  */
-public record IncidentHistory(List<Incident> incidents, long visibleEpoch, long outputEpochMillis) {
-    static final IncidentHistory EMPTY = new IncidentHistory(List.of(), 0, 0);
+public record IncidentHistory(
+        List<Incident> incidents, long visibleEpoch, long outputEpochMillis, List<String> returnedWorkers) {
+    static final IncidentHistory EMPTY = new IncidentHistory(List.of(), 0, 0, List.of());
     static final int MAX_INCIDENT_COUNT = 128;
     private static final long COMMON_FAILURE_MILLIS = 5000;
 
@@ -38,28 +40,41 @@ public record IncidentHistory(List<Incident> incidents, long visibleEpoch, long 
 
     IncidentHistory applyChange(Change change) {
         if (change instanceof Change.StartAttempt start) {
-            return addIncidents(start.incidents());
+            return addIncidents(
+                    start.incidents(),
+                    start.attempt().workers().stream()
+                            .map(worker -> worker.endpoint().name())
+                            .toList());
         } else if (change instanceof Change.RecordIncident addition) {
-            return addIncidents(List.of(addition.incident()));
+            return addIncidents(List.of(addition.incident()), List.of());
         } else if (change instanceof Change.CompleteCheckpoint completion) {
             long nowMillis = completion.completionEpochMillis();
             return new IncidentHistory(
                     finishGaps(nowMillis),
                     Math.max(visibleEpoch, completion.visibleEpoch()),
-                    completion.visibleEpoch() > visibleEpoch ? nowMillis : outputEpochMillis);
+                    completion.visibleEpoch() > visibleEpoch ? nowMillis : outputEpochMillis,
+                    returnedWorkers);
         }
         return this;
     }
 
-    private IncidentHistory addIncidents(List<Incident> added) {
+    private IncidentHistory addIncidents(List<Incident> added, List<String> startedWorkers) {
         List<Incident> newest = Stream.concat(incidents.stream(), added.stream())
                 .skip(Math.max(0, incidents.size() + added.size() - MAX_INCIDENT_COUNT))
                 .toList();
-        return new IncidentHistory(newest, visibleEpoch, outputEpochMillis);
+        List<String> returned = newest.stream()
+                .map(Incident::node)
+                .distinct()
+                .filter(name -> startedWorkers.contains(name)
+                        || (returnedWorkers.contains(name)
+                                && added.stream()
+                                        .noneMatch(incident -> incident.node().equals(name))))
+                .toList();
+        return new IncidentHistory(newest, visibleEpoch, outputEpochMillis, returned);
     }
 
     private List<Incident> finishGaps(long nowMillis) {
-        if (incidents.isEmpty() || incidents.get(incidents.size() - 1).outputGapMillis() != Incident.UNFINISHED_GAP) {
+        if (incidents.stream().noneMatch(incident -> incident.outputGapMillis() == Incident.UNFINISHED_GAP)) {
             return incidents;
         }
         long gapMillis = outputEpochMillis == 0 ? 0 : Math.max(0, nowMillis - outputEpochMillis);

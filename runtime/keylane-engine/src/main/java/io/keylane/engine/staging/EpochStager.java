@@ -25,6 +25,9 @@ import java.util.function.IntConsumer;
 public final class EpochStager {
     private static final int CHECKS_PER_RETRY_TIMEOUT = 2;
 
+    public static final String LATENCY_METER = "keylane.worker.staging.latency";
+    public static final String NODE_TAG = "storage_node";
+
     /** Writers among which each of {@code shards} needs {@link Placement#WRITE_QUORUM} acknowledgments. */
     private record Quorum(int[] shards, List<ReplicaWriter> writers) {
         boolean isReached(long epoch) {
@@ -62,7 +65,9 @@ public final class EpochStager {
             ClientContext context, int[] shards, CheckpointId parent, Placement placement, MeterRegistry registry) {
         this.context = context;
         this.meters = new ReplicaWriter.Meters(
-                registry.counter("keylane.task.stage.sent.bytes"), registry.counter("keylane.task.stage.resent.bytes"));
+                registry.counter("keylane.task.stage.sent.bytes"),
+                registry.counter("keylane.task.stage.resent.bytes"),
+                nodeName -> registry.timer(LATENCY_METER, NODE_TAG, nodeName));
         this.shards = shards;
         this.jobShardCount = placement.getShardCount();
         this.lastCheckpoint = parent;

@@ -8,11 +8,14 @@ import io.keylane.protocol.message.StorageMessage.StageRequest;
 import io.keylane.protocol.message.StorageMessage.StageResponse;
 import io.keylane.protocol.message.TrafficClass;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * Sends a worker's segments to one storage node, and tracks what the node has acknowledged.
@@ -26,7 +29,7 @@ final class ReplicaWriter {
     /** Epochs wait beyond this backlog. One that completes meanwhile is never sent, and the node gets it from a peer. */
     private static final long MAX_BACKLOG_BYTES = 16 << 20;
 
-    record Meters(Counter sentBytes, Counter resentBytes) {}
+    record Meters(Counter sentBytes, Counter resentBytes, Function<String, Timer> latencyByNode) {}
 
     private static final class Transfer {
         final StagedEpoch epoch;
@@ -50,11 +53,18 @@ final class ReplicaWriter {
     private final TreeMap<Long, Transfer> transfersByEpoch = new TreeMap<>();
     private BitSet assignedShards = new BitSet();
     private long nextRequestId;
+    private final Timer latency;
+
+    /** The one epoch whose acknowledgment is being timed, or 0. Its transfer may end earlier, with a quorum of other nodes. */
+    private long timedEpoch;
+
+    private long timedEpochNanos;
 
     ReplicaWriter(ClientContext context, Meters meters, String nodeName, int shardCount) {
         this.context = context;
         this.meters = meters;
         this.nodeName = nodeName;
+        this.latency = meters.latencyByNode.apply(nodeName);
         this.acknowledgedEpochs = new long[shardCount];
     }
 
@@ -73,6 +83,10 @@ final class ReplicaWriter {
     }
 
     void addEpoch(StagedEpoch epoch) {
+        if (timedEpoch == 0 && !assignedShards.isEmpty()) {
+            timedEpoch = epoch.getEpoch();
+            timedEpochNanos = epoch.stagedNanos();
+        }
         queueSegments(epoch, assignedShards);
         sendQueuedSegments();
     }
@@ -83,6 +97,10 @@ final class ReplicaWriter {
 
     void handleAcknowledgment(StageResponse response) {
         long epoch = response.checkpoint().epoch();
+        if (timedEpoch != 0 && epoch >= timedEpoch) {
+            latency.record(context.loop().getNanos() - timedEpochNanos, TimeUnit.NANOSECONDS);
+            timedEpoch = 0;
+        }
         boolean hasProgressed = false;
         for (int shard : response.durableShards()) {
             if (isAssigned(shard) && !hasAcknowledged(shard, epoch)) {

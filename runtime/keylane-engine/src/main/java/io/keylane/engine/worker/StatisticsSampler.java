@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.engine.staging.EpochStager;
 import io.keylane.protocol.GraphVertex;
 import io.keylane.protocol.KeyReport;
 import io.keylane.protocol.Measurements;
@@ -10,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.StreamSupport;
 
@@ -32,16 +34,6 @@ final class StatisticsSampler {
     WorkerStatistics takeSample(List<KeyReport> keys) {
         double elapsedNanos = Math.max(1, takeIncrease("nanos", (double)
                 context.environment().getMainLoop().getNanos()));
-        Collection<Timer> latencies =
-                context.registry().find("keylane.task.read.latency").timers();
-        double readCount = takeIncrease(
-                "reads",
-                latencies.stream().mapToDouble(timer -> (double) timer.count()).sum());
-        double readMillis = takeIncrease(
-                "read time",
-                latencies.stream()
-                        .mapToDouble(timer -> timer.totalTime(TimeUnit.MILLISECONDS))
-                        .sum());
         double recordCount = takeIncrease("records", (double) sumMeters("keylane.task.source.records"));
         double busyNanos = 0;
         for (int slot = 0; slot < context.taskLoops().size(); slot++) {
@@ -53,7 +45,9 @@ final class StatisticsSampler {
         var measurements = new Measurements(
                 Math.round(recordCount * 1e9 / elapsedNanos),
                 hasLag ? sumMeters("keylane.task.source.lag") : -1,
-                readCount == 0 ? 0 : readMillis / readCount,
+                takeMeanMillis(
+                        "read",
+                        context.registry().find("keylane.task.read.latency").timers()),
                 sumMeters("keylane.task.reads.in.flight"),
                 sumMeters("keylane.task.calls.in.flight"),
                 sumMeters("keylane.task.records.pending"),
@@ -64,7 +58,31 @@ final class StatisticsSampler {
                 graph,
                 measurements,
                 keys.stream().sorted(KeyReport.BY_SEVERITY).limit(MAX_KEY_COUNT).toList(),
-                context.job().graphs().get(0).getMaxEventTimeLeadMillis());
+                context.job().graphs().get(0).getMaxEventTimeLeadMillis(),
+                sampleStagingMillis());
+    }
+
+    private Map<String, Double> sampleStagingMillis() {
+        Map<String, Double> millisByNode = new TreeMap<>();
+        for (Timer latency : context.registry().find(EpochStager.LATENCY_METER).timers()) {
+            String nodeName = String.valueOf(latency.getId().getTag(EpochStager.NODE_TAG));
+            millisByNode.put(nodeName, takeMeanMillis("staging on " + nodeName, List.of(latency)));
+        }
+        millisByNode.values().removeIf(millis -> millis == 0);
+        return millisByNode;
+    }
+
+    /** Returns 0 if {@code timers} have recorded nothing since the previous call for {@code name}. */
+    private double takeMeanMillis(String name, Collection<Timer> timers) {
+        double count = takeIncrease(
+                name + " count",
+                timers.stream().mapToDouble(timer -> (double) timer.count()).sum());
+        double millis = takeIncrease(
+                name + " time",
+                timers.stream()
+                        .mapToDouble(timer -> timer.totalTime(TimeUnit.MILLISECONDS))
+                        .sum());
+        return count == 0 ? 0 : millis / count;
     }
 
     private long sumMeters(String name) {

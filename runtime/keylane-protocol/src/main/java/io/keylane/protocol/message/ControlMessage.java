@@ -158,7 +158,8 @@ public sealed interface ControlMessage extends Message {
             List<GraphVertex> graph,
             Measurements measurements,
             List<KeyReport> keys,
-            long maxEventTimeLeadMillis)
+            long maxEventTimeLeadMillis,
+            Map<String, Double> stagingMillisByNode)
             implements ControlMessage {}
 
     /**

@@ -137,6 +137,8 @@ class MessageCodecTest {
                         (int) number,
                         double.class,
                         number / 3.0,
+                        Double.class,
+                        number / 3.0,
                         byte.class,
                         (byte) number,
                         boolean.class,

@@ -6,7 +6,7 @@ import io.keylane.engine.worker.PreparedJob;
 import io.keylane.engine.worker.Worker;
 import io.keylane.protocol.message.ControlMessage.WorkerPhase;
 import io.keylane.protocol.testing.SimulatedNode;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,7 @@ public final class WorkerHost extends Host {
                                 configuration.tasksPerWorker())
                         .withName(job.name),
                 configuration.worker(),
-                new CompositeMeterRegistry(),
+                new SimpleMeterRegistry(),
                 this::handleRefusal);
         node.getMainLoop().execute(worker::start);
     }
