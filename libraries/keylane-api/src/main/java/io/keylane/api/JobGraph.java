@@ -147,6 +147,6 @@ public final class JobGraph {
             throw new IllegalArgumentException("All sinks of a job must share one destination, but found %s and %s"
                     .formatted(destination, sinkDestination));
         }
-        destination = sinkDestination;
+        destination = destination == null ? sinkDestination : destination.mergeWith(sinkDestination);
     }
 }

@@ -106,16 +106,30 @@ final class KafkaDestination implements Destination {
     }
 
     @Override
+    public Destination mergeWith(Destination other) {
+        var destination = (KafkaDestination) other;
+        var merged =
+                new KafkaDestination(properties, progressTopic, allowsUnsafeTopics || destination.allowsUnsafeTopics);
+        listTopics().forEach(merged::registerTopic);
+        destination.listTopics().forEach(merged::registerTopic);
+        return merged;
+    }
+
+    @Override
     public String describeOutage() {
         return getClients().monitor.describeOutage();
     }
 
-    private synchronized StreamConfig createConfig(String jobInstanceId, int streamIndex) {
+    private synchronized List<String> listTopics() {
+        return List.copyOf(topics);
+    }
+
+    private StreamConfig createConfig(String jobInstanceId, int streamIndex) {
         SharedClients clients = getClients();
         return new StreamConfig(
                 "keylane-" + jobInstanceId + "-" + streamIndex,
                 progressTopic,
-                List.copyOf(topics),
+                listTopics(),
                 allowsUnsafeTopics,
                 clients.producers,
                 clients.catalog,

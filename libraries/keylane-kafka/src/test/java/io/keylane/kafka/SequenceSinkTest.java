@@ -212,6 +212,25 @@ class SequenceSinkTest extends BrokerFixture {
         }
     }
 
+    @Test
+    void usesNoTransactionForSinksOfTwoEqualClusters() throws Exception {
+        broker.createTopic(topic + "-other", TestOutput.SEQUENCE_CONFIG);
+        sink = TestOutput.openSink(createClusterBuilder(broker.getAddress()).build(), topic);
+        KafkaSink<String> otherSink =
+                TestOutput.openSink(createClusterBuilder(broker.getAddress()).build(), topic + "-other");
+        try (StreamWriter writer =
+                sink.getDestination().mergeWith(otherSink.getDestination()).openStream(topic, 0)) {
+            writer.startAttempt(new byte[1]);
+            publishValues(writer, 1, "a");
+            TestOutput.publishRecords(otherSink, writer, List.of("b"), 2);
+        }
+        try (StreamWriter current = openStream()) {
+            assertThat(current.readProgress())
+                    .as("no transaction has stored later progress")
+                    .containsExactly(0);
+        }
+    }
+
     private void publishAndExpireState() throws InterruptedException {
         try (StreamWriter former = startAttempt()) {
             publishValues(former, 1, "a", "b");

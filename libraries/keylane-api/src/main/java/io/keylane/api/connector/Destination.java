@@ -34,6 +34,11 @@ public interface Destination {
         }
     }
 
+    /** Returns the instance that publishes for the sinks of this one and of the equal {@code other}. Must not block. */
+    default Destination mergeWith(Destination other) {
+        return other;
+    }
+
     /** Like {@link Source#describeOutage}. */
     default String describeOutage() {
         return "";
