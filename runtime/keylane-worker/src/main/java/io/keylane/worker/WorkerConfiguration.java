@@ -28,6 +28,7 @@ public final class WorkerConfiguration {
     /** An uncommitted write is in the cache, a segment and a request, and these copies may fill half of the heap. */
     private static final int HEAP_BYTES_PER_EFFECT_BYTE = 6;
 
+    private static final int HEAP_BYTES_PER_PENDING_BYTE = 4;
     private static final TaskLimits DEFAULT_LIMITS = TaskLimits.createDefault(MIN_TASK_CACHE_BYTES);
 
     public static final Setting<String> JOB = new Setting<>(
@@ -75,14 +76,7 @@ public final class WorkerConfiguration {
             "128MiB",
             "The state cache, which is divided equally among the tasks.",
             SettingParsers.createByteSizeParser("64KiB", "1TiB"));
-    public static final Setting<Long> PENDING_RECORD_BUFFER = createBufferSetting(
-            "worker.pending-record-buffer",
-            DEFAULT_LIMITS.pendingRecordBytes(),
-            "The unfinished records of one task, above which its input pauses.");
-    public static final Setting<Long> EPOCH_BUFFER = createBufferSetting(
-            "worker.epoch-buffer",
-            DEFAULT_LIMITS.epochBytes(),
-            "The writes and output of one task and epoch, above which the task pauses and requests a checkpoint.");
+
     public static final Setting<Long> OUTPUT_BUFFER = createBufferSetting(
             "worker.output-buffer",
             PublisherSettings.DEFAULT.maxUnpublishedBytes(),
@@ -136,8 +130,6 @@ public final class WorkerConfiguration {
             THREADS,
             WARM_UP,
             STATE_CACHE,
-            PENDING_RECORD_BUFFER,
-            EPOCH_BUFFER,
             OUTPUT_BUFFER,
             TIMER_RATE,
             MAX_READS_IN_FLIGHT,
@@ -165,10 +157,11 @@ public final class WorkerConfiguration {
             throw new StartupException("%s=%dB must leave at least %d bytes for each of %s=%d"
                     .formatted(STATE_CACHE.name(), cacheBytes, MIN_TASK_CACHE_BYTES, TASKS.name(), taskCount));
         }
+        long heapBytes = Runtime.getRuntime().maxMemory();
         var taskLimits = new TaskLimits(
                 cacheBytes / taskCount,
-                configuration.get(PENDING_RECORD_BUFFER),
-                configuration.get(EPOCH_BUFFER),
+                Math.min(DEFAULT_LIMITS.pendingRecordBytes(), heapBytes / HEAP_BYTES_PER_PENDING_BYTE / taskCount),
+                DEFAULT_LIMITS.epochBytes(),
                 DEFAULT_LIMITS.outputCreditBytes(),
                 configuration.get(TIMER_RATE),
                 configuration.get(BATCH_DELAY).toNanos(),
@@ -182,8 +175,7 @@ public final class WorkerConfiguration {
                         ExchangeSettings.DEFAULT,
                         new PublisherSettings(
                                 PublisherSettings.DEFAULT.maxTransactionBytes(), configuration.get(OUTPUT_BUFFER)))
-                .withResources(
-                        configuration.get(THREADS), Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_EFFECT_BYTE)
+                .withResources(configuration.get(THREADS), heapBytes / HEAP_BYTES_PER_EFFECT_BYTE)
                 .withMembership(MembershipSettings.DEFAULT.withWarmUp(configuration.get(WARM_UP)));
     }
 

@@ -37,7 +37,7 @@ class RecoveryScenarioTest extends Scenario {
         runUntilNextAttempt();
         cluster.getSimulation().runFor(Duration.ofMillis(200));
         cluster.appendRecords(50);
-cluster.waitUntil(() -> cluster.getInput().countUnreadOffsets() == 0, "the sources have read all records");
+        cluster.waitUntil(() -> cluster.getInput().countUnreadOffsets() == 0, "the sources have read all records");
         assertThat(getCommittedOffsetSum()).isLessThan(getEndOffsetSum());
 
         CompletableFuture<StopResponse> stop = cluster.callLeader(leader -> leader.stopJob(null));

@@ -3,6 +3,7 @@ package io.keylane.engine.epoch;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Compression;
+import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 
 /**
@@ -19,6 +20,11 @@ public final class OutboxCodec {
     private static final int FORMAT_VERSION = 2;
     private static final int LZ4_FORMAT_VERSION = 1;
 
+    /** Below this size, building its entropy tables is most of the time of Zstandard. */
+    private static final int MIN_ZSTANDARD_BYTES = 8 << 10;
+
+    private static final LZ4Compressor LZ4 = LZ4Factory.fastestInstance().fastCompressor();
+
     private OutboxCodec() {}
 
     public static byte[] encodeOutbox(byte[] records) {
@@ -26,9 +32,14 @@ public final class OutboxCodec {
             return records;
         }
         ByteWriter header = new ByteWriter();
-        header.writeByte(FORMAT_VERSION);
+        boolean isSmall = records.length < MIN_ZSTANDARD_BYTES;
+        header.writeByte(isSmall ? LZ4_FORMAT_VERSION : FORMAT_VERSION);
         header.writeVarLong(records.length);
-        return Compression.compressBytes(header.toByteArray(), records);
+        if (!isSmall) {
+            return Compression.compressBytes(header.toByteArray(), records);
+        }
+        header.writeBytes(LZ4.compress(records));
+        return header.toByteArray();
     }
 
     public static byte[] decodeOutbox(byte[] stored) {

@@ -92,14 +92,18 @@ public final class Task implements TaskInput, ExchangeReceiver {
             parts.services.getCollections().completeCheckpoint(new CheckpointId(parts.attempt, epoch));
             parts.epochs.completeCheckpoint(epoch);
             parts.overloads.completeCheckpoint(epoch, parts.epochs.getIncompleteBytes());
-            scheduleRound();
+            if (rounds.isWaitingForBudget()) {
+                scheduleRound();
+            }
         }
     }
 
     @Override
     public void grantOutputCredit(int flowIndex, long byteCount) {
         parts.polling.grantCredit(flowIndex, byteCount);
-        scheduleRound();
+        if (parts.polling.mayHaveRecords()) {
+            scheduleRound();
+        }
     }
 
     @Override

@@ -18,10 +18,16 @@ final class TaskRounds {
     private final InputLimits inputLimits;
 
     private boolean isWaitingForReads;
+    private boolean isWaitingForBudget;
 
     TaskRounds(TaskComponents parts, Runnable scheduleRound) {
         this.parts = parts;
         inputLimits = new InputLimits(parts, scheduleRound);
+    }
+
+    /** Returns whether the last round has left input, timers or credit that a completed checkpoint may release. */
+    boolean isWaitingForBudget() {
+        return isWaitingForBudget;
     }
 
     /** Runs the round that was requested at {@code requestNanos}, and returns whether another one is needed. */
@@ -70,6 +76,7 @@ final class TaskRounds {
             isWaitingForReads = !isWaitingForReads;
             parts.client.addWaitingTasks(isWaitingForReads ? 1 : -1);
         }
+        isWaitingForBudget = hasWaitingWork || !parts.budgets.canReturnCredit();
         boolean hasTimerWork = parts.processingTimers.hasChanged() || parts.processingTimers.finishInput();
         return hasReadyKeys
                 || hasTimerWork

@@ -147,6 +147,9 @@ public final class TimerService {
 
     /** Moves the cursor toward the input watermark, as far as timers are loaded and {@code handler} accepts them. */
     public void advanceCursor(DueTimerHandler handler) {
+        if (cursor.watermark() >= inputWatermark) {
+            return;
+        }
         byte[] bound = findBound(handler);
         while (Arrays.compareUnsigned(shardsByHead.first().head, bound) < 0) {
             ShardTimers timers = shardsByHead.first();

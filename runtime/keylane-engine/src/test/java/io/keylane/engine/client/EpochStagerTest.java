@@ -165,7 +165,7 @@ class EpochStagerTest {
     void refusesSegmentAboveLimitBeforeSendingIt() {
         assertThatThrownBy(() -> stageEpoch(11, StorageMessage.Segment.MAX_ENTRIES_BYTES + 1))
                 .isInstanceOf(IllegalArgumentException.class)
-                .hasMessageContaining("worker.pending-record-buffer");
+                .hasMessageContaining("Write less per record");
         fixture.cluster.runFor(SETTLE_TIME);
 
         assertThat(getStageRequests(0)).isEmpty();

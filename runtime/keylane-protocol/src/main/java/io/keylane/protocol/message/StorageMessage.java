@@ -38,7 +38,7 @@ public sealed interface StorageMessage extends Message {
             if (entries.length > MAX_ENTRIES_BYTES) {
                 throw new IllegalArgumentException(
                         ("One checkpoint writes entryBytes=%d to shard=%d, above the limit of %d."
-                                        + " Lower worker.pending-record-buffer, or write less per record")
+                                        + " Write less per record")
                                 .formatted(entries.length, shard, MAX_ENTRIES_BYTES));
             }
         }
