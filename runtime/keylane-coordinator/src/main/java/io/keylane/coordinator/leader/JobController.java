@@ -139,7 +139,7 @@ final class JobController {
         boolean needsUpdate = true;
         if (!logLoss.checkReport(report, job) && job != null && workerIndex >= 0) {
             if (report.attempt() < job.attempt().number()) {
-                messenger.sendAssignment(workerName, job);
+                messenger.repeatAssignment(session, job);
             } else {
                 needsUpdate = getTracker(job).handleReport(workerIndex, report, job) || !session.isAdmitted;
                 if (report.placementVersion() < job.placement().version()) {

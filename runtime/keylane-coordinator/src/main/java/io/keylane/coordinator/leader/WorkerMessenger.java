@@ -26,14 +26,23 @@ final class WorkerMessenger {
     }
 
     void broadcastAssignment(JobRecord job) {
-        job.attempt()
-                .workers()
-                .forEach(worker -> sendAssignment(worker.endpoint().name(), job));
+        workers.getSessions().stream()
+                .filter(session -> session.isMemberOf(job))
+                .forEach(session -> sendAssignment(session, job));
     }
 
-    void sendAssignment(String workerName, JobRecord job) {
+    /** Ignores the reports that have crossed the assignment: encoding it again for each would delay a large job's recovery. */
+    void repeatAssignment(WorkerSession session, JobRecord job) {
+        if (session.assignmentNanos < 0
+                || context.clock.hasElapsed(session.assignmentNanos, context.timeouts.disconnect())) {
+            sendAssignment(session, job);
+        }
+    }
+
+    private void sendAssignment(WorkerSession session, JobRecord job) {
         if (job.lifecycle().isActive() && !job.hasAttemptCompletedCheckpoint()) {
-            context.sendMessage(workerName, job.toAssignment());
+            session.assignmentNanos = context.clock.getNanos();
+            context.sendMessage(session.getName(), job.toAssignment());
         }
     }
 

@@ -31,6 +31,10 @@ final class WorkerSession {
     long arrivalNanos;
 
     long lastDirectiveNanos;
+
+    /** When it was last sent an assignment, or -1. */
+    long assignmentNanos = -1;
+
     WorkerPhase phase = WorkerPhase.COLD;
     /** When the process first reported that it leaves. */
     long leaveNanos;

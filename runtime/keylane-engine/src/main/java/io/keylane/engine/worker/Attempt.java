@@ -6,7 +6,6 @@ import io.keylane.engine.task.TaskCheckpoint;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
-import io.keylane.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,9 +26,9 @@ final class Attempt {
     final AttemptRouter router;
     final AttemptReporter reporter;
     private final AttemptComponents components;
-    private final EventLoop loop;
+    private final WorkerContext context;
     private final long startNanos;
-    private final PreparedJob job;
+
     private final ControlMessage.Assignment assignment;
     private final Runnable onReportChanged;
     /** Empty before the tasks start, and in a warm-up, which has no coordinator. */
@@ -50,9 +49,8 @@ final class Attempt {
 
     Attempt(WorkerContext context, ControlMessage.Assignment assignment, int workerIndex, Runnable onReportChanged) {
 
-        this.loop = context.environment().getMainLoop();
-        this.startNanos = loop.getNanos();
-        this.job = context.job();
+        this.context = context;
+        this.startNanos = context.environment().getMainLoop().getNanos();
         this.assignment = assignment;
         this.workerIndex = workerIndex;
         isWarmUp = context.isWarmUp();
@@ -65,7 +63,7 @@ final class Attempt {
                 new PublisherEvents(),
                 this::handleDurableEpoch);
         router = new AttemptRouter(context.environment().getTransport(), components);
-        reporter = new AttemptReporter(this, components, job);
+        reporter = new AttemptReporter(this, components, context.job());
         completedEpoch = assignment.parent().epoch();
         triggeredEpoch = completedEpoch;
     }
@@ -77,9 +75,9 @@ final class Attempt {
     }
 
     void startTasks() {
-        job.setSinkPartitionCounts(assignment.sinkPartitionCounts());
+        context.job().setSinkPartitionCounts(assignment.sinkPartitionCounts());
         if (!isWarmUp) {
-            alignments.putAll(job.alignSources(assignment, workerIndex));
+            alignments.putAll(context.job().alignSources(assignment, workerIndex));
         }
 
         components.groups.forEach(TaskGroup::start);
@@ -208,11 +206,12 @@ final class Attempt {
         public void handlePublisherProgress() {
             recordVisibleEpoch();
             updatePause();
-            if (!isTakeoverReported) {
+            if (!isTakeoverReported && !context.isWarmUp()) {
                 LOG.info(
                         "Attempt {} took over the output in {} ms",
                         assignment.attempt(),
-                        TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - startNanos));
+                        TimeUnit.NANOSECONDS.toMillis(
+                                context.environment().getMainLoop().getNanos() - startNanos));
             }
             // The published epoch otherwise travels with the next report.
             if (!isTakeoverReported || isStopping) {

@@ -2,17 +2,21 @@ package io.keylane.chaos.cases;
 
 import io.keylane.admin.Polling;
 import io.keylane.chaos.cluster.CpuFaults;
+import io.keylane.chaos.cluster.Sockets;
 import io.keylane.chaos.cluster.SystemUnderTest;
 import io.keylane.chaos.fault.Fault;
 import io.keylane.chaos.fault.FaultType;
+import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.Finding;
 import io.keylane.launcher.process.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 
 /** Workers that are slow or fail. */
 final class WorkerCases {
+    private static final String CACHE_METRIC = "keylane_task_cache_bytes";
     private static final Duration SLOWDOWN_DURATION = Duration.ofSeconds(90);
     private static final Duration FLAPPING_DURATION = Duration.ofSeconds(60);
 
@@ -42,9 +46,9 @@ final class WorkerCases {
         trial.requireFinding(List.of(trial.getWorkerName()), Finding.Cause.WORKER_EXCLUDED);
     }
 
-    static void killWorker(Trial trial) {
+    static void killWorker(Trial trial) throws IOException {
         List<String> names = List.of(trial.getWorkerName());
-        trial.getSystem().killNodes(names);
+        killWorkerAndObserveSurvivor(trial);
         trial.sleepUntil(Duration.ofSeconds(15));
         trial.requireGap(1000);
         trial.requireNormalLatency(Duration.ofSeconds(5));
@@ -67,6 +71,36 @@ final class WorkerCases {
     static void saturateCores(Trial trial) throws IOException {
         CpuFaults.saturateCores(trial.getSoakDuration());
         trial.requireNoWorkerIncident();
+    }
+
+    /** Uncommitted cache entries are dropped, and so is a connection with an unanswered request. */
+    private static void killWorkerAndObserveSurvivor(Trial trial) throws IOException {
+        SystemUnderTest system = trial.getSystem();
+        String survivorName = system.getNodeNames(Role.WORKER).stream()
+                .filter(name -> !name.equals(trial.getWorkerName()))
+                .findFirst()
+                .orElseThrow();
+        long pid = system.getProcess(survivorName).pid();
+        Set<String> connections = Sockets.listConnections(pid, system.getKafka().getPorts());
+        int connectionCount = connections.size();
+        long cacheBytes = (long) system.sumMetric(survivorName, CACHE_METRIC);
+        int attempt = trial.getStatus().attempt();
+
+        system.killNodes(List.of(trial.getWorkerName()));
+        Polling.waitUntil(Duration.ofSeconds(10), () -> {
+            CheckpointSummary checkpoint = trial.getStatus().lastCheckpoint();
+            return checkpoint != null && checkpoint.attempt() > attempt;
+        });
+
+        requireRetained(trial, "cache bytes", (long) system.sumMetric(survivorName, CACHE_METRIC), cacheBytes);
+        connections.retainAll(Sockets.listConnections(pid, system.getKafka().getPorts()));
+        requireRetained(trial, "Kafka connections", connections.size(), connectionCount);
+    }
+
+    private static void requireRetained(Trial trial, String name, long retainedCount, long initialCount) {
+        trial.requireCondition(
+                "%s that a survivor keeps: %d, more than half of %d".formatted(name, retainedCount, initialCount),
+                2 * retainedCount > initialCount);
     }
 
     private static void requireLatencyRecovery(Trial trial) {

@@ -33,6 +33,7 @@ public final class KafkaUnderTest implements AutoCloseable {
     private final RelayedListener checkerListener;
 
     private final RelayedListener zoneListener;
+    private final List<Integer> ports;
     private final Topics topics;
     private final boolean usesTransactions;
 
@@ -46,8 +47,7 @@ public final class KafkaUnderTest implements AutoCloseable {
             boolean usesTransactions)
             throws IOException {
         this.usesTransactions = usesTransactions;
-        List<Integer> ports =
-                IntStream.range(firstPort, firstPort + PORT_COUNT).boxed().toList();
+        ports = IntStream.range(firstPort, firstPort + PORT_COUNT).boxed().toList();
         kafka = new ReplicatedKafka(
                 directory,
                 installation.homeDirectory().resolve("checker/lib/*").toString(),
@@ -79,6 +79,10 @@ public final class KafkaUnderTest implements AutoCloseable {
     /** Returns the addresses for a worker. Only those of an isolable one are subject to {@link #setIsolated}. */
     public String getWorkerBootstrapServers(boolean isIsolable) {
         return isIsolable ? zoneListener.getBootstrapServers() : kafka.getBootstrapServers();
+    }
+
+    public List<Integer> getPorts() {
+        return ports;
     }
 
     public void setIsolated(boolean isIsolated) {

@@ -10,7 +10,6 @@ import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.launcher.local.LocalNode;
 import io.keylane.launcher.process.Role;
 import java.time.Duration;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Waits until the cluster has recovered from all faults by itself, so that it tolerates the next lost disk. */
@@ -25,7 +24,7 @@ public final class RecoveryMonitor {
 
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(20);
 
-    private static final String VERIFIED_METRIC = "keylane_coordinator_verified 1.0";
+    private static final String VERIFIED_METRIC = "keylane_coordinator_verified";
 
     /** The output of the job. */
     public interface Output {
@@ -117,10 +116,7 @@ public final class RecoveryMonitor {
                             status.movingShardCount());
         }
         for (LocalNode node : system.getNodes()) {
-            if (node.role() == Role.COORDINATOR
-                    && !system.getClient()
-                            .callNode("GET", node.toAdminAddress(), "/metrics", Map.of())
-                            .contains(VERIFIED_METRIC)) {
+            if (node.role() == Role.COORDINATOR && system.sumMetric(node.name(), VERIFIED_METRIC) < 1) {
                 return node.name() + " has not caught up";
             }
         }

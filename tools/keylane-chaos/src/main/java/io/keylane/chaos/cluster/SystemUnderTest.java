@@ -126,6 +126,15 @@ public final class SystemUnderTest {
                 Map.of("drop-to", String.join(",", dropTo), "drop-from", String.join(",", dropFrom)));
     }
 
+    /** Returns the sum of the node's series of {@code metricName}. */
+    public double sumMetric(String nodeName, String metricName) {
+        return client.callNode("GET", findNode(nodeName).toAdminAddress(), "/metrics", Map.of())
+                .lines()
+                .filter(line -> line.startsWith(metricName + " ") || line.startsWith(metricName + "{"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+                .sum();
+    }
+
     public void setLatency(String nodeName, String latency) {
         cluster.setLatency(nodeName, latency);
     }
