@@ -7,64 +7,67 @@ import io.keylane.api.connector.SourceReader;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.json.JsonFormat;
 import io.keylane.json.JsonLinesParser;
+import io.keylane.json.LineBlock;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
-/** Parses files one after another on a thread of its own, and passes the records to the task in bounded batches. */
+/** Splits files, one after another, into bounded batches of lines. Several threads parse those, and the task receives them in order. */
 final class JsonLinesReader<T> implements SourceReader<T> {
     private static final int MAX_BATCH_RECORD_COUNT = 1024;
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int MAX_QUEUED_BATCH_COUNT = 16;
+    private static final int PARSER_COUNT = Math.min(4, (Runtime.getRuntime().availableProcessors() + 1) / 2);
 
-    private record MalformedLine(long lineNumber, String text, ConnectorException failure) {}
-
-    /** Consecutive records of one file. The end of the file, a malformed line or a failure, may follow them. */
+    /** Consecutive lines of one file; without {@code lines}, its end or a failure. */
     private static final class Batch<T> {
         final int partition;
-        final List<T> records = new ArrayList<>();
-        final long[] lineNumbers = new long[MAX_BATCH_RECORD_COUNT];
-        boolean endsPartition;
-
-        @Nullable
-        MalformedLine malformedLine;
+        final Path file;
+        final @Nullable LineBlock<T> lines;
 
         @Nullable
         RuntimeException failure;
 
-        Batch(int partition) {
+        /** Publishes the parsed lines and {@code failure} to the task. */
+        volatile boolean isParsed;
+
+        Batch(int partition, Path file, @Nullable LineBlock<T> lines) {
             this.partition = partition;
+            this.file = file;
+            this.lines = lines;
         }
     }
 
     private final JsonFormat<T> format;
     private final Runnable wakeUp;
-    private final Thread parserThread;
+    private final Thread splitterThread;
+    private final ExecutorService parsers =
+            Executors.newFixedThreadPool(PARSER_COUNT, action -> new Thread(action, "json-lines-parser"));
     private final BlockingQueue<Batch<T>> batches = new ArrayBlockingQueue<>(MAX_QUEUED_BATCH_COUNT);
 
-    // Only the task's thread uses these fields.
-    private @Nullable Batch<T> currentBatch;
+    /** In the first of {@code batches}. Only the task's thread uses it. */
     private int nextIndex;
 
     private JsonLinesReader(Path root, JsonFormat<T> format, List<PartitionOffset> partitions, Runnable wakeUp) {
         this.format = format;
         this.wakeUp = wakeUp;
-        this.parserThread = new Thread(() -> parseFiles(root, partitions), "json-lines-parser");
+        this.splitterThread = new Thread(() -> splitFiles(root, partitions), "json-lines-splitter");
     }
 
     static <T> JsonLinesReader<T> startReader(
             Path root, JsonFormat<T> format, List<PartitionOffset> partitions, Runnable wakeUp) {
         var reader = new JsonLinesReader<>(root, format, partitions, wakeUp);
-        reader.parserThread.setDaemon(true);
+        reader.splitterThread.setDaemon(true);
         if (!partitions.isEmpty()) {
-            reader.parserThread.start();
+            reader.splitterThread.start();
         }
         return reader;
     }
@@ -73,17 +76,23 @@ final class JsonLinesReader<T> implements SourceReader<T> {
     public int pollRecords(SourceOutput<T> output, int maxRecordCount) {
         int recordCount = 0;
         while (recordCount < maxRecordCount) {
-            Batch<T> batch = currentBatch == null ? batches.poll() : currentBatch;
-            if (batch == null) {
+            Batch<T> batch = batches.peek();
+            if (batch == null || !batch.isParsed) {
                 break;
+            } else if (batch.failure != null) {
+                throw batch.failure;
             }
-            currentBatch = batch;
-            for (; nextIndex < batch.records.size() && recordCount < maxRecordCount; nextIndex++, recordCount++) {
-                output.emitRecord(batch.partition, batch.lineNumbers[nextIndex], batch.records.get(nextIndex));
+            LineBlock<T> lines = batch.lines;
+            if (lines == null) {
+                output.endPartition(batches.remove().partition);
+                continue;
             }
-            if (nextIndex == batch.records.size()) {
-                finishBatch(batch, output);
-                recordCount += batch.malformedLine == null || recordCount == maxRecordCount ? 0 : 1;
+            for (; nextIndex < lines.getLineCount() && recordCount < maxRecordCount; nextIndex++, recordCount++) {
+                emitLine(batch, lines, output);
+            }
+            if (nextIndex == lines.getLineCount()) {
+                batches.remove();
+                nextIndex = 0;
             }
         }
         return recordCount;
@@ -97,82 +106,76 @@ final class JsonLinesReader<T> implements SourceReader<T> {
 
     @Override
     public void close() {
-        parserThread.interrupt();
+        splitterThread.interrupt();
     }
 
-    private void finishBatch(Batch<T> batch, SourceOutput<T> output) {
-        if (batch.failure != null) {
-            throw batch.failure;
+    private void emitLine(Batch<T> batch, LineBlock<T> lines, SourceOutput<T> output) {
+        long lineNumber = lines.getLineNumber(nextIndex);
+        T record;
+        try {
+            record = lines.getValue(nextIndex);
+        } catch (MalformedBytesException exception) {
+            var failure =
+                    new ConnectorException("%s, line %d: %s".formatted(batch.file, lineNumber, exception.getMessage()));
+            output.rejectRecord(batch.partition, lineNumber, lines.getLineText(nextIndex), failure);
+            return;
         }
-        MalformedLine line = batch.malformedLine;
-        if (line != null) {
-            output.rejectRecord(batch.partition, line.lineNumber(), line.text(), line.failure());
-        }
-        if (batch.endsPartition) {
-            output.endPartition(batch.partition);
-        }
-        currentBatch = null;
-        nextIndex = 0;
+        output.emitRecord(batch.partition, lineNumber, record);
     }
 
-    private void parseFiles(Path root, List<PartitionOffset> partitions) {
+    private void splitFiles(Path root, List<PartitionOffset> partitions) {
         try {
             try {
                 InputFiles files = InputFiles.listFiles(root);
                 for (PartitionOffset partition : partitions) {
-                    parseFile(files.findUnchangedFile(partition), partition);
+                    splitFile(files.findUnchangedFile(partition), partition);
                 }
             } catch (RuntimeException exception) {
-                Batch<T> batch = new Batch<>(-1);
+                Batch<T> batch = new Batch<>(-1, root, null);
                 batch.failure = exception;
                 queueBatch(batch);
             }
         } catch (InterruptedException closed) {
             // The task has closed this reader.
+        } finally {
+            parsers.shutdown();
         }
     }
 
-    private void parseFile(Path file, PartitionOffset start) throws InterruptedException {
+    private void splitFile(Path file, PartitionOffset start) throws InterruptedException {
         try (InputStream input = InputFiles.openFile(file, format)) {
             JsonLinesParser<T> parser = format.parseLines(input);
             FileTime modificationTime = Files.getLastModifiedTime(file);
             Batch<T> batch;
             do {
-                batch = parseBatch(file, parser, start);
+                LineBlock<T> lines = parser.readBlock(start.offset(), MAX_BATCH_RECORD_COUNT, MAX_BATCH_BYTES);
+                batch = new Batch<>(start.partition(), file, lines.getLineCount() == 0 ? null : lines);
                 if (!Files.getLastModifiedTime(file).equals(modificationTime)) {
                     throw new ConnectorException(
                             "The input file %s was modified while the job read it".formatted(file));
                 }
                 queueBatch(batch);
-            } while (!batch.endsPartition);
+            } while (batch.lines != null);
         } catch (IOException exception) {
             throw InputFiles.createReadError(file, exception);
         }
     }
 
-    private Batch<T> parseBatch(Path file, JsonLinesParser<T> parser, PartitionOffset start) throws IOException {
-        Batch<T> batch = new Batch<>(start.partition());
-        long maxPosition = parser.getPosition() + MAX_BATCH_BYTES;
-        try {
-            while (batch.records.size() < MAX_BATCH_RECORD_COUNT && parser.getPosition() < maxPosition) {
-                T record = parser.readValue(start.offset());
-                if (record == null) {
-                    batch.endsPartition = true;
-                    break;
-                }
-                batch.lineNumbers[batch.records.size()] = parser.getLineNumber();
-                batch.records.add(record);
-            }
-        } catch (MalformedBytesException exception) {
-            var failure = new ConnectorException(
-                    "%s, line %d: %s".formatted(file, parser.getLineNumber(), exception.getMessage()));
-            batch.malformedLine = new MalformedLine(parser.getLineNumber(), parser.getLineText(), failure);
-        }
-        return batch;
-    }
-
+    /** The parser threads start here, and so inherit the daemon status and the context class loader of the splitter. */
     private void queueBatch(Batch<T> batch) throws InterruptedException {
         batches.put(batch);
+        parsers.execute(() -> parseBatch(batch));
+    }
+
+    private void parseBatch(Batch<T> batch) {
+        try {
+            if (batch.lines != null) {
+                batch.lines.parseLines();
+            }
+        } catch (RuntimeException exception) {
+            batch.failure = exception;
+        }
+        batch.isParsed = true;
         wakeUp.run();
     }
 }

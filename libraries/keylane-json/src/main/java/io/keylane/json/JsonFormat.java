@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Converts values to one line of UTF-8 JSON and back, with Jackson. Creating one is slow: keep it in a constant. */
 public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
@@ -108,6 +109,14 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         return readValue(objectReader, reader);
     }
 
+    /** Returns a reader of consecutive values from one parser, or null if each value needs a parser of its own. */
+    @Nullable
+    ObjectReader findSequenceReader() {
+        return objectReader.getAttributes().getAttribute(DuplicateFieldCheck.class) == null
+                ? objectReader.without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                : null;
+    }
+
     @SuppressWarnings("TypeParameterUnusedInFormals") // objectReader determines the type.
     static <V> V readValue(ObjectReader objectReader, ByteReader reader) {
         int length = reader.getRemainingBytes();
@@ -166,7 +175,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         return fromBytes(json.getBytes(StandardCharsets.UTF_8));
     }
 
-    /** Returns a parser for one value per line of {@code input}, which the parser closes. */
+    /** Returns a parser for one value per line of {@code input}. */
     public JsonLinesParser<T> parseLines(InputStream input) throws IOException {
         return new JsonLinesParser<>(this, input);
     }

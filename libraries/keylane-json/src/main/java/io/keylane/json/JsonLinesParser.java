@@ -1,7 +1,5 @@
 package io.keylane.json;
 
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.MalformedBytesException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,9 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class JsonLinesParser<T> {
     private final JsonFormat<T> format;
     private final LineReader lines;
-    private final ByteReader lineReader = new ByteReader(new byte[0]);
     private long lineNumber;
-    private long position;
 
     JsonLinesParser(JsonFormat<T> format, InputStream input) throws IOException {
         this.format = format;
@@ -26,43 +22,24 @@ public final class JsonLinesParser<T> {
      * @throws MalformedBytesException with the cause, if the line at {@link #getLineNumber} is not one valid value
      */
     public @Nullable T readValue(long firstLineNumber) throws IOException {
-        while (lines.readLine()) {
-            ByteWriter line = lines.getLine();
-            position += line.getSize();
+        LineBlock<T> block = readBlock(firstLineNumber, 1, 1);
+        block.parseLines();
+        return block.getLineCount() == 0 ? null : block.getValue(0);
+    }
+
+    /** Returns the next lines from {@code firstLineNumber} on, unparsed, through the one that reaches a limit; none at the end of the input. */
+    public LineBlock<T> readBlock(long firstLineNumber, int maxLineCount, int maxByteCount) throws IOException {
+        var block = new LineBlock<>(format, lines.getCharset(), maxLineCount);
+        while (block.getLineCount() < maxLineCount && block.getByteCount() < maxByteCount && lines.readLine()) {
             if (++lineNumber >= firstLineNumber && !lines.isBlank()) {
-                if (line.getSize() > LineReader.MAX_LINE_BYTES) {
-                    throw new MalformedBytesException(
-                            "the line exceeds the limit of %d bytes".formatted(LineReader.MAX_LINE_BYTES));
-                }
-                return parseLine(line);
+                block.addLine(lineNumber, lines.getLine());
             }
         }
-        return null;
+        return block;
     }
 
     /** Returns the line of the last value or error. The first line is 1. */
     public long getLineNumber() {
         return lineNumber;
-    }
-
-    /** Returns the text of that line. */
-    public String getLineText() {
-        return lines.decodeLine();
-    }
-
-    /** Returns approximately the number of bytes through that line. */
-    public long getPosition() {
-        return position;
-    }
-
-    private T parseLine(ByteWriter line) {
-        try {
-            return format.read(lineReader.reset(line.getArray(), 0, line.getSize()));
-        } catch (MalformedBytesException exception) {
-            throw String.valueOf(exception.getMessage()).contains(JsonErrors.INCOMPLETE_VALUE)
-                    ? new MalformedBytesException(
-                            JsonErrors.INCOMPLETE_VALUE + " at the end of the line; JSON Lines has one value per line")
-                    : exception;
-        }
     }
 }

@@ -11,6 +11,9 @@ import com.fasterxml.jackson.core.util.BufferRecycler;
 import io.keylane.api.serialization.ByteWriter;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 
@@ -23,6 +26,9 @@ final class LineReader {
 
     /** A multiple of each code unit's size. */
     private static final int BUFFER_BYTES = 64 << 10;
+
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long EACH_BYTE = 0x0101010101010101L;
 
     private final InputStream input;
     private final byte[] buffer = new byte[BUFFER_BYTES];
@@ -75,9 +81,8 @@ final class LineReader {
         return line;
     }
 
-    /** Replaces malformed bytes. */
-    String decodeLine() {
-        return new String(line.getArray(), 0, line.getSize(), charset);
+    Charset getCharset() {
+        return charset;
     }
 
     boolean isBlank() {
@@ -91,8 +96,24 @@ final class LineReader {
                 return index;
             }
             isBlank &= unit == ' ' || unit == '\t';
+            if (unitBytes == 1 && !isBlank) {
+                index = skipPrintableWords(index + 1) - 1;
+            }
         }
         return limit;
+    }
+
+    /** Skips eight bytes at a time while none of them is CR or below. */
+    private int skipPrintableWords(int startIndex) {
+        int index = startIndex;
+        for (; index + Long.BYTES <= limit; index += Long.BYTES) {
+            long word = (long) WORDS.get(buffer, index);
+            long lowByteFlags = (word - EACH_BYTE * ('\r' + 1)) & ~word & (EACH_BYTE << 7);
+            if (lowByteFlags != 0) {
+                return index + Long.numberOfTrailingZeros(lowByteFlags) / Byte.SIZE;
+            }
+        }
+        return index;
     }
 
     /** Returns -1 for a code unit that the end of the input has cut off. */

@@ -38,6 +38,7 @@ public final class EmbeddedCluster {
             "storage.log-retention-size", "64MiB",
             "coordinator.failure-timeout", "10s",
             // A file is one long backlog, so throughput counts for more than the duration of a checkpoint.
+            "checkpoint.interval", "100ms",
             "worker.max-drain-time", "1s",
             "worker.warm-up", "0s");
 

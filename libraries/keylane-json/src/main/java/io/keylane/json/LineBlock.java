@@ -1,0 +1,124 @@
+package io.keylane.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.ObjectReader;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.MalformedBytesException;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive lines of JSON, without the blank ones. Different threads may parse different blocks. Not thread-safe. */
+public final class LineBlock<T> {
+    private final JsonFormat<T> format;
+    private final Charset charset;
+
+    /** Each line is followed by one LF byte. */
+    private final ByteWriter bytes = new ByteWriter();
+
+    private final int[] startOffsets;
+    private final long[] lineNumbers;
+    private final List<@Nullable T> values;
+    private final Map<Integer, String> errorsByIndex = new HashMap<>();
+    private int lineCount;
+
+    LineBlock(JsonFormat<T> format, Charset charset, int maxLineCount) {
+        this.format = format;
+        this.charset = charset;
+        startOffsets = new int[maxLineCount + 1];
+        lineNumbers = new long[maxLineCount];
+        values = new ArrayList<>(maxLineCount);
+    }
+
+    void addLine(long lineNumber, ByteWriter line) {
+        bytes.writeBytes(line.getArray(), 0, line.getSize());
+        bytes.writeByte('\n');
+        lineNumbers[lineCount++] = lineNumber;
+        startOffsets[lineCount] = bytes.getSize();
+    }
+
+    int getByteCount() {
+        return bytes.getSize();
+    }
+
+    public int getLineCount() {
+        return lineCount;
+    }
+
+    public long getLineNumber(int index) {
+        return lineNumbers[index];
+    }
+
+    /** Replaces malformed bytes. */
+    public String getLineText(int index) {
+        return new String(bytes.getArray(), startOffsets[index], getLength(index), charset);
+    }
+
+    /**
+     * Requires {@link #parseLines}.
+     *
+     * @throws MalformedBytesException with the cause, if the line at {@code index} is not one valid value
+     */
+    public T getValue(int index) {
+        T value = values.get(index);
+        if (value == null) {
+            throw new MalformedBytesException(String.valueOf(errorsByIndex.get(index)));
+        }
+        return value;
+    }
+
+    public void parseLines() {
+        ObjectReader sequenceReader = lineCount > 1 ? format.findSequenceReader() : null;
+        if (sequenceReader != null
+                && charset.equals(StandardCharsets.UTF_8)
+                && bytes.getSize() <= LineReader.MAX_LINE_BYTES) {
+            parseValidPrefix(sequenceReader);
+        }
+        while (values.size() < lineCount) {
+            values.add(parseLine(values.size()));
+        }
+    }
+
+    /** Shares one parser, for as long as each value ends where its line does. */
+    private void parseValidPrefix(ObjectReader sequenceReader) {
+        try (JsonParser parser = sequenceReader.createParser(bytes.getArray(), 0, bytes.getSize())) {
+            while (values.size() < lineCount && parser.nextToken() != null) {
+                T value = sequenceReader.readValue(parser);
+                if (value == null || parser.currentLocation().getByteOffset() != startOffsets[values.size() + 1] - 1) {
+                    return;
+                }
+                values.add(value);
+            }
+        } catch (IOException exception) {
+            // parseLine reports the error, unaffected by the following lines.
+        }
+    }
+
+    private @Nullable T parseLine(int index) {
+        if (getLength(index) > LineReader.MAX_LINE_BYTES) {
+            errorsByIndex.put(index, "the line exceeds the limit of %d bytes".formatted(LineReader.MAX_LINE_BYTES));
+            return null;
+        }
+        try {
+            return format.read(new ByteReader(bytes.getArray(), startOffsets[index], getLength(index)));
+        } catch (MalformedBytesException exception) {
+            String message = String.valueOf(exception.getMessage());
+            errorsByIndex.put(
+                    index,
+                    message.contains(JsonErrors.INCOMPLETE_VALUE)
+                            ? JsonErrors.INCOMPLETE_VALUE + " at the end of the line; JSON Lines has one value per line"
+                            : message);
+            return null;
+        }
+    }
+
+    private int getLength(int index) {
+        return startOffsets[index + 1] - 1 - startOffsets[index];
+    }
+}
