@@ -24,3 +24,12 @@ ones, which was an eighth of its samples.
 
 What remains per checkpoint is two directives and one report per worker, one directive per storage node, and array passes
 over partitions and key groups.
+
+## 1,000 tasks on 100 workers
+
+With 48 storage nodes and an interval of 100 ms, `ControlTrafficScenarioTest` with `-Dworkers=100` counts 701 messages per checkpoint to and from the leader, without
+Raft's: 295 directives to workers, 200 reports from them, 60 other reports, 94 directives to storage nodes, 48 reports from them, and 5 others. None is sent per task.
+
+`CoordinatorBenchmark` at that size, with 1,000 partitions, used 50 ms of CPU time per checkpoint over all three coordinators, on a busy machine. A stopped job used nearly as much, so
+heartbeats dominate. The profile was flat, with socket reads and writes on top, except at the start of an attempt: each report that crossed an assignment made the leader encode it
+again, which took 430 ms against 70 ms for the broadcasts. An assignment is now repeated only after 400 ms.

@@ -59,3 +59,8 @@ first election failed, probably on a split vote.
 
 With all processes on 2 cores beside 8 busy loops, the leader changed twice in the first 3 s after the first election,
 and then not for the remaining 100 s. No worker was declared dead. One failover there took at most 3.8 s.
+
+## Requests on reliable channels
+
+Each request used to be repeated every 100 ms until it was answered, also after channels had become reliable, so a slow fsync multiplied the appends. A peer that cannot serve a
+request now refuses it, and the caller repeats it after a refusal or a session reset. It still does so after 1 s, because it is not told when a reset at the peer discards the reply.

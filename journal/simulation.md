@@ -109,15 +109,22 @@ A quarter of the seeds, those divisible by 4, used the production store.
 At 67a419c, 37 of at least 51,000 failed: 15 on copied runs without live TTL entries, 13 on an exception in the orphan eviction, one on a
 processing-time timer, and eight on P5. The first three kinds are fixed, and three of the eight.
 
-At 2fffe0f, 5 of 46,186 failed, all on P5, none with a wrong result. **These and five of the earlier ones are open.**
+At 2fffe0f, 5 of 46,186 failed, all on P5, none with a wrong result. These and five of the earlier ones had seven causes:
 
-| Seeds | Commit | What happens |
-|---|---|---|
-| 226000964, 224000612, 226005393, 225007728 | 67a419c | A chained job with tiny budgets runs a few records per second. Rebalancing discards its uncommitted epochs, or they are declined. |
-| 226012988 | 67a419c | A restore into a stopped cluster does not end after the loss of storage nodes. The stopped job's shard moves are pending; cause not confirmed. |
-| 82002124, 82004122 | 2fffe0f | One epoch still scans when the limit ends. |
-| 82006300 | 2fffe0f | Like the first row, by its status; not traced. |
-| 82007306, 83008676 | 2fffe0f | Two jobs, an fsync of up to 20 ms, a 25 ms interval and tiny staging budgets: one replica never acknowledges again. Fixed; see [run-repair.md](run-repair.md#deleting-log-files). |
+| Seeds | Cause | Fix | Test |
+|---|---|---|---|
+| 226005393, 82006300 | Epochs drain one after another, but time out together. All but the last of 16 open epochs were declined, and a declined one is never committed, so a slow job committed once per 16 drains. | While a worker drains, no two consecutive epochs are declined. | `completesEverySecondEpochWhenEachDrainExceedsTimeout` |
+| 226000964, 224000612, 225007728 | The handover of a rebalance timed out and discarded the open epochs. The next attempt ran the same records, and was rebalanced again. | A rebalance has no timeout. | `rebalancesWithoutDiscardingEpochsThatDrainSlowly` |
+| 82002124 | Each scan of a sequence went to a dead replica first. Its misses decayed between two requests, and each request outlasted the probe interval. | Misses decay only after a hit, and a probe that times out starts a new interval. | `avoidsFaultyNodeAtLowRequestRate`, for the first part |
+| 226012988 | An import was placed on a node that had died 150 ms earlier, so the next loss was its second. | An import waits until each live node has reported again. | `placesNoImportOnNodeThatFailedJustBefore` |
+| 82004122 | One epoch admitted 99 records that ran at 1.6 per second. | See [flow control](flow-control.md). | |
+| 82007306, 83008676 | One replica never acknowledged again. | See [run-repair.md](run-repair.md#deleting-log-files). | |
+
+226005393 and 225007728 no longer failed when they were replayed, so their rows rest on their logs. "Busy for 0%" in the second row looked like a
+defect of the balancer, but simulated actions take no time, so the simulation sets the threshold to 0. 82002124 was first taken for a job that is only slow.
+
+For the first row, committing a declined epoch would have been simplest, but a listed outcome must never change. A timeout that doubles
+with each decline still declines nine epochs in a minute, starting from 100 ms.
 
 The changes to existing tests were read by someone other than their author, as a diff of removed assertions and limits. Three lose coverage:
 the simulated network no longer duplicates or reorders messages, because channels exclude that; `ReleasedDataIT` ignores the times of session timers; and

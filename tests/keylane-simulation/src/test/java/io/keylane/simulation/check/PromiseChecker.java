@@ -7,6 +7,7 @@ import static io.keylane.engine.model.PromiseViolation.Promise.P5;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.coordinator.state.RecoveryPoint;
+import io.keylane.engine.flow.OverloadException;
 import io.keylane.engine.model.InputLog;
 import io.keylane.engine.model.InputRecord;
 import io.keylane.engine.model.JobModel;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     /** Marks the exceptions that may restart the job. */
     public static final String INJECTED_FAULT_MARKER = "InjectedFault";
+
+    private static final List<String> RESTART_MARKERS =
+            List.of(INJECTED_FAULT_MARKER, OverloadException.class.getName());
 
     private final Program program;
     private final InputLog<InputRecord> input;
@@ -190,10 +194,10 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         outputs.addCommittedOutputs(observations);
     }
 
-    /** A restart would hide an exception from a bug, so only injected faults may cause one. */
+    /** A restart would hide an exception from a bug, so only injected faults and flow control may cause one. */
     private static void checkLifecycle(Lifecycle lifecycle) {
         Failure failure = lifecycle.failure();
-        if (failure != null && (failure.isFatal() || !failure.message().contains(INJECTED_FAULT_MARKER))) {
+        if (failure != null && (failure.isFatal() || RESTART_MARKERS.stream().noneMatch(failure.message()::contains))) {
             throw new PromiseViolation(P5, "The job is %s: %s", lifecycle.phase(), failure);
         }
     }
