@@ -69,7 +69,7 @@ final class CachedLookups {
         }
     }
 
-    /** Adds the cells that the data file has given to the misses of {@link #readCells}. */
+    /** Adds the cells that the runs have given to the misses of {@link #readCells}. */
     void addCells(EntryCache cache, LookupGroup keys, Shard[] shards, Version[] versions) {
         if (missCount == 0) {
             return;
@@ -77,7 +77,7 @@ final class CachedLookups {
         synchronized (cache) {
             for (int index = 0; index < missCount; index++) {
                 int key = missedKeys[index];
-                if (keys.hasCell(key) && !keys.isInTableCache[key] && shards[key].cacheVersion == versions[key]) {
+                if (keys.hasCell(key) && (!keys.isInTableCache[key] || shards[key].drawTableCacheSample()) && shards[key].cacheVersion == versions[key]) {
                     keys.addToCache(key, cache, versions[key].owner);
                 }
             }

@@ -119,7 +119,7 @@ public final class LsmStateStore implements StateStore {
         }
         MetadataLoads loads = new MetadataLoads(context);
         for (int index = 0; index < MetadataLoads.TASK_COUNT; index++) {
-            threads.startTask("load-" + index, loads.createTask());
+            threads.startTask("load-" + index, loads.createTask(index));
         }
         threads.startTask("memory", new MemoryBalancer(context, loads));
         threads.startTask("flush", flusher);

@@ -72,15 +72,25 @@ final class MemoryBalancer implements BackgroundTask {
             planMemory();
         }
         for (Shard shard : changedShards) {
-            planner.planNewRuns(describeShard(shard)).forEach(run -> loads.addUrgentLoad(new Load(shard, run)));
+            planner.planNewRuns(describeShard(shard)).stream().filter(MetadataLoader::needsLoad).forEach(run -> loads.addUrgentLoad(new Load(shard, run)));
         }
     }
 
     private void planMemory() {
         List<Shard> shards = context.shards().listShards();
         float lookupCount = updateDemand(shards);
+        limitCache((long) (cacheFraction * context.pages().getMaxBytes()));
+        if (!context.runs().getFilters().hasAllFilters() || context.bypassesPageCache()) {
+            planMetadata(shards, lookupCount);
+        }
+        planNanos = context.runtime().getNanos()
+                + Math.max(
+                        SYNC_INTERVALS_PER_PLAN * context.getSizes().syncIntervalNanos(),
+                        PLAN_INTERVAL_NANOS_PER_RUN * context.runs().getRunCount());
+    }
+
+    private void planMetadata(List<Shard> shards, float lookupCount) {
         long maxBytes = context.pages().getMaxBytes();
-        limitCache((long) (cacheFraction * maxBytes));
         List<MetadataPlanner.ShardRuns> descriptions =
                 shards.stream().map(this::describeShard).toList();
         planner.planAllRuns(
@@ -109,12 +119,7 @@ final class MemoryBalancer implements BackgroundTask {
         loads.changeMetadata(shrunkRuns, runs -> runs.forEach(loader::shrinkRun));
         loads.replaceQueue(grownRuns.stream()
                 .sorted(Comparator.comparingDouble(RankedLoad::bytesPerLookup))
-                .map(RankedLoad::load)
-                .toList());
-        planNanos = context.runtime().getNanos()
-                + Math.max(
-                        SYNC_INTERVALS_PER_PLAN * context.getSizes().syncIntervalNanos(),
-                        PLAN_INTERVAL_NANOS_PER_RUN * context.runs().getRunCount());
+                .map(RankedLoad::load).toList());
     }
 
     /** Lets new samples displace old ones, moves the cache's share by as much, and returns the number of samples. */

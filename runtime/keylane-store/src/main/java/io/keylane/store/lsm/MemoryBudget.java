@@ -74,7 +74,7 @@ record MemoryBudget(long totalBytes, long offHeapBytes, long burstBytes, StoreSi
     /** Small pages waste less at the end of each filter, and large ones hold larger entries and need fewer references. */
     int getPageBytes() {
         return Integer.highestOneBit(
-                (int) Math.min(PAGE_BLOCK_BYTES, Math.max(Math.max(256, sizes.minBlockBytes()), offHeapBytes >> 15)));
+                (int) Math.min(PAGE_BLOCK_BYTES, Math.max(Math.max(256, sizes.minBlockBytes()), offHeapBytes >> 14)));
     }
 
     /** The off-heap budget is most of the memory that the page cache would otherwise have. */

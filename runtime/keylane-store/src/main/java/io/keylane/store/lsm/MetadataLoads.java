@@ -34,7 +34,9 @@ final class MetadataLoads {
     private final ArrayDeque<Load> queue = new ArrayDeque<>();
     private final Set<Run> claimedRuns = new HashSet<>();
 
-    MetadataLoads(StoreContext context) {
+    private int busyTaskCount;
+
+MetadataLoads(StoreContext context) {
         this.context = context;
     }
 
@@ -83,18 +85,22 @@ final class MetadataLoads {
         }
     }
 
-    BackgroundTask createTask() {
+    /** A task waits until {@code taskIndex} others are busy, so that one load wakes one thread. */
+BackgroundTask createTask(int taskIndex) {
         MetadataLoader loader =
                 new MetadataLoader(context.file(), context.runs().getFilters(), context.pages());
         return new BackgroundTask() {
             @Override
             public long getDueNanos() {
-                return queue.isEmpty() ? NEVER : NOW;
+                return queue.isEmpty() || busyTaskCount < taskIndex ? NEVER : NOW;
             }
 
             @Override
             public void runStep() {
                 changeMetadata(takeLoads(), loader::loadRuns);
+try (var unused = context.lock().acquire()) {
+busyTaskCount--;
+}
             }
         };
     }
@@ -102,7 +108,8 @@ final class MetadataLoads {
     private List<Load> takeLoads() {
         List<Load> loads = new ArrayList<>();
         try (var unused = context.lock().acquire()) {
-            for (long dataBytes = 0;
+            busyTaskCount++;
+for (long dataBytes = 0;
                     !queue.isEmpty() && dataBytes < STEP_DATA_BYTES && loads.size() < STEP_RUN_COUNT; ) {
                 dataBytes += queue.getFirst().run.getStatistics().dataBytes();
                 loads.add(queue.removeFirst());

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Shard {
     static final long NO_EPOCH = Long.MAX_VALUE;
 
-    final long id;
+    private static final int TABLE_CACHE_SAMPLING_INTERVAL = 16;
+
+final long id;
     volatile ShardView view = ShardView.EMPTY;
     volatile ShardPosition position = ShardPosition.INITIAL;
     volatile ShardPosition durablePosition = ShardPosition.INITIAL;
@@ -81,6 +83,9 @@ final class Shard {
 
     volatile boolean isDeleted;
 
+/** A hint, so races between readers are harmless. */
+private int tableCacheHitCount;
+
     Shard(long id) {
         this.id = id;
     }
@@ -103,6 +108,11 @@ final class Shard {
         readCount++;
         checkIntact();
         return view;
+    }
+
+    /** Selects the hits of the table cache that enter the entry cache, which holds a frequent key in less memory. */
+    boolean drawTableCacheSample() {
+        return ++tableCacheHitCount % TABLE_CACHE_SAMPLING_INTERVAL == 0;
     }
 
     void checkIntact() {

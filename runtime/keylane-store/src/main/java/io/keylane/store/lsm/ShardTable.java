@@ -20,7 +20,9 @@ final class ShardTable {
 
     @Nullable
     Shard findShard(long id) {
-        return shards.get(id);
+        @Nullable Shard[] cache = shardsBySlot;
+Shard shard = cache[getSlot(id, cache)];
+return shard != null && shard.id == id ? shard : shards.get(id);
     }
 
     /** Finds the shards of {@code ids[start..start + count)} together, so that their cache misses overlap. A missing one is empty. */
@@ -55,7 +57,7 @@ final class ShardTable {
     }
 
     Shard getOrCreateShard(long id) {
-        Shard shard = shards.get(id);
+        Shard shard = findShard(id);
         if (shard == null) {
             shard = new Shard(id);
             var newShards = shards.clone();

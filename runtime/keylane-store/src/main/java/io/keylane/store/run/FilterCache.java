@@ -10,7 +10,10 @@ public final class FilterCache {
     private final Set<Run> runs = new HashSet<>();
     private final AtomicLong residentBytes = new AtomicLong();
 
-    public FilterCache(long maxBytes) {
+    /** What the filters would take if all were whole and on the heap. */
+private long wholeBytes;
+
+public FilterCache(long maxBytes) {
         this.maxBytes = maxBytes;
     }
 
@@ -27,6 +30,11 @@ public final class FilterCache {
         return Math.max(0, maxBytes - maxBytes / 4 - residentBytes.get());
     }
 
+    /** Returns whether all runs have whole Bloom filters, within the half of the budget that no plan reduces. */
+    public synchronized boolean hasAllFilters() {
+        return residentBytes.get() == wholeBytes && wholeBytes <= maxBytes / 2;
+    }
+
     public synchronized int getRunCount() {
         return runs.size();
     }
@@ -35,7 +43,8 @@ public final class FilterCache {
     public synchronized void addRun(Run run) {
         runs.add(run);
         for (Section section : run.sections) {
-            long[] filter = section.getFilter();
+            wholeBytes += (long) Long.BYTES * section.wholeWordCount;
+long[] filter = section.getFilter();
             section.setFilter(BloomFilter.MATCH_ALL);
             replaceFilter(run, section, filter);
         }
@@ -43,7 +52,8 @@ public final class FilterCache {
 
     public synchronized void removeRun(Run run) {
         for (Section section : run.sections) {
-            replaceFilter(run, section, BloomFilter.MATCH_ALL);
+            wholeBytes -= (long) Long.BYTES * section.wholeWordCount;
+replaceFilter(run, section, BloomFilter.MATCH_ALL);
         }
         runs.remove(run);
     }
