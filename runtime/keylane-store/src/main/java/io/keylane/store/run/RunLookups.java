@@ -40,8 +40,8 @@ public final class RunLookups {
             openKeys[key] = key;
             ages[key] = -1;
         }
-        prefetchSink = FilterProbes.queryFilters(groups, keys.hashes, keys.keyCount, exclusions)
-                + ribbonProbes.queryFilters(groups, keys, exclusions);
+        prefetchSink = FilterProbes.queryFilters(groups, keys.hashes, keys.keyCount, exclusions);
+ribbonProbes.queryFilters(groups, keys, exclusions);
         int openCount = selectRuns(keys, groups, keys.keyCount);
         for (; openCount > 0; openCount = selectRuns(keys, groups, openCount)) {
             Table[] tables = findTables(keys, groups, openCount, cachesTables);
