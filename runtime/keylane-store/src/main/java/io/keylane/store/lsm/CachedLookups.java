@@ -77,7 +77,9 @@ final class CachedLookups {
         synchronized (cache) {
             for (int index = 0; index < missCount; index++) {
                 int key = missedKeys[index];
-                if (keys.hasCell(key) && (!keys.isInTableCache[key] || shards[key].drawTableCacheSample()) && shards[key].cacheVersion == versions[key]) {
+                if (keys.hasCell(key)
+                        && (!keys.isInTableCache[key] || shards[key].drawTableCacheSample())
+                        && shards[key].cacheVersion == versions[key]) {
                     keys.addToCache(key, cache, versions[key].owner);
                 }
             }

@@ -72,7 +72,9 @@ final class MemoryBalancer implements BackgroundTask {
             planMemory();
         }
         for (Shard shard : changedShards) {
-            planner.planNewRuns(describeShard(shard)).stream().filter(MetadataLoader::needsLoad).forEach(run -> loads.addUrgentLoad(new Load(shard, run)));
+            planner.planNewRuns(describeShard(shard)).stream()
+                    .filter(MetadataLoader::needsLoad)
+                    .forEach(run -> loads.addUrgentLoad(new Load(shard, run)));
         }
     }
 
@@ -119,7 +121,8 @@ final class MemoryBalancer implements BackgroundTask {
         loads.changeMetadata(shrunkRuns, runs -> runs.forEach(loader::shrinkRun));
         loads.replaceQueue(grownRuns.stream()
                 .sorted(Comparator.comparingDouble(RankedLoad::bytesPerLookup))
-                .map(RankedLoad::load).toList());
+                .map(RankedLoad::load)
+                .toList());
     }
 
     /** Lets new samples displace old ones, moves the cache's share by as much, and returns the number of samples. */

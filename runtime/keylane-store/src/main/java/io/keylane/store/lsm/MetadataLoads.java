@@ -36,7 +36,7 @@ final class MetadataLoads {
 
     private int busyTaskCount;
 
-MetadataLoads(StoreContext context) {
+    MetadataLoads(StoreContext context) {
         this.context = context;
     }
 
@@ -86,7 +86,7 @@ MetadataLoads(StoreContext context) {
     }
 
     /** A task waits until {@code taskIndex} others are busy, so that one load wakes one thread. */
-BackgroundTask createTask(int taskIndex) {
+    BackgroundTask createTask(int taskIndex) {
         MetadataLoader loader =
                 new MetadataLoader(context.file(), context.runs().getFilters(), context.pages());
         return new BackgroundTask() {
@@ -98,9 +98,9 @@ BackgroundTask createTask(int taskIndex) {
             @Override
             public void runStep() {
                 changeMetadata(takeLoads(), loader::loadRuns);
-try (var unused = context.lock().acquire()) {
-busyTaskCount--;
-}
+                try (var unused = context.lock().acquire()) {
+                    busyTaskCount--;
+                }
             }
         };
     }
@@ -109,7 +109,7 @@ busyTaskCount--;
         List<Load> loads = new ArrayList<>();
         try (var unused = context.lock().acquire()) {
             busyTaskCount++;
-for (long dataBytes = 0;
+            for (long dataBytes = 0;
                     !queue.isEmpty() && dataBytes < STEP_DATA_BYTES && loads.size() < STEP_RUN_COUNT; ) {
                 dataBytes += queue.getFirst().run.getStatistics().dataBytes();
                 loads.add(queue.removeFirst());

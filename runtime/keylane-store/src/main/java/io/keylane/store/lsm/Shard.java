@@ -17,7 +17,7 @@ final class Shard {
 
     private static final int TABLE_CACHE_SAMPLING_INTERVAL = 16;
 
-final long id;
+    final long id;
     volatile ShardView view = ShardView.EMPTY;
     volatile ShardPosition position = ShardPosition.INITIAL;
     volatile ShardPosition durablePosition = ShardPosition.INITIAL;
@@ -83,8 +83,8 @@ final long id;
 
     volatile boolean isDeleted;
 
-/** A hint, so races between readers are harmless. */
-private int tableCacheHitCount;
+    /** A hint, so races between readers are harmless. */
+    private int tableCacheHitCount;
 
     Shard(long id) {
         this.id = id;

@@ -21,8 +21,8 @@ final class ShardTable {
     @Nullable
     Shard findShard(long id) {
         @Nullable Shard[] cache = shardsBySlot;
-Shard shard = cache[getSlot(id, cache)];
-return shard != null && shard.id == id ? shard : shards.get(id);
+        Shard shard = cache[getSlot(id, cache)];
+        return shard != null && shard.id == id ? shard : shards.get(id);
     }
 
     /** Finds the shards of {@code ids[start..start + count)} together, so that their cache misses overlap. A missing one is empty. */

@@ -1,6 +1,5 @@
 package io.keylane.store.memory;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,20 +27,8 @@ public final class PagedBytes {
         return length;
     }
 
-    /** Returns 64 bits of a sequence of words, from bit {@code bitOffset} on. The next word must exist. */
-    public long getBits(int bitOffset) {
-        int offset = (bitOffset >>> 3) & -Long.BYTES;
-        int pageOffset = offset & (pool.getPageBytes() - 1);
-        int page = pages[offset >>> pool.getPageShift()];
-        ByteBuffer slab = pool.getSlab(page);
-        int slabOffset = pool.getSlabOffset(page) + pageOffset;
-        long nextWord = pageOffset + Long.BYTES < pool.getPageBytes()
-                ? slab.getLong(slabOffset + Long.BYTES)
-                : getLong(offset + Long.BYTES);
-        return (slab.getLong(slabOffset) >>> bitOffset) | (nextWord << 1 << ~bitOffset);
-    }
-
-    private long getLong(int offset) {
+    /** {@code offset} is a multiple of 8. */
+    public long getLong(int offset) {
         int page = pages[offset >>> pool.getPageShift()];
         return pool.getSlab(page).getLong(pool.getSlabOffset(page) + (offset & (pool.getPageBytes() - 1)));
     }

@@ -11,9 +11,9 @@ public final class FilterCache {
     private final AtomicLong residentBytes = new AtomicLong();
 
     /** What the filters would take if all were whole and on the heap. */
-private long wholeBytes;
+    private long wholeBytes;
 
-public FilterCache(long maxBytes) {
+    public FilterCache(long maxBytes) {
         this.maxBytes = maxBytes;
     }
 
@@ -44,7 +44,7 @@ public FilterCache(long maxBytes) {
         runs.add(run);
         for (Section section : run.sections) {
             wholeBytes += (long) Long.BYTES * section.wholeWordCount;
-long[] filter = section.getFilter();
+            long[] filter = section.getFilter();
             section.setFilter(BloomFilter.MATCH_ALL);
             replaceFilter(run, section, filter);
         }
@@ -53,7 +53,7 @@ long[] filter = section.getFilter();
     public synchronized void removeRun(Run run) {
         for (Section section : run.sections) {
             wholeBytes -= (long) Long.BYTES * section.wholeWordCount;
-replaceFilter(run, section, BloomFilter.MATCH_ALL);
+            replaceFilter(run, section, BloomFilter.MATCH_ALL);
         }
         runs.remove(run);
     }

@@ -94,25 +94,33 @@ final class RibbonFilter {
 
     /** {@code planes} holds any number of planes of {@code wordCount} words each. */
     static boolean mayContainHash(PagedBytes planes, int wordCount, long hash) {
-        long coefficients = getCoefficients(hash);
-        for (int bit = getFirstSlot(hash, wordCount); bit < planes.getLength() * Byte.SIZE; bit += wordCount * Long.SIZE) {
-            if (testExclusion(planes.getBits(bit), coefficients) != 0) {
+        for (int offset = getFirstOffset(hash, wordCount);
+                offset < planes.getLength();
+                offset += wordCount * Long.BYTES) {
+            if (testExclusion(planes, offset, wordCount, hash) != 0) {
                 return false;
             }
         }
         return true;
     }
 
-    /** Returns 1 if the {@code bits} of a plane from the key's first slot on exclude the key, and otherwise 0. */
-    static int testExclusion(long bits, long coefficients) {
-        return Long.bitCount(bits & coefficients) & 1;
+    /** Returns the offset of the key's two words in the first plane. */
+    static int getFirstOffset(long hash, int wordCount) {
+        return getFirstSlot(hash, wordCount) / Long.SIZE * Long.BYTES;
     }
 
-    static int getFirstSlot(long hash, int wordCount) {
+    /** Returns 1 if the plane with the key's words at {@code offset} excludes the key, and otherwise 0. */
+    static int testExclusion(PagedBytes planes, int offset, int wordCount, long hash) {
+        int slot = getFirstSlot(hash, wordCount);
+        long bits = (planes.getLong(offset) >>> slot) | (planes.getLong(offset + Long.BYTES) << 1 << ~slot);
+        return Long.bitCount(bits & getCoefficients(hash)) & 1;
+    }
+
+    private static int getFirstSlot(long hash, int wordCount) {
         return (int) (((hash >>> Integer.SIZE) * (wordCount - 1) * Long.SIZE) >>> Integer.SIZE);
     }
 
-    static long getCoefficients(long hash) {
+    private static long getCoefficients(long hash) {
         return HashCommon.murmurHash3(hash) | 1;
     }
 }

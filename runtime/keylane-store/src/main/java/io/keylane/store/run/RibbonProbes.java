@@ -1,6 +1,8 @@
 package io.keylane.store.run;
 
 import io.keylane.store.memory.PagedBytes;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Queries the ribbon filters of many keys and runs together. A round tests one plane for each open probe, and ends half of
@@ -12,70 +14,62 @@ final class RibbonProbes {
 
     private final int[] keyNumbers = new int[MAX_PROBE_COUNT];
     private final int[] ages = new int[MAX_PROBE_COUNT];
-    /** The size of one plane and of all planes, and the position of the next test, in bits. */
-    private final int[] planeSizes = new int[MAX_PROBE_COUNT];
-
-    private final int[] filterSizes = new int[MAX_PROBE_COUNT];
-    private final int[] positions = new int[MAX_PROBE_COUNT];
-    private final long[] coefficients = new long[MAX_PROBE_COUNT];
+    private final int[] wordCounts = new int[MAX_PROBE_COUNT];
+    private final int[] offsets = new int[MAX_PROBE_COUNT];
     private final int[] openProbes = new int[MAX_PROBE_COUNT];
-    private final long[] loadedBits = new long[MAX_PROBE_COUNT];
 
-    /** Adds the compact runs to the result of {@link FilterProbes#queryFilters}. */
-    void queryFilters(RunGroup[] groups, LookupGroup keys, long[] exclusions) {
-        int totalCount = 0;
+    /** Adds the compact runs to the result of {@link FilterProbes#queryFilters}. The caller must consume the result. */
+    long queryFilters(RunGroup[] groups, LookupGroup keys, long[] exclusions) {
+        long sum = 0;
+        List<Section> sections = new ArrayList<>();
         for (int key = 0; key < keys.keyCount; key++) {
-            totalCount += Long.bitCount(groups[key].compactAges);
-        }
-        PagedBytes[] planes = new PagedBytes[Math.min(MAX_PROBE_COUNT, totalCount)];
-        int probeCount = 0;
-        for (int key = 0; key < keys.keyCount && totalCount > 0; key++) {
-            probeCount = addProbes(groups[key], keys, key, planes, probeCount);
-            if (probeCount > MAX_PROBE_COUNT - Long.SIZE || key == keys.keyCount - 1) {
-                while (probeCount > 0) {
-                    probeCount = testNextPlanes(planes, probeCount, exclusions);
-                }
+            for (long mask = groups[key].compactAges; mask != 0; mask &= mask - 1) {
+                int age = Long.numberOfTrailingZeros(mask);
+                keyNumbers[sections.size()] = key;
+                ages[sections.size()] = age;
+                sections.add(
+                        groups[key].slices[age].findSection(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]));
+            }
+            if (sections.size() > MAX_PROBE_COUNT - Long.SIZE || key == keys.keyCount - 1) {
+                sum += querySections(sections, keys.hashes, exclusions);
+                sections.clear();
             }
         }
+        return sum;
     }
 
-    /** Returns the new number of probes. */
-    private int addProbes(RunGroup group, LookupGroup keys, int key, PagedBytes[] planes, int probeCount) {
-        long hash = keys.hashes[key];
-        long keyCoefficients = RibbonFilter.getCoefficients(hash);
-        int probe = probeCount;
-        for (long mask = group.compactAges; mask != 0; mask &= mask - 1) {
-            int age = Long.numberOfTrailingZeros(mask);
-            Section section = group.slices[age].findSection(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key]);
-            PagedBytes residentPlanes = section.getPlanes();
+    private long querySections(List<Section> sections, long[] hashes, long[] exclusions) {
+        PagedBytes[] planes = new PagedBytes[sections.size()];
+        int openCount = 0;
+        for (int probe = 0; probe < planes.length; probe++) {
+            PagedBytes residentPlanes = sections.get(probe).getPlanes();
             if (residentPlanes != null) {
                 planes[probe] = residentPlanes;
-                keyNumbers[probe] = key;
-                ages[probe] = age;
-                planeSizes[probe] = section.wholeWordCount * Long.SIZE;
-                filterSizes[probe] = residentPlanes.getLength() * Byte.SIZE;
-                positions[probe] = RibbonFilter.getFirstSlot(hash, section.wholeWordCount);
-                coefficients[probe] = keyCoefficients;
-                openProbes[probe] = probe;
-                probe++;
+                wordCounts[probe] = sections.get(probe).wholeWordCount;
+                offsets[probe] = RibbonFilter.getFirstOffset(hashes[keyNumbers[probe]], wordCounts[probe]);
+                openProbes[openCount++] = probe;
             }
         }
-        return probe;
+        long sum = 0;
+        for (; openCount > 0; openCount = testNextPlanes(planes, openCount, hashes, exclusions)) {
+            for (int index = 0; index < openCount; index++) {
+                sum += planes[openProbes[index]].getLong(offsets[openProbes[index]]);
+            }
+        }
+        return sum;
     }
 
     /** Returns the number of probes that stay open. */
-    private int testNextPlanes(PagedBytes[] planes, int openCount, long[] exclusions) {
-        for (int index = 0; index < openCount; index++) {
-            loadedBits[index] = planes[openProbes[index]].getBits(positions[openProbes[index]]);
-        }
+    private int testNextPlanes(PagedBytes[] planes, int openCount, long[] hashes, long[] exclusions) {
         int remainingCount = 0;
         for (int index = 0; index < openCount; index++) {
             int probe = openProbes[index];
-            int exclusion = RibbonFilter.testExclusion(loadedBits[index], coefficients[probe]);
+            int exclusion = RibbonFilter.testExclusion(
+                    planes[probe], offsets[probe], wordCounts[probe], hashes[keyNumbers[probe]]);
             exclusions[keyNumbers[probe]] |= (long) exclusion << ages[probe];
-            positions[probe] += planeSizes[probe];
+            offsets[probe] += wordCounts[probe] * Long.BYTES;
             openProbes[remainingCount] = probe;
-            remainingCount += ((positions[probe] - filterSizes[probe]) >>> (Integer.SIZE - 1)) & ~exclusion;
+            remainingCount += offsets[probe] < planes[probe].getLength() ? 1 - exclusion : 0;
         }
         return remainingCount;
     }

@@ -5,13 +5,10 @@ import java.util.function.IntFunction;
 
 /**
  * Looks up a group of keys in their runs, in rounds. A round reads one block for each open key, from the newest run
- * whose filter matches. Only a false positive needs another round, which reads several candidate runs of a key, because a
- * submission to the device costs as much as eight reads. Not thread-safe.
+ * whose filter matches. Only a false positive needs another round. Not thread-safe.
  */
 public final class RunLookups {
-    private static final int MAX_CANDIDATES_PER_ROUND = 4;
-
-private final TableLookups tableLookups = new TableLookups();
+    private final TableLookups tableLookups = new TableLookups();
     private final RibbonProbes ribbonProbes = new RibbonProbes();
 
     /** Bit {@code age} is set if the filter of that run excludes the key. */
@@ -22,11 +19,6 @@ private final TableLookups tableLookups = new TableLookups();
 
     private final int[] openKeys = new int[LookupGroup.MAX_KEY_COUNT];
 
-    /** The key and the run's age for each block of a round, in ascending order. */
-    private final int[] lookupKeys = new int[LookupGroup.MAX_KEY_COUNT];
-
-    private final int[] lookupAges = new int[LookupGroup.MAX_KEY_COUNT];
-
     /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
@@ -34,8 +26,6 @@ private final TableLookups tableLookups = new TableLookups();
     /**
      * Finds the cells of the keys that have none yet. A cell may be a tombstone. It cuts {@code keys} short, to at
      * least one key, rather than hold much more than {@code maxBytes} of blocks and cells.
- *
- * @param readsDevice whether the store is far larger than the page cache
      */
     public void findCells(
             DataFile file,
@@ -43,19 +33,19 @@ private final TableLookups tableLookups = new TableLookups();
             LookupGroup keys,
             RunGroup[] groups,
             IntFunction<LookupDemand> demands,
-            long maxBytes, boolean readsDevice) {
+            long maxBytes,
+            boolean cachesTables) {
         for (int key = 0; key < keys.keyCount; key++) {
             groups[key] = keys.hasCell(key) ? RunGroup.EMPTY : groups[key];
             openKeys[key] = key;
             ages[key] = -1;
         }
-        prefetchSink = FilterProbes.queryFilters(groups, keys.hashes, keys.keyCount, exclusions);
-ribbonProbes.queryFilters(groups, keys, exclusions);
+        prefetchSink = FilterProbes.queryFilters(groups, keys.hashes, keys.keyCount, exclusions)
+                + ribbonProbes.queryFilters(groups, keys, exclusions);
         int openCount = selectRuns(keys, groups, keys.keyCount);
-        for (int round = 0; openCount > 0; round++, openCount = selectRuns(keys, groups, openCount)) {
-            int candidateCount = round > 0 && readsDevice ? Math.min(MAX_CANDIDATES_PER_ROUND, LookupGroup.MAX_KEY_COUNT / openCount) : 1;
-            Table[] tables = findTables(keys, groups, listLookups(keys, groups, openCount, candidateCount), readsDevice);
-            tableLookups.findCells(file, indexes, keys, lookupKeys, tables, maxBytes);
+        for (; openCount > 0; openCount = selectRuns(keys, groups, openCount)) {
+            Table[] tables = findTables(keys, groups, openCount, cachesTables);
+            tableLookups.findCells(file, indexes, keys, openKeys, tables, maxBytes);
         }
         for (int key = 0; key < keys.keyCount; key++) {
             if (groups[key] != RunGroup.EMPTY && demands.apply(key).drawSample()) {
@@ -99,40 +89,27 @@ ribbonProbes.queryFilters(groups, keys, exclusions);
         }
     }
 
-    /** Lists up to {@code candidateCount} runs of each open key, and returns their total. */
-    private int listLookups(LookupGroup keys, RunGroup[] groups, int openCount, int candidateCount) {
-        int lookupCount = 0;
+    /** The array is new, because storing a reference into an old array costs the garbage collector more. */
+    private Table[] findTables(LookupGroup keys, RunGroup[] groups, int openCount, boolean cachesTables) {
+        long sum = 0;
         for (int index = 0; index < openCount; index++) {
             int key = openKeys[index];
-            int end = lookupCount + candidateCount;
-            do {
-                lookupKeys[lookupCount] = key;
-                lookupAges[lookupCount++] = ages[key];
-            } while (lookupCount < end && selectRun(keys, groups[key], key));
+            sum += groups[key].onlyTables.length;
         }
-        return lookupCount;
-    }
-
-    /** The array is new, because storing a reference into an old array costs the garbage collector more. */
-    private Table[] findTables(LookupGroup keys, RunGroup[] groups, int lookupCount, boolean cachesTables) {
-        long sum = 0;
-        for (int index = 0; index < lookupCount; index++) {
-            sum += groups[lookupKeys[index]].onlyTables.length;
-        }
-        for (int index = 0; index < lookupCount; index++) {
-            RunGroup group = groups[lookupKeys[index]];
-            if (group.onlyTables[lookupAges[index]] == null) {
-                sum += group.slices[lookupAges[index]].run.prefetchTableIndex();
+        for (int index = 0; index < openCount; index++) {
+            int key = openKeys[index];
+            if (groups[key].onlyTables[ages[key]] == null) {
+                sum += groups[key].slices[ages[key]].run.prefetchTableIndex();
             }
         }
         prefetchSink = sum;
-        Table[] tables = new Table[lookupCount];
-        for (int index = 0; index < lookupCount; index++) {
-            int key = lookupKeys[index];
-            Table onlyTable = groups[key].onlyTables[lookupAges[index]];
+        Table[] tables = new Table[openCount];
+        for (int index = 0; index < openCount; index++) {
+            int key = openKeys[index];
+            Table onlyTable = groups[key].onlyTables[ages[key]];
             tables[index] = onlyTable != null && !cachesTables
                     ? onlyTable
-                    : tableLookups.findTable(index, groups[key].slices[lookupAges[index]], keys, key);
+                    : tableLookups.findTable(index, groups[key].slices[ages[key]], keys, key);
         }
         return tables;
     }

@@ -15,10 +15,7 @@ final class TableLookups {
     /** For each lookup, the start and the end of its block in the high and low halves, or 0 until they are known. */
     private final long[] blockRanges = new long[LookupGroup.MAX_KEY_COUNT];
 
-    /** For each key, the lookup that has found its cell. Blocks arrive in any order. */
-private final int[] foundLookups = new int[LookupGroup.MAX_KEY_COUNT];
-
-private final int[] lookupsByRange = new int[LookupGroup.MAX_KEY_COUNT];
+    private final int[] lookupsByRange = new int[LookupGroup.MAX_KEY_COUNT];
     private final int[] searchedKeyNumbers = new int[LookupGroup.MAX_KEY_COUNT];
 
     /** The table cache of each lookup's slice, and the blocks that it has for the lookup's table. */
@@ -49,8 +46,7 @@ private final int[] lookupsByRange = new int[LookupGroup.MAX_KEY_COUNT];
     }
 
     /**
-     * Looks up key {@code keyNumbers[i]} in {@code tables[i]}. The key numbers ascend, and a key's first table with it counts.
- * If the blocks and the cells of
+     * Looks up key {@code keyNumbers[i]} in {@code tables[i]}. The key numbers ascend. If the blocks and the cells of
      * {@code keys} would exceed {@code maxBytes}, it cuts {@code keys} short.
      */
     void findCells(DataFile file, IndexCache cache, LookupGroup keys, int[] keyNumbers, Table[] tables, long maxBytes) {
@@ -58,7 +54,7 @@ private final int[] lookupsByRange = new int[LookupGroup.MAX_KEY_COUNT];
             findRemainingBlocks(cache, keys, keyNumbers, tables);
 
             for (int lookup = 0; lookup < tables.length; lookup++) {
-                if (keyNumbers[lookup] > keyNumbers[0] && ranges.getByteCount() + keys.cells.getSize() >= maxBytes) {
+                if (lookup > 0 && ranges.getByteCount() + keys.cells.getSize() >= maxBytes) {
                     keys.keyCount = keyNumbers[lookup];
                     break;
                 }
@@ -119,13 +115,9 @@ private final int[] lookupsByRange = new int[LookupGroup.MAX_KEY_COUNT];
 
     /** Requires the lookup's block at the start of the buffer. */
     private void searchBlock(LookupGroup keys, int key, Table table, int lookup) {
-        if (keys.hasCell(key) && foundLookups[key] < lookup) {
-return;
-}
-blocks.openBlock(table, (int) (blockRanges[lookup] >>> Integer.SIZE), (int) blockRanges[lookup], 0);
+        blocks.openBlock(table, (int) (blockRanges[lookup] >>> Integer.SIZE), (int) blockRanges[lookup], 0);
         if (blocks.findCell(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key], keys.cells)) {
             keys.finishCell(key);
-foundLookups[key] = lookup;
             keys.isInTableCache[key] = cachedTables[lookup] != null;
             TableCache tableCache = tableCaches[lookup];
             if (tableCache != null) {
