@@ -37,8 +37,14 @@ final class CheckpointInterval {
         return intervalNanos;
     }
 
-    void recordCheckpoint(List<PhaseDuration> phases) {
+    void recordCheckpoint(List<PhaseDuration> phases, boolean hasSourceBacklog) {
         if (!settings.isIntervalAdaptive()) {
+            return;
+        }
+        if (hasSourceBacklog) {
+            // The latency then depends on the throughput alone.
+            recentNanos.clear();
+            intervalNanos = MAX_NANOS;
             return;
         }
         recentNanos.addLast(estimateLatencyNanos(phases));

@@ -69,8 +69,9 @@ final class JobMonitors {
 
     void handlePhaseReport(JobController controller, String workerName, PhaseReport report) {
         getPhases(report.jobName()).handleReport(workerName, report, phases -> {
-            controller.interval.recordCheckpoint(phases);
-            getMonitor(report.jobName()).handlePhases(phases);
+            JobMonitor monitor = getMonitor(report.jobName());
+            controller.interval.recordCheckpoint(phases, monitor.hasSourceBacklog());
+            monitor.handlePhases(phases);
         });
     }
 

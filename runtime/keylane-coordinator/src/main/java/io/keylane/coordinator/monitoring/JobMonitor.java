@@ -28,7 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the statistics of one job for one leadership. It affects no decision. Thread ownership: the main loop. */
+/** Collects the statistics of one job for one leadership. Thread ownership: the main loop. */
 public final class JobMonitor {
     private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long STATISTICS_LIFETIME_NANOS = 3 * SAMPLE_INTERVAL_NANOS;
@@ -141,6 +141,12 @@ public final class JobMonitor {
                     Duration.ofNanos(watermarkDelayNanos)));
         }
         return findings.applyTo(status);
+    }
+
+    /** Returns false if the sources do not know their lag. */
+    public boolean hasSourceBacklog() {
+        return !samples.isEmpty()
+                && SpeedDiagnosis.hasSourceBacklog(samples.getLast().measurements());
     }
 
     public List<GraphVertex> getGraph() {

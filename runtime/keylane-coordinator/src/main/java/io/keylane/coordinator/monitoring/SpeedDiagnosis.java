@@ -226,9 +226,11 @@ record SpeedDiagnosis(
 
     private boolean isBehind() {
         Measurements figures = status.measurements();
-        return figures.sourceLag() < 0
-                ? isBusy()
-                : figures.sourceLag() > Math.max(MIN_LAG, MAX_LAG_SECONDS * figures.recordsPerSecond());
+        return figures.sourceLag() < 0 ? isBusy() : hasSourceBacklog(figures);
+    }
+
+    static boolean hasSourceBacklog(Measurements figures) {
+        return figures.sourceLag() > Math.max(MIN_LAG, MAX_LAG_SECONDS * figures.recordsPerSecond());
     }
 
     private static String describeKey(KeyStatus key) {

@@ -34,6 +34,17 @@ final class CheckpointIntervalTest {
     }
 
     @Test
+    void usesLongestIntervalOnlyDuringBacklog() {
+        recordCheckpoints(300, 150);
+
+        interval.recordCheckpoint(List.of(), true);
+        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(100);
+
+        recordCheckpoints(1, 100);
+        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(70);
+    }
+
+    @Test
     void keepsConfiguredInterval() {
         interval = new CheckpointInterval(new Checkpoints(Duration.ofSeconds(1), Duration.ofSeconds(5), 8));
 
@@ -44,9 +55,11 @@ final class CheckpointIntervalTest {
 
     private void recordCheckpoints(int count, long phaseMillis) {
         for (int index = 0; index < count; index++) {
-            interval.recordCheckpoint(List.of(
-                    new PhaseDuration(CheckpointPhase.DRAIN, phaseMillis * 400, "worker"),
-                    new PhaseDuration(CheckpointPhase.PUBLICATION, phaseMillis * 600, "worker")));
+            interval.recordCheckpoint(
+                    List.of(
+                            new PhaseDuration(CheckpointPhase.DRAIN, phaseMillis * 400, "worker"),
+                            new PhaseDuration(CheckpointPhase.PUBLICATION, phaseMillis * 600, "worker")),
+                    false);
         }
     }
 }
