@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -181,9 +182,15 @@ public final class Main implements Callable<Integer> {
             throw new StartupException("--output-directory=%s already holds results of these runs".formatted(output));
         }
         Path dataDirectory = machineOptions.createDataDirectory();
-        ExitAction deletion = new ExitAction(() -> deleteData(dataDirectory));
+        List<SlotRunner> runners = new CopyOnWriteArrayList<>();
+        ExitAction deletion = new ExitAction(() -> {
+            // The nodes are found through the cluster's manifest, which is in dataDirectory.
+            runners.forEach(SlotRunner::killProcesses);
+            deleteData(dataDirectory);
+        });
         try (deletion) {
             List<Slot> slots = machineOptions.createSlots(dataDirectory);
+            slots.forEach(slot -> runners.add(new SlotRunner(slot, tools, keylaneOptions)));
             System.out.printf("seed=%d runs=%d output=%s%n", seed, plans.size(), Files.createDirectories(output));
             Report report = new Report(
                     output,
@@ -204,22 +211,21 @@ public final class Main implements Callable<Integer> {
                                     .map(slot -> "[" + slot.clientCores() + "]")
                                     .toList())));
             if (warmsUp) {
-                new SlotRunner(slots.get(0), tools, keylaneOptions)
-                        .executeRun(plans.get(0).createWarmUp());
+                runners.get(0).executeRun(plans.get(0).createWarmUp());
             }
             Queue<RunPlan> queue = new ConcurrentLinkedQueue<>(plans);
             Tasks.runInParallel(
                     slots.size(),
-                    slots.stream()
-                            .<Callable<Void>>map(slot -> () -> drainQueue(slot, queue, report))
+                    runners.stream()
+                            .<Callable<Void>>map(runner -> () -> drainQueue(runner, queue, report))
                             .toList());
             System.out.printf("%nseed=%d; median (range); times in ms%n%s%n", seed, report.formatSummary());
             return report.hasFailure() ? 1 : 0;
         }
     }
 
-    private Void drainQueue(Slot slot, Queue<RunPlan> queue, Report report) throws IOException, InterruptedException {
-        SlotRunner runner = new SlotRunner(slot, tools, keylaneOptions);
+    private static Void drainQueue(SlotRunner runner, Queue<RunPlan> queue, Report report)
+            throws IOException, InterruptedException {
         for (RunPlan plan = queue.poll(); plan != null; plan = queue.poll()) {
             report.addResult(runner.executeRun(plan));
         }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Executes runs in one slot, one at a time: preload, measure, verify. It keeps the snapshot of the latest preload. */
 public final class SlotRunner {
@@ -29,6 +30,7 @@ public final class SlotRunner {
     private final KeylaneOptions keylaneOptions;
     private final Path snapshotDirectory;
     private List<Object> snapshotKey = List.of();
+    private volatile @Nullable ProcessGroup latestProcesses;
 
     public SlotRunner(Slot slot, Tools tools, KeylaneOptions keylaneOptions) {
         this.slot = slot;
@@ -69,6 +71,7 @@ public final class SlotRunner {
                     (double) eventCount / plan.load().rate());
         }
         try (ProcessGroup processes = new ProcessGroup(plan.outputDirectory())) {
+            latestProcesses = processes;
             return measureAndVerify(plan, processes, figures);
         } catch (InterruptedException exception) {
             throw exception;
@@ -85,6 +88,14 @@ public final class SlotRunner {
                 copyDirectory(nodeLogs, plan.outputDirectory().resolve("nodes"));
             }
             ClusterDirectory.deleteRecursively(slot.getDataDirectory());
+        }
+    }
+
+    /** Returns when the processes of the current run have ended. Any thread may call it. */
+    public void killProcesses() {
+        ProcessGroup processes = latestProcesses;
+        if (processes != null) {
+            processes.close();
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,6 +25,20 @@ import org.jspecify.annotations.Nullable;
 final class ClusterMonitor implements MeasuredSystem.Monitor {
     private static final Pattern SAMPLE = Pattern.compile("(\\w+)(\\{.*})? (\\S+)");
     private static final Pattern DISK_COUNTER = Pattern.compile("(read_bytes|write_bytes): (\\d+)");
+    private static final Pattern PHASE_LABEL = Pattern.compile(".*phase=\"(\\w+)\".*");
+    private static final String PHASE_SUM = "keylane_job_checkpoint_phase_seconds_sum";
+    private static final String PHASE_COUNT = "keylane_job_checkpoint_phase_seconds_count";
+    private static final Map<String, Metric> PHASE_METRICS = Map.of(
+            "barrier",
+            Metric.MEAN_BARRIER_MS,
+            "drain",
+            Metric.MEAN_DRAIN_MS,
+            "staging",
+            Metric.MEAN_STAGING_MS,
+            "commit",
+            Metric.MEAN_COMMIT_MS,
+            "publication",
+            Metric.MEAN_PUBLICATION_MS);
     private static final int CHECKPOINT_PAGE_SIZE = 1000;
     private static final double MEBIBYTE = 1 << 20;
 
@@ -105,6 +120,13 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
                 .map(checkpoint -> (double) checkpoint.durationMillis())
                 .toList();
         figures.putAll(Figures.summarizeCheckpoints(durations));
+        PHASE_METRICS.forEach((phase, metric) -> {
+            double count = counters.getIncrease(PHASE_COUNT + phase);
+            if (count > 0) {
+                figures.put(metric, 1000 * counters.getIncrease(PHASE_SUM + phase) / count);
+            }
+        });
+        figures.put(Metric.COMPLETED_CHECKPOINTS, (double) durations.size());
         figures.put(Metric.DECLINED_CHECKPOINTS, (double) checkpoints.size() - durations.size());
         int lastAttempt =
                 checkpoints.stream().mapToInt(CheckpointSummary::attempt).max().orElse(initialAttempt);
@@ -113,12 +135,9 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
     }
 
     private void sampleNodes() throws IOException {
-
         for (LocalNode node : cluster.readManifest().findLiveNodes()) {
-            if (node.role() == Role.WORKER) {
-                sampleMetrics(node);
-            } else if (node.role() == Role.STORAGE) {
-                sampleMetrics(node);
+            sampleMetrics(node);
+            if (node.role() == Role.STORAGE) {
                 sampleDisk(node);
             }
         }
@@ -158,6 +177,10 @@ final class ClusterMonitor implements MeasuredSystem.Monitor {
                 if (seriesId.matches(".*(Old|Tenured) Gen.*") && seriesId.startsWith(Role.WORKER.toString())) {
                     peaks.merge(Metric.PEAK_WORKER_OLD_HEAP_MIB, value / MEBIBYTE, Math::max);
                 }
+            }
+            case PHASE_SUM, PHASE_COUNT -> {
+                String phase = PHASE_LABEL.matcher(seriesId).replaceFirst("$1").toLowerCase(Locale.ROOT);
+                counters.addSample(name + phase, seriesId, value);
             }
             default -> counters.addSample(name, seriesId, value);
         }
