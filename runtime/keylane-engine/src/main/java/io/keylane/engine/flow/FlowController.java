@@ -16,11 +16,7 @@ package io.keylane.engine.flow;
  * <p>Thread ownership: the task's loop.
  */
 public final class FlowController {
-    /** While few records finish, as on slow storage, the growth limit rises with time up to this. */
-    public static final int MAX_UNMEASURED_RECORD_COUNT = 256;
-
-    private static final long MAX_UNMEASURED_BYTES =
-            (long) MAX_UNMEASURED_RECORD_COUNT * PendingBytes.TYPICAL_RECORD_BYTES;
+    
 
     /** Each sending worker starts with at least this window at each task. */
     static final long MIN_WINDOW_BYTES = 4L * PendingBytes.TYPICAL_RECORD_BYTES;
@@ -41,7 +37,7 @@ public final class FlowController {
     private long limitBytes;
     private long growthLimitBytes;
     private long peakUnfinishedBytes;
-    private boolean hasSlowQueue;
+    
     private long lastRoundNanos;
     private double recentRoundNanos;
     private double recentFinishedBytes;
@@ -115,7 +111,7 @@ public final class FlowController {
     /** {@code queueRecordCount} is the input that keeps the queues of slow keys and external calls within their bounds. */
     public void updateLimit(long unfinishedBytes, long queueRecordCount) {
         peakUnfinishedBytes = Math.max(peakUnfinishedBytes, unfinishedBytes);
-        hasSlowQueue = queueRecordCount < Long.MAX_VALUE;
+        
         double queueBytes = queueRecordCount * getMeanRecordBytes();
         if (recentRoundNanos > drainTimeNanos) {
             queueBytes = Math.min(queueBytes, recentShareBytes * drainTimeNanos / recentRoundNanos);
@@ -126,18 +122,7 @@ public final class FlowController {
         limitBytes = Math.min(boundBytes, growthLimitBytes);
     }
 
-    /** Returns whether {@link #handleStall} could admit more input. */
-    public boolean canGrowUnmeasured(long unfinishedBytes) {
-        return limitBytes == growthLimitBytes
-                && limitBytes < MAX_UNMEASURED_BYTES
-                && !hasSlowQueue
-                && unfinishedBytes > 0;
-    }
-
-    /** Called if less input has finished in half of the drain time than is still unfinished. */
-    public void handleStall() {
-        growthLimitBytes *= 2;
-    }
+    
 
     /** Input arrives once per epoch at least, so usage is judged per epoch and not per unit of time. */
     public void finishEpoch() {

@@ -27,7 +27,7 @@ public final class InputFlow {
     /** The moving average of the bytes that were held at a barrier. */
     private long alignmentBytes;
 
-    private long finishedBytes;
+    
     private long burstFetchedBytes;
     private boolean hasMadeCalls;
 
@@ -98,10 +98,7 @@ public final class InputFlow {
         return unfinishedBytes;
     }
 
-    /** Returns the {@link PendingBytes} that all completed rounds have finished. */
-    public long getFinishedBytes() {
-        return finishedBytes;
-    }
+    
 
     public long getRoundFinishedBytes() {
         return roundFinishedBytes;
@@ -169,7 +166,7 @@ public final class InputFlow {
         if (!hasBurst() || unfinishedBytes <= MAX_OVERDRAFT_FACTOR * controller.getLimitBytes()) {
             burstFetchedBytes = 0;
         }
-        finishedBytes += roundFinishedBytes;
+        
         roundFinishedCount = 0;
         roundFinishedBytes = 0;
         roundWrittenBytes = 0;

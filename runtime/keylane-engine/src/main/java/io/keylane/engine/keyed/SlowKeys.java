@@ -39,7 +39,10 @@ final class SlowKeys {
 
     private static final int MAX_REPORTED_RECORD_COUNT = 256;
 
-    /** Run-ahead ends a shorter overload by itself. */
+    /** If fewer reads take that long, storage is slow, and so would be a rollback. */
+private static final int MIN_OVERLOAD_READ_COUNT = 256;
+
+/** Run-ahead ends a shorter overload by itself. */
     private static final long MIN_OVERLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /**
@@ -130,8 +133,8 @@ final class SlowKeys {
     /** Returns the overload that a new wait continues or starts, and reports one that has lasted. */
     private @Nullable Overload checkOverload(KeyQueue queue, ArrayDeque<Wait> waits) {
         double drainNanos = queue.getLength() / computeRecordsPerNano(queue, waits.getFirst());
-        // Without calls, the next attempt could admit as many records before it has measured any.
-        int minLength = waits.getLast().isCall() ? 0 : FlowController.MAX_UNMEASURED_RECORD_COUNT;
+        
+        int minLength = waits.getLast().isCall() ? 0 : MIN_OVERLOAD_READ_COUNT;
         if (drainNanos < OVERLOAD_DRAIN_NANOS
                 || queue.getLength() <= minLength
                 || queue.getLength() < OVERLOAD_FACTOR * computeMaxLength(queue, waits)) {

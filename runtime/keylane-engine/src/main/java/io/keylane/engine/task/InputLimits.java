@@ -10,20 +10,20 @@ import io.keylane.engine.flow.InputFlow;
  * <p>Thread ownership: the task's loop.
  */
 final class InputLimits {
-    private static final int MAX_UNMEASURED_BLOCKED_COUNT = 4;
+    
 
     private final TaskComponents parts;
-    private final Runnable scheduleRound;
+    
     private final InputFlow.CreditConsumer creditConsumer;
     private final long[] reportedLimitBytes;
-    private final boolean[] isStallCheckScheduled;
+    
 
-    InputLimits(TaskComponents parts, Runnable scheduleRound) {
+    InputLimits(TaskComponents parts) {
         this.parts = parts;
-        this.scheduleRound = scheduleRound;
+        
         creditConsumer = parts.listener::returnInputCredit;
         reportedLimitBytes = new long[parts.flows.getSourceFlowCount()];
-        isStallCheckScheduled = new boolean[parts.flows.getFlowCount()];
+        
     }
 
     /** Returns whether any limit has risen. */
@@ -51,12 +51,7 @@ final class InputLimits {
             if (flowIndex < parts.flows.getSourceFlowCount()) {
                 reportChanges(flow);
             }
-            // Each unmeasured record could be one more call in the queue of a single key.
-            if (controller.canGrowUnmeasured(flow.getUnfinishedBytes())
-                    && !isStallCheckScheduled[flowIndex]
-                    && !parts.hasMadeCalls.get()) {
-                scheduleStallCheck(flow);
-            }
+            
             hasHigherLimit |= controller.getLimitBytes() > oldLimitBytes;
         }
         return hasHigherLimit;
@@ -68,11 +63,7 @@ final class InputLimits {
             InputFlow flow = parts.flows.getFlow(flowIndex);
             finishedCount += flow.hasMadeCalls() ? flow.getRoundFinishedCount() : 0;
         }
-        CallScheduler calls = parts.services.getCalls();
-        if (calls.getRunningCount() > 0 && !parts.hasMadeCalls.get()) {
-            parts.hasMadeCalls.set(true);
-        }
-        return calls.updateRecordLimit(finishedCount, parts.limits.drainTimeNanos());
+        return parts.services.getCalls().updateRecordLimit(finishedCount, parts.limits.drainTimeNanos());
     }
 
     /** Reports nothing that lets senders continue while the task is paused, and no change of less than an eighth. */
@@ -89,17 +80,5 @@ final class InputLimits {
         }
     }
 
-    private void scheduleStallCheck(InputFlow flow) {
-        isStallCheckScheduled[flow.getIndex()] = true;
-        long oldFinishedBytes = flow.getFinishedBytes();
-        parts.loop.schedule(parts.limits.drainTimeNanos() / 2, () -> {
-            isStallCheckScheduled[flow.getIndex()] = false;
-            // Blocked records may belong to a slow key, whose bound is not yet known.
-            if (flow.getFinishedBytes() - oldFinishedBytes < flow.getUnfinishedBytes()
-                    && parts.executor.getBlockedCount() < MAX_UNMEASURED_BLOCKED_COUNT) {
-                flow.getController().handleStall();
-            }
-            scheduleRound.run();
-        });
-    }
+    
 }

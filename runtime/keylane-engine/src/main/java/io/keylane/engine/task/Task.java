@@ -28,7 +28,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
 
     public Task(TaskContext context) {
         parts = new TaskComponents(context, this::scheduleRound);
-        rounds = new TaskRounds(parts, this::scheduleRound);
+        rounds = new TaskRounds(parts);
         completedEpoch = context.assignment().parent().epoch();
     }
 

@@ -67,7 +67,7 @@ final class TaskComponents {
     final KeyMonitor keyMonitor;
     final InputFlows flows;
     final ReplayMarks replayMarks;
-    final AtomicBoolean hasMadeCalls;
+    
     final OverloadDetector overloads;
     final TaskBudgets budgets;
     final WatermarkLatency watermarkLatency;
@@ -144,7 +144,7 @@ final class TaskComponents {
                         limits.drainTimeNanos(),
                         workerCount,
                         loop.getNanos()));
-        hasMadeCalls = environment.hasMadeCalls();
+        
         replayMarks = environment.replayMarks();
         overloads = new OverloadDetector(context);
         keyMonitor = new KeyMonitor(

@@ -11,12 +11,11 @@ import java.util.function.LongSupplier;
  *
  * @param wallClockMillis the source of processing time
  * @param isWarmUp whether the task's effects are discarded, so that it must not call external services
- * @param hasMadeCalls whether any task of the worker has made an external call, in any attempt
  */
 public record TaskEnvironment(
         LongSupplier wallClockMillis,
         boolean isWarmUp,
         EffectBudget effectBudget,
         ReplayMarks replayMarks,
-        AtomicBoolean hasMadeCalls,
+        
         RetainedCaches caches) {}

@@ -20,9 +20,9 @@ final class TaskRounds {
     private boolean isWaitingForReads;
     private boolean isWaitingForBudget;
 
-    TaskRounds(TaskComponents parts, Runnable scheduleRound) {
+    TaskRounds(TaskComponents parts) {
         this.parts = parts;
-        inputLimits = new InputLimits(parts, scheduleRound);
+        inputLimits = new InputLimits(parts);
     }
 
     /** Returns whether the last round has left input, timers or credit that a completed checkpoint may release. */

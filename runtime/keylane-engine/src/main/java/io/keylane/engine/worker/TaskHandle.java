@@ -141,7 +141,7 @@ final class TaskHandle {
                 context.isWarmUp(),
                 context.effectBudget(),
                 context.replayMarks(),
-                context.hasMadeCalls(),
+                
                 context.caches().get(slotIndex));
         var factory = new TaskFactory(
                 taskIndex,

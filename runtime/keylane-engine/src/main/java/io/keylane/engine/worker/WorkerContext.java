@@ -27,7 +27,7 @@ record WorkerContext(
         List<TimedLoop> taskLoops,
         EffectBudget effectBudget,
         ReplayMarks replayMarks,
-        AtomicBoolean hasMadeCalls,
+        
         WorkerSettings settings,
         MeterRegistry registry,
         List<RetainedCaches> caches) {
@@ -47,7 +47,7 @@ record WorkerContext(
                 taskLoops,
                 effectBudget,
                 new ReplayMarks(),
-                new AtomicBoolean(),
+                
                 settings,
                 registry,
                 Stream.generate(RetainedCaches::new).limit(job.graphs().size()).toList());

@@ -52,7 +52,7 @@ final class TaskHost {
                 false,
                 new EffectBudget(Long.MAX_VALUE, 1),
                 new ReplayMarks(),
-                new AtomicBoolean(),
+                
                 new RetainedCaches());
         this.task = new TaskFactory(taskIndex, assignment, graph, cluster.limits, loop, environment, registry)
                 .createTask(client, exchangeEnds);
