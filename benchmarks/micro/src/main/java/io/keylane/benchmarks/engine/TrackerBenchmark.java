@@ -17,6 +17,7 @@ import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.epoch.RecordCounter;
+import io.keylane.engine.flow.DrainBudget;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.keyed.FunctionServices;
@@ -83,7 +84,7 @@ public class TrackerBenchmark extends EngineBenchmark {
             services,
             new OutboxTarget(),
             new KeyMonitor(System::nanoTime, Long.MAX_VALUE, 2, (records, drainNanos) -> {}),
-            new InputFlows(1, 1, () -> new FlowController(1, 1, 1, 1, 0)),
+            new InputFlows(1, 1, () -> new FlowController(1, 1, new DrainBudget(1, 0), 1, 0)),
             function);
     private final KeyedOperator operator = createOperator(function);
 

@@ -16,7 +16,6 @@ package io.keylane.engine.flow;
  * <p>Thread ownership: the task's loop.
  */
 public final class FlowController {
-    
 
     /** Each sending worker starts with at least this window at each task. */
     static final long MIN_WINDOW_BYTES = 4L * PendingBytes.TYPICAL_RECORD_BYTES;
@@ -32,12 +31,13 @@ public final class FlowController {
 
     private final long maxBytes;
     private final long epochBytes;
+    private final DrainBudget drainBudget;
     private final long drainTimeNanos;
     private final long initialBytes;
     private long limitBytes;
     private long growthLimitBytes;
     private long peakUnfinishedBytes;
-    
+
     private long lastRoundNanos;
     private double recentRoundNanos;
     private double recentFinishedBytes;
@@ -55,10 +55,11 @@ public final class FlowController {
     public record Round(
             long durationNanos, long finishedCount, long finishedBytes, long effectBytes, long shareBytes) {}
 
-    public FlowController(long maxBytes, long epochBytes, long drainTimeNanos, int workerCount, long nowNanos) {
+    public FlowController(long maxBytes, long epochBytes, DrainBudget drainBudget, int workerCount, long nowNanos) {
         this.maxBytes = maxBytes;
         this.epochBytes = epochBytes;
-        this.drainTimeNanos = drainTimeNanos;
+        this.drainBudget = drainBudget;
+        drainTimeNanos = drainBudget.getTargetNanos();
         initialBytes = computeInitialBytes(workerCount);
         growthLimitBytes = initialBytes;
         limitBytes = Math.min(maxBytes, initialBytes);
@@ -111,18 +112,16 @@ public final class FlowController {
     /** {@code queueRecordCount} is the input that keeps the queues of slow keys and external calls within their bounds. */
     public void updateLimit(long unfinishedBytes, long queueRecordCount) {
         peakUnfinishedBytes = Math.max(peakUnfinishedBytes, unfinishedBytes);
-        
+
         double queueBytes = queueRecordCount * getMeanRecordBytes();
         if (recentRoundNanos > drainTimeNanos) {
-            queueBytes = Math.min(queueBytes, recentShareBytes * drainTimeNanos / recentRoundNanos);
+            queueBytes = Math.min(queueBytes, recentShareBytes * drainBudget.getBudgetNanos() / recentRoundNanos);
         }
         double memoryBytes = Math.min((double) maxBytes, epochBytes / effectBytesPerInputByte);
         long boundBytes = (long) Math.max(1, Math.min(memoryBytes, Math.max((double) MIN_QUEUE_BYTES, queueBytes)));
         growthLimitBytes = Math.min(growthLimitBytes, Math.max(initialBytes, 2 * boundBytes));
         limitBytes = Math.min(boundBytes, growthLimitBytes);
     }
-
-    
 
     /** Input arrives once per epoch at least, so usage is judged per epoch and not per unit of time. */
     public void finishEpoch() {

@@ -6,10 +6,8 @@ package io.keylane.engine.flow;
  * <p>Thread ownership: the task's loop.
  */
 public final class InputFlow {
-    /** Windows and held records let a flow reach this multiple of a constant limit. */
+    /** Windows and credits let a flow reach this multiple of a constant limit. */
     private static final int MAX_OVERDRAFT_FACTOR = 4;
-
-    private static final int ALIGNMENT_AVERAGE_WEIGHT = 8;
 
     /** Receives the finished bytes of one sending worker. */
     public interface CreditConsumer {
@@ -22,12 +20,7 @@ public final class InputFlow {
     private boolean hasCredit;
     private long unfinishedCount;
     private long unfinishedBytes;
-    private long heldCount;
 
-    /** The moving average of the bytes that were held at a barrier. */
-    private long alignmentBytes;
-
-    
     private long burstFetchedBytes;
     private boolean hasMadeCalls;
 
@@ -54,11 +47,6 @@ public final class InputFlow {
     public void startRecord(int serializedBytes) {
         unfinishedCount++;
         unfinishedBytes += PendingBytes.countRecords(1, serializedBytes);
-    }
-
-    /** Counts the records that wait for the alignment of a barrier. A negative {@code recordCount} releases them. */
-    public void addHeldRecords(int recordCount) {
-        heldCount += recordCount;
     }
 
     /** Counts a large value that a record has read from storage. */
@@ -98,8 +86,6 @@ public final class InputFlow {
         return unfinishedBytes;
     }
 
-    
-
     public long getRoundFinishedBytes() {
         return roundFinishedBytes;
     }
@@ -120,18 +106,7 @@ public final class InputFlow {
 
     /** Returns how much the task's own sources or timers may add. */
     public long getFreeBytes() {
-        return computeExtendedLimit(getHeldBytes()) - unfinishedBytes;
-    }
-
-    /** Returns how much all workers together may have unfinished. */
-    public long getWindowBytes() {
-        return computeExtendedLimit(alignmentBytes);
-    }
-
-    /** Must be called when a barrier is aligned, before the held records are released. */
-    public void finishEpoch() {
-        controller.finishEpoch();
-        alignmentBytes += (getHeldBytes() - alignmentBytes) / ALIGNMENT_AVERAGE_WEIGHT;
+        return controller.getLimitBytes() - unfinishedBytes;
     }
 
     /**
@@ -166,7 +141,7 @@ public final class InputFlow {
         if (!hasBurst() || unfinishedBytes <= MAX_OVERDRAFT_FACTOR * controller.getLimitBytes()) {
             burstFetchedBytes = 0;
         }
-        
+
         roundFinishedCount = 0;
         roundFinishedBytes = 0;
         roundWrittenBytes = 0;
@@ -181,14 +156,5 @@ public final class InputFlow {
             }
         }
         hasCredit = false;
-    }
-
-    private long getHeldBytes() {
-        return heldCount == 0 ? 0 : unfinishedBytes / unfinishedCount * heldCount;
-    }
-
-    /** Alignment takes longer in a large cluster, and is no queue delay. So held records may take a second limit. */
-    private long computeExtendedLimit(long heldBytes) {
-        return controller.getLimitBytes() + Math.min(controller.getLimitBytes(), heldBytes);
     }
 }

@@ -155,7 +155,7 @@ public final class KeyedExecutor implements TimerExecutor {
     public void releaseHeldRecords() {
         List<Invocation> records = heldRecords;
         heldRecords = new ArrayList<>();
-        records.forEach(record -> getFlow(record).addHeldRecords(-1));
+
         // A table never shrinks, and one that a burst has enlarged is not in the processor's cache.
         queues = new HashMap<>(queues);
         submitRecords(records);
@@ -285,7 +285,7 @@ public final class KeyedExecutor implements TimerExecutor {
     private void submitRecord(Invocation record) {
         if (record.epoch != epochs.getOpenEpoch()) {
             heldRecords.add(record);
-            getFlow(record).addHeldRecords(1);
+
             return;
         }
         TimerCursor cursor = record.key.operator.getCursor(record.key.shard, timers.getCursor());

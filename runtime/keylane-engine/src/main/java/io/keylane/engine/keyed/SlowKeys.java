@@ -1,6 +1,5 @@
 package io.keylane.engine.keyed;
 
-import io.keylane.engine.flow.FlowController;
 import io.keylane.protocol.KeyReport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,9 +39,9 @@ final class SlowKeys {
     private static final int MAX_REPORTED_RECORD_COUNT = 256;
 
     /** If fewer reads take that long, storage is slow, and so would be a rollback. */
-private static final int MIN_OVERLOAD_READ_COUNT = 256;
+    private static final int MIN_OVERLOAD_READ_COUNT = 256;
 
-/** Run-ahead ends a shorter overload by itself. */
+    /** Run-ahead ends a shorter overload by itself. */
     private static final long MIN_OVERLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /**
@@ -133,7 +132,7 @@ private static final int MIN_OVERLOAD_READ_COUNT = 256;
     /** Returns the overload that a new wait continues or starts, and reports one that has lasted. */
     private @Nullable Overload checkOverload(KeyQueue queue, ArrayDeque<Wait> waits) {
         double drainNanos = queue.getLength() / computeRecordsPerNano(queue, waits.getFirst());
-        
+
         int minLength = waits.getLast().isCall() ? 0 : MIN_OVERLOAD_READ_COUNT;
         if (drainNanos < OVERLOAD_DRAIN_NANOS
                 || queue.getLength() <= minLength

@@ -1,6 +1,5 @@
 package io.keylane.engine.task;
 
-import io.keylane.engine.call.CallScheduler;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputFlow;
 
@@ -10,20 +9,17 @@ import io.keylane.engine.flow.InputFlow;
  * <p>Thread ownership: the task's loop.
  */
 final class InputLimits {
-    
 
     private final TaskComponents parts;
-    
+
     private final InputFlow.CreditConsumer creditConsumer;
     private final long[] reportedLimitBytes;
-    
 
     InputLimits(TaskComponents parts) {
         this.parts = parts;
-        
+
         creditConsumer = parts.listener::returnInputCredit;
         reportedLimitBytes = new long[parts.flows.getSourceFlowCount()];
-        
     }
 
     /** Returns whether any limit has risen. */
@@ -51,7 +47,7 @@ final class InputLimits {
             if (flowIndex < parts.flows.getSourceFlowCount()) {
                 reportChanges(flow);
             }
-            
+
             hasHigherLimit |= controller.getLimitBytes() > oldLimitBytes;
         }
         return hasHigherLimit;
@@ -69,7 +65,7 @@ final class InputLimits {
     /** Reports nothing that lets senders continue while the task is paused, and no change of less than an eighth. */
     private void reportChanges(InputFlow flow) {
         boolean acceptsInput = parts.budgets.canReturnCredit();
-        long limitBytes = flow.getWindowBytes();
+        long limitBytes = flow.getController().getLimitBytes();
         long oldBytes = reportedLimitBytes[flow.getIndex()];
         if (Math.abs(limitBytes - oldBytes) > oldBytes / 8 && (acceptsInput || limitBytes < oldBytes)) {
             reportedLimitBytes[flow.getIndex()] = limitBytes;
@@ -79,6 +75,4 @@ final class InputLimits {
             flow.returnCredit(creditConsumer);
         }
     }
-
-    
 }

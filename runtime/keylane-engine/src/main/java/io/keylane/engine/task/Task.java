@@ -50,6 +50,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
     public void triggerCheckpoint(long epoch) {
         runGuarded(() -> {
             while (parts.sources.getEpoch().getNumber() <= epoch) {
+                parts.drainBudget.recordTrigger(parts.loop.getNanos());
                 parts.polling.emitOutput(true);
                 parts.sources.switchEpoch(
                         parts.epochs.getEpoch(parts.sources.getEpoch().getNumber() + 1));
@@ -78,6 +79,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
 
     @Override
     public void receiveBarrier(long epoch) {
+        parts.drainBudget.recordAlignment(parts.loop.getNanos());
         parts.inputs.addBarrier(() -> applyBarrier(epoch));
         scheduleRound();
     }
@@ -181,7 +183,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
         parts.epochs.closeEpoch(epoch);
         // Timers come in rare bursts, which have a deadline. So their limit does not shrink while it is unused.
         for (int flowIndex = 0; flowIndex < parts.flows.getSourceFlowCount(); flowIndex++) {
-            parts.flows.getFlow(flowIndex).finishEpoch();
+            parts.flows.getFlow(flowIndex).getController().finishEpoch();
         }
         parts.timerAdmission.beginEpoch();
         parts.executor.releaseHeldRecords();

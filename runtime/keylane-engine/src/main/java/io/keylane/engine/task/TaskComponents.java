@@ -10,6 +10,7 @@ import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.Epoch;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.epoch.RecordCounter;
+import io.keylane.engine.flow.DrainBudget;
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputFlow;
 import io.keylane.engine.flow.InputFlows;
@@ -39,7 +40,6 @@ import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage.Segment;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /** Creates and connects the components of one task. They belong to the task's loop. */
@@ -65,9 +65,10 @@ final class TaskComponents {
     final PrefetchWindow window;
     final RecordRouter router;
     final KeyMonitor keyMonitor;
+    final DrainBudget drainBudget;
     final InputFlows flows;
     final ReplayMarks replayMarks;
-    
+
     final OverloadDetector overloads;
     final TaskBudgets budgets;
     final WatermarkLatency watermarkLatency;
@@ -135,16 +136,17 @@ final class TaskComponents {
                 counter,
                 environment.isWarmUp());
         int workerCount = assignment.workers().size();
+        drainBudget = new DrainBudget(limits.drainTimeNanos(), loop.getNanos());
         flows = new InputFlows(
                 InputFlows.countSourceFlows(graph),
                 workerCount,
                 () -> new FlowController(
                         limits.pendingRecordBytes(),
                         Math.min(limits.epochBytes(), environment.effectBudget().getTaskBytes()),
-                        limits.drainTimeNanos(),
+                        drainBudget,
                         workerCount,
                         loop.getNanos()));
-        
+
         replayMarks = environment.replayMarks();
         overloads = new OverloadDetector(context);
         keyMonitor = new KeyMonitor(
@@ -200,6 +202,7 @@ final class TaskComponents {
     }
 
     private void acknowledgeEpoch(Epoch epoch, long expiryWatermark, List<Segment> segments, byte[] outbox) {
+        drainBudget.recordDrain(loop.getNanos());
         TimerCursor cursor = epoch.getEndCursor();
         var summary = new EpochSummary(
                 watermarks.describeWatermarks(operators, cursor, isLastFragment),

@@ -3,7 +3,6 @@ package io.keylane.engine.task;
 import io.keylane.engine.cache.RetainedCaches;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.engine.flow.ReplayMarks;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
 /**
@@ -17,5 +16,5 @@ public record TaskEnvironment(
         boolean isWarmUp,
         EffectBudget effectBudget,
         ReplayMarks replayMarks,
-        
+
         RetainedCaches caches) {}

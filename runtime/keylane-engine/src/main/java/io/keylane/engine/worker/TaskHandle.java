@@ -141,7 +141,6 @@ final class TaskHandle {
                 context.isWarmUp(),
                 context.effectBudget(),
                 context.replayMarks(),
-                
                 context.caches().get(slotIndex));
         var factory = new TaskFactory(
                 taskIndex,

@@ -8,7 +8,6 @@ import io.keylane.protocol.runtime.Environment;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,7 @@ record WorkerContext(
         List<TimedLoop> taskLoops,
         EffectBudget effectBudget,
         ReplayMarks replayMarks,
-        
+
         WorkerSettings settings,
         MeterRegistry registry,
         List<RetainedCaches> caches) {
@@ -47,7 +46,6 @@ record WorkerContext(
                 taskLoops,
                 effectBudget,
                 new ReplayMarks(),
-                
                 settings,
                 registry,
                 Stream.generate(RetainedCaches::new).limit(job.graphs().size()).toList());

@@ -8,7 +8,8 @@ class FlowControllerTest {
     private static final long MILLISECOND = 1_000_000;
     private static final long RECORD_BYTES = PendingBytes.TYPICAL_RECORD_BYTES;
 
-    private final FlowController flow = new FlowController(10 << 20, 16 << 20, 70 * MILLISECOND, 16, 0);
+    private final FlowController flow =
+            new FlowController(10 << 20, 16 << 20, new DrainBudget(70 * MILLISECOND, 0), 16, 0);
     private long nowNanos;
 
     @Test
