@@ -35,8 +35,7 @@ public final class StateCache {
     private final int[] prefetchAddresses = new int[128];
     private final PageLog pages;
     private final CacheIndex index = new CacheIndex();
-    private final ByteReader reader = new ByteReader(new byte[0]);
-    private final EntryCursor cursor = new EntryCursor();
+    
     private final ByteWriter entryWriter = new ByteWriter();
     private long newestEpoch;
     private long completedEpoch;
@@ -142,9 +141,9 @@ public final class StateCache {
         CachePage page = pages.getPage(address);
         int offset = PageLog.getOffset(address);
         if (pages.getAge(page) > pageBudgetBytes / 2 && page.getEpoch(offset) <= completedEpoch) {
-            cursor.readCell(reader);
+            
             int bodyOffset = offset + CachePage.HEADER_BYTES;
-            int length = reader.getPosition() - bodyOffset;
+            int length = Entries.findEntryEnd(page.bytes, bodyOffset) - bodyOffset;
             page.addFlags(offset, CachePage.UNINDEXED);
             int copy = appendEntry(hash, page.getShard(offset), completedEpoch, page.bytes, bodyOffset, length, length);
             index.setAddress(slot, hash, copy);
@@ -156,10 +155,12 @@ public final class StateCache {
 
     /** Points {@code cellReader} at the entry's cell, valid until the cache changes. Returns false if not cached. */
     public boolean findCell(int hash, byte[] key, ByteReader cellReader) {
-        if (findSlot(hash, key, 0, key.length) == CacheIndex.NO_SLOT) {
-            return false;
-        }
-        cellReader.reset(reader.getArray(), reader.getPosition(), reader.getRemainingBytes());
+        int slot = findSlot(hash, key, 0, key.length);
+if (slot == CacheIndex.NO_SLOT) { return false; }
+CachePage page = pages.getPage(index.getAddress(slot));
+int offset = PageLog.getOffset(index.getAddress(slot));
+cellReader.reset(page.bytes, offset + CachePage.HEADER_BYTES, page.getCapacity(offset));
+cellReader.skipBytes(cellReader.readVarInt());
         return true;
     }
 
@@ -213,11 +214,10 @@ public final class StateCache {
             CachePage page = pages.getPage(address);
             int offset = PageLog.getOffset(address);
             if (!page.hasFlag(offset, CachePage.OVERWRITTEN)) {
-                readBody(page, offset);
                 int bodyOffset = offset + CachePage.HEADER_BYTES;
                 shardWriters
                         .apply(page.getShard(offset))
-                        .writeBytes(page.bytes, bodyOffset, reader.getPosition() - bodyOffset);
+                        .writeBytes(page.bytes, bodyOffset, Entries.findEntryEnd(page.bytes, bodyOffset) - bodyOffset);
                 entryCount++;
             }
         }
@@ -231,8 +231,7 @@ public final class StateCache {
                     page.pinEpoch > completedEpoch && offset < page.size;
                     offset = page.getNextOffset(offset)) {
                 if (page.getEpoch(offset) > completedEpoch && !page.hasFlag(offset, CachePage.UNINDEXED)) {
-                    readBody(page, offset);
-                    visitor.visitEntry(page.getShard(offset), page.getEpoch(offset), page.bytes, cursor);
+                    EntryCursor cursor = new EntryCursor(); cursor.readEntry(new ByteReader(page.bytes, offset + CachePage.HEADER_BYTES, page.getCapacity(offset))); visitor.visitEntry(page.getShard(offset), page.getEpoch(offset), page.bytes, cursor);
                 }
             }
         }
@@ -280,26 +279,20 @@ public final class StateCache {
         }
     }
 
-    /** Returns the entry's index slot, and leaves {@code reader} on its cell. */
+    
     private int findSlot(int hash, byte[] key, int keyOffset, int keyLength) {
         for (int slot = index.findFirstSlot(hash); slot != CacheIndex.NO_SLOT; slot = index.findNextSlot(hash, slot)) {
             int address = index.getAddress(slot);
             CachePage page = pages.getPage(address);
-            int offset = PageLog.getOffset(address);
-            reader.reset(page.bytes, offset + CachePage.HEADER_BYTES, page.getCapacity(offset));
-            if (reader.readVarInt() == keyLength) {
-                int start = reader.skipBytes(keyLength);
-                if (Arrays.equals(page.bytes, start, start + keyLength, key, keyOffset, keyOffset + keyLength)) {
-                    return slot;
-                }
-            }
+            int bodyOffset = PageLog.getOffset(address) + CachePage.HEADER_BYTES;
+int start = Entries.getKeyOffset(page.bytes, bodyOffset);
+int end = start + Entries.getKeyLength(page.bytes, bodyOffset);
+if (Arrays.equals(page.bytes, start, end, key, keyOffset, keyOffset + keyLength)) { return slot; }
         }
         return CacheIndex.NO_SLOT;
     }
 
-    private void readBody(CachePage page, int offset) {
-        cursor.readEntry(reader.reset(page.bytes, offset + CachePage.HEADER_BYTES, page.getCapacity(offset)));
-    }
+    
 
     private int appendEntry(int hash, int shard, long epoch, byte[] body, int bodyOffset, int length, int minCapacity) {
         int capacity = (minCapacity + CachePage.ALIGNMENT - 1) & -CachePage.ALIGNMENT;

@@ -24,7 +24,7 @@ final class EffectApplier {
     private final CollectionCache collections;
     private final TimerService timers;
     private final DueTimerQueue dueTimers;
-    private final ByteReader entryReader = new ByteReader(new byte[0]);
+    
     private final EntryCursor entry = new EntryCursor();
     private long finishedRecordCount;
     private long firedTimerCount;
@@ -49,7 +49,7 @@ final class EffectApplier {
             firedTimerCount++;
             epoch.getTimerChanges().recordChange(shard, invocation.timerKey, false);
         }
-        entryReader.reset(writeSet.entries.getArray(), 0, writeSet.entries.getSize());
+        ByteReader entryReader = new ByteReader(writeSet.entries.getArray(), 0, writeSet.entries.getSize());
         while (entryReader.getRemainingBytes() > 0) {
             int entryOffset = entryReader.getPosition();
             entry.readEntry(entryReader);

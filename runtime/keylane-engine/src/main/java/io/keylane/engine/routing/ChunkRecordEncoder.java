@@ -56,8 +56,8 @@ public final class ChunkRecordEncoder {
         return Arrays.copyOf(writer.getArray(), keyLength);
     }
 
-    /** Points {@code reader} at the serialized record. */
-    ByteReader readRecord(ByteReader reader) {
-        return reader.reset(writer.getArray(), keyLength, writer.getSize() - keyLength);
+    
+    ByteReader readRecord() {
+        return new ByteReader(writer.getArray(), keyLength, writer.getSize() - keyLength);
     }
 }

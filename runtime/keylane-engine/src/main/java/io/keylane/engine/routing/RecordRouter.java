@@ -43,7 +43,7 @@ public final class RecordRouter {
     private final long[] recordCountsByKeyGroup;
     private final ChunkRecordEncoder encoder = new ChunkRecordEncoder();
     private final boolean hasOrigins;
-    private final ByteReader valueReader = new ByteReader(new byte[0]);
+    
     private final int[] chunkRecordCounts;
     private long bufferedBytes;
 
@@ -97,7 +97,7 @@ public final class RecordRouter {
             route.recordsUntilSample = SIZE_SAMPLE_INTERVAL;
             route.estimatedRecordBytes = Math.max(recordLength, route.estimatedRecordBytes / 8 * 7);
             if (needsCopy) {
-                input = operation.recordSerializer().read(encoder.readRecord(valueReader));
+                input = operation.recordSerializer().read(encoder.readRecord());
             }
         }
         OperatorKey operatorKey = new OperatorKey(route.operator, keyBytes, keyHash, keyGroupOwners.length);
@@ -130,8 +130,8 @@ public final class RecordRouter {
         Object key;
         Object input;
         try {
-            key = operation.keySerializer().read(valueReader.reset(keyBytes, 0, keyBytes.length));
-            input = operation.recordSerializer().read(valueReader.reset(chunk.getArray(), recordOffset, recordLength));
+            key = operation.keySerializer().read(new ByteReader(keyBytes));
+            input = operation.recordSerializer().read(new ByteReader(chunk.getArray(), recordOffset, recordLength));
         } catch (RuntimeException exception) {
             throw new OperatorException(operation.name(), operator.locateRecord(partition, offset), exception);
         }
