@@ -190,8 +190,13 @@ public final class ByteWriter {
 
     private void ensureCapacity(int additionalBytes) {
         if (additionalBytes > array.length - size) {
-            int requiredCapacity = Math.addExact(size, additionalBytes);
-            array = Arrays.copyOf(array, Math.max(requiredCapacity, (int) Math.min(MAX_CAPACITY, 2L * array.length)));
+            growArray(additionalBytes);
         }
+    }
+
+    /** A separate method, so that the compiled code of the callers stays small enough to be inlined. */
+    private void growArray(int additionalBytes) {
+        int requiredCapacity = Math.addExact(size, additionalBytes);
+        array = Arrays.copyOf(array, Math.max(requiredCapacity, (int) Math.min(MAX_CAPACITY, 2L * array.length)));
     }
 }

@@ -35,7 +35,7 @@ public final class StateCache {
     private final int[] prefetchAddresses = new int[128];
     private final PageLog pages;
     private final CacheIndex index = new CacheIndex();
-    
+
     private final ByteWriter entryWriter = new ByteWriter();
     private long newestEpoch;
     private long completedEpoch;
@@ -141,7 +141,7 @@ public final class StateCache {
         CachePage page = pages.getPage(address);
         int offset = PageLog.getOffset(address);
         if (pages.getAge(page) > pageBudgetBytes / 2 && page.getEpoch(offset) <= completedEpoch) {
-            
+
             int bodyOffset = offset + CachePage.HEADER_BYTES;
             int length = Entries.findEntryEnd(page.bytes, bodyOffset) - bodyOffset;
             page.addFlags(offset, CachePage.UNINDEXED);
@@ -156,11 +156,13 @@ public final class StateCache {
     /** Points {@code cellReader} at the entry's cell, valid until the cache changes. Returns false if not cached. */
     public boolean findCell(int hash, byte[] key, ByteReader cellReader) {
         int slot = findSlot(hash, key, 0, key.length);
-if (slot == CacheIndex.NO_SLOT) { return false; }
-CachePage page = pages.getPage(index.getAddress(slot));
-int offset = PageLog.getOffset(index.getAddress(slot));
-cellReader.reset(page.bytes, offset + CachePage.HEADER_BYTES, page.getCapacity(offset));
-cellReader.skipBytes(cellReader.readVarInt());
+        if (slot == CacheIndex.NO_SLOT) {
+            return false;
+        }
+        CachePage page = pages.getPage(index.getAddress(slot));
+        int offset = PageLog.getOffset(index.getAddress(slot));
+        cellReader.reset(page.bytes, offset + CachePage.HEADER_BYTES, page.getCapacity(offset));
+        cellReader.skipBytes(cellReader.readVarInt());
         return true;
     }
 
@@ -231,7 +233,10 @@ cellReader.skipBytes(cellReader.readVarInt());
                     page.pinEpoch > completedEpoch && offset < page.size;
                     offset = page.getNextOffset(offset)) {
                 if (page.getEpoch(offset) > completedEpoch && !page.hasFlag(offset, CachePage.UNINDEXED)) {
-                    EntryCursor cursor = new EntryCursor(); cursor.readEntry(new ByteReader(page.bytes, offset + CachePage.HEADER_BYTES, page.getCapacity(offset))); visitor.visitEntry(page.getShard(offset), page.getEpoch(offset), page.bytes, cursor);
+                    EntryCursor cursor = new EntryCursor();
+                    cursor.readEntry(
+                            new ByteReader(page.bytes, offset + CachePage.HEADER_BYTES, page.getCapacity(offset)));
+                    visitor.visitEntry(page.getShard(offset), page.getEpoch(offset), page.bytes, cursor);
                 }
             }
         }
@@ -279,20 +284,19 @@ cellReader.skipBytes(cellReader.readVarInt());
         }
     }
 
-    
     private int findSlot(int hash, byte[] key, int keyOffset, int keyLength) {
         for (int slot = index.findFirstSlot(hash); slot != CacheIndex.NO_SLOT; slot = index.findNextSlot(hash, slot)) {
             int address = index.getAddress(slot);
             CachePage page = pages.getPage(address);
             int bodyOffset = PageLog.getOffset(address) + CachePage.HEADER_BYTES;
-int start = Entries.getKeyOffset(page.bytes, bodyOffset);
-int end = start + Entries.getKeyLength(page.bytes, bodyOffset);
-if (Arrays.equals(page.bytes, start, end, key, keyOffset, keyOffset + keyLength)) { return slot; }
+            int start = Entries.getKeyOffset(page.bytes, bodyOffset);
+            int end = start + Entries.getKeyLength(page.bytes, bodyOffset);
+            if (Arrays.equals(page.bytes, start, end, key, keyOffset, keyOffset + keyLength)) {
+                return slot;
+            }
         }
         return CacheIndex.NO_SLOT;
     }
-
-    
 
     private int appendEntry(int hash, int shard, long epoch, byte[] body, int bodyOffset, int length, int minCapacity) {
         int capacity = (minCapacity + CachePage.ALIGNMENT - 1) & -CachePage.ALIGNMENT;

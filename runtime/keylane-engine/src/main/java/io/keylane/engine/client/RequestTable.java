@@ -130,7 +130,9 @@ final class RequestTable<T> {
         slot.transmission = 0;
         slot.timeoutCount = 0;
         slot.refusalCount = 0;
-        if (slot.client != client) { slot.client = client; }
+        if (slot.client != client) {
+            slot.client = client;
+        }
         slot.hasUsedBudget = false;
         slot.isUnsent = false;
         slot.startNanos = nowNanos;
@@ -169,7 +171,9 @@ final class RequestTable<T> {
         int timedOutRequests = Math.min(1, slot.timeoutCount);
         timedOutCount -= timedOutRequests;
         timedOutShare += TIMED_OUT_SHARE_WEIGHT * (timedOutRequests - timedOutShare);
-        if (lastClient != slot.client) { lastClient = slot.client; }
+        if (lastClient != slot.client) {
+            lastClient = slot.client;
+        }
         T request = slot.request;
         slot.request = null;
         slot.firstRequestId += generationIncrement;

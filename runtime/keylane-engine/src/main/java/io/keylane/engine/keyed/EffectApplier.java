@@ -24,7 +24,7 @@ final class EffectApplier {
     private final CollectionCache collections;
     private final TimerService timers;
     private final DueTimerQueue dueTimers;
-    
+
     private final EntryCursor entry = new EntryCursor();
     private long finishedRecordCount;
     private long firedTimerCount;

@@ -23,7 +23,8 @@ public final class KeyedOperator {
     private final long[] restoredWatermarks;
     final long[] restoredCleanupWatermarks;
 
-    private final long maxRestoredWatermark; private final List<String> sourceNames;
+    private final long maxRestoredWatermark;
+    private final List<String> sourceNames;
     private final State<?>[] states;
     private final int[] stateIds;
     private final Serializer<?>[] valueSerializers;
@@ -40,7 +41,8 @@ public final class KeyedOperator {
         id = catalog.getStateId(operation.name(), "");
         restoredWatermarks = watermarks.getRestoredWatermarks(operation.name(), EventTimeState.Kind.EFFECTIVE);
         restoredCleanupWatermarks = watermarks.getRestoredWatermarks(operation.name(), EventTimeState.Kind.CLEANUP);
-        maxRestoredWatermark = Arrays.stream(restoredWatermarks).max().orElseThrow(); states = operation.states().toArray(State<?>[]::new);
+        maxRestoredWatermark = Arrays.stream(restoredWatermarks).max().orElseThrow();
+        states = operation.states().toArray(State<?>[]::new);
         stateIds = operation.states().stream()
                 .mapToInt(state -> catalog.getStateId(operation.name(), state.getName()))
                 .toArray();
@@ -67,7 +69,9 @@ public final class KeyedOperator {
      * the owner of a timer: its key's queue if the timer is due, and otherwise the {@code TimerService}.
      */
     TimerCursor getCursor(int shard, TimerCursor taskCursor) {
-        return taskCursor.watermark() > maxRestoredWatermark ? taskCursor : taskCursor.raiseTo(restoredWatermarks[shard]);
+        return taskCursor.watermark() > maxRestoredWatermark
+                ? taskCursor
+                : taskCursor.raiseTo(restoredWatermarks[shard]);
     }
 
     int getStateId(State<?> state) {

@@ -11,7 +11,9 @@ public final class OutboxTarget {
     private @Nullable Invocation invocation;
 
     public void setWriter(ByteWriter outboxWriter) {
-        if (writer != outboxWriter) { writer = outboxWriter; }
+        if (writer != outboxWriter) {
+            writer = outboxWriter;
+        }
         invocation = null;
     }
 

@@ -35,16 +35,17 @@ final class StateLoader {
     private final Consumer<Invocation> onReadsComplete;
     private final Runnable onUnawaitedCell;
     private final Consumer<StateRead<?>> onLargeCell;
-    
+
     private final EntryCursor cell = new EntryCursor();
-    
+
     private final int[] hashes = new int[BATCH_SIZE];
 
     /** Consumes the loads that only serve as prefetches. */
     @SuppressWarnings("UnusedVariable")
     private int prefetchSink;
 
-    private List<StateRead<?>> requestedReads = new ArrayList<>(); private @Nullable Invocation runningInvocation;
+    private List<StateRead<?>> requestedReads = new ArrayList<>();
+    private @Nullable Invocation runningInvocation;
     private long scaledAverageCellBytes = INITIAL_CELL_BYTES * CELL_AVERAGE_WEIGHT;
     private long outstandingFetchCount;
     private long fetchedBytes;
@@ -187,7 +188,8 @@ final class StateLoader {
     }
 
     <V> @Nullable V resolveValue(StateRead<V> read, Serializer<V> serializer) {
-        ByteReader cellReader = new ByteReader(read.key); if (read.status == StateRead.Status.WRITTEN || !cache.findCell(read.hash, read.key, cellReader)) {
+        ByteReader cellReader = new ByteReader(read.key);
+        if (read.status == StateRead.Status.WRITTEN || !cache.findCell(read.hash, read.key, cellReader)) {
             cellReader.reset(
                     Objects.requireNonNull(read.cellArray, "A pinned entry was evicted"),
                     read.cellOffset,

@@ -10,6 +10,9 @@
  *   <li>Effects: {@link EffectApplier} applies an invocation's {@link WriteSet} atomically.
  *   <li>Observation: {@link KeyMonitor} finds hot and slow keys.
  * </ul>
+ *
+ * <p>With G1, a reference that is stored in a long-lived object costs a memory fence. So code that runs per record allocates its
+ * readers and lists, and skips stores that change nothing (journal/worker-cpu.md).
  */
 @NullMarked
 package io.keylane.engine.keyed;

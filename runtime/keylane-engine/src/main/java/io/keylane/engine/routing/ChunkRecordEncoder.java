@@ -56,7 +56,6 @@ public final class ChunkRecordEncoder {
         return Arrays.copyOf(writer.getArray(), keyLength);
     }
 
-    
     ByteReader readRecord() {
         return new ByteReader(writer.getArray(), keyLength, writer.getSize() - keyLength);
     }

@@ -43,7 +43,7 @@ public final class PrefetchWindow {
     private final KeyedExecutor executor;
     private final Runnable onDeadline;
     private final ArrayDeque<Group> groups = new ArrayDeque<>();
-    
+
     private @Nullable Group openGroup;
     private boolean isTimerScheduled;
 
@@ -104,10 +104,11 @@ public final class PrefetchWindow {
                     group.controlAction.run();
                 }
                 releasedCount++;
-            } else if (remainingNanos <= 0 || group.records.getFirst().hasAllReads()) { List<Invocation> batch = collectBatch(group, remainingNanos <= 0);
+            } else if (remainingNanos <= 0 || group.records.getFirst().hasAllReads()) {
+                List<Invocation> batch = collectBatch(group, remainingNanos <= 0);
                 executor.submitRecords(batch);
                 releasedCount += batch.size();
-                
+
             } else {
                 scheduleTimer(remainingNanos);
                 break;
@@ -116,7 +117,9 @@ public final class PrefetchWindow {
         return releasedCount;
     }
 
-    private List<Invocation> collectBatch(Group group, boolean isOverdue) { List<Invocation> batch = new ArrayList<>(Math.min(MAX_BATCH_SIZE, group.records.size())); int bits = 0;
+    private List<Invocation> collectBatch(Group group, boolean isOverdue) {
+        List<Invocation> batch = new ArrayList<>(Math.min(MAX_BATCH_SIZE, group.records.size()));
+        int bits = 0;
         Iterator<Invocation> records = group.records.iterator();
         for (int count = 0; count < MAX_BATCH_SIZE && records.hasNext(); count++) {
             bits += records.next().touchFields();
@@ -125,7 +128,9 @@ public final class PrefetchWindow {
         while (batch.size() < MAX_BATCH_SIZE
                 && !group.records.isEmpty()
                 && (isOverdue || group.records.getFirst().hasAllReads())) {
-            batch.add(group.records.removeFirst()); } return batch;
+            batch.add(group.records.removeFirst());
+        }
+        return batch;
     }
 
     private Group addControlAction(Runnable action) {

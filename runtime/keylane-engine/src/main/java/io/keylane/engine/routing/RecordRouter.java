@@ -43,7 +43,7 @@ public final class RecordRouter {
     private final long[] recordCountsByKeyGroup;
     private final ChunkRecordEncoder encoder = new ChunkRecordEncoder();
     private final boolean hasOrigins;
-    
+
     private final int[] chunkRecordCounts;
     private long bufferedBytes;
 

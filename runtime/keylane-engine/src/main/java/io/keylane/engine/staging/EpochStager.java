@@ -2,6 +2,7 @@ package io.keylane.engine.staging;
 
 import io.keylane.engine.client.ClientContext;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.SegmentBlock;
 import io.keylane.protocol.message.StorageMessage;
@@ -58,6 +59,9 @@ public final class EpochStager {
     private final ArrayDeque<StagedEpoch> undurableEpochs = new ArrayDeque<>();
     private CheckpointId lastCheckpoint;
     private int placementVersion;
+    /** Storage logs entries uncompressed, so compression gains nothing on loopback. */
+    private boolean isStorageLocal;
+
     private boolean isCheckScheduled;
 
     /** {@code parent} is the attempt's parent checkpoint. The placement's endpoints must be registered. */
@@ -121,6 +125,7 @@ public final class EpochStager {
     /** Switches to a placement with a higher version, whose endpoints are registered with the transport. */
     public void updatePlacement(Placement placement) {
         placementVersion = placement.version();
+        isStorageLocal = placement.nodes().stream().allMatch(NodeEndpoint::hasLoopbackHost);
         groups = ShardGroup.createGroups(shards, placement);
         Map<String, BitSet> shardsByNode = new HashMap<>();
         quorums.clear();
@@ -161,16 +166,20 @@ public final class EpochStager {
                 long segmentBytes = (long) segment.entries().length + segment.outbox().length;
                 if (!blockSegments.isEmpty()
                         && blockBytes + segmentBytes > context.settings().maxRequestBytes()) {
-                    blocks.add(SegmentBlock.encodeSegments(blockSegments));
+                    blocks.add(encodeBlock(blockSegments));
                     blockSegments.clear();
                     blockBytes = 0;
                 }
                 blockSegments.add(segment);
                 blockBytes += segmentBytes;
             }
-            blocks.add(SegmentBlock.encodeSegments(blockSegments));
+            blocks.add(encodeBlock(blockSegments));
         }
         return blocks;
+    }
+
+    private SegmentBlock encodeBlock(List<Segment> segments) {
+        return isStorageLocal ? SegmentBlock.concatenateSegments(segments) : SegmentBlock.encodeSegments(segments);
     }
 
     private ReplicaWriter getWriter(String nodeName) {

@@ -22,6 +22,17 @@ public record SegmentBlock(int[] shards, int[] entryLengths, byte[] entries, Lis
 
     /** The entries of all {@code segments} together must not exceed {@link Segment#MAX_ENTRIES_BYTES}. */
     public static SegmentBlock encodeSegments(List<Segment> segments) {
+        SegmentBlock block = concatenateSegments(segments);
+        byte[] frame = block.entries.length < MIN_COMPRESSED_BYTES
+                ? block.entries
+                : Compression.compressBytes(new byte[0], block.entries);
+        return frame.length < block.entries.length
+                ? new SegmentBlock(block.shards, block.entryLengths, frame, block.outboxes)
+                : block;
+    }
+
+    /** Like {@link #encodeSegments}, without compression. */
+    public static SegmentBlock concatenateSegments(List<Segment> segments) {
         int[] shards = new int[segments.size()];
         int[] entryLengths = new int[segments.size()];
         List<byte[]> outboxes = new ArrayList<>(segments.size());
@@ -34,9 +45,7 @@ public record SegmentBlock(int[] shards, int[] entryLengths, byte[] entries, Lis
         }
         ByteBuffer buffer = ByteBuffer.allocate(entryBytes);
         segments.forEach(segment -> buffer.put(segment.entries()));
-        byte[] entries = buffer.array();
-        byte[] frame = entryBytes < MIN_COMPRESSED_BYTES ? entries : Compression.compressBytes(new byte[0], entries);
-        return new SegmentBlock(shards, entryLengths, frame.length < entryBytes ? frame : entries, outboxes);
+        return new SegmentBlock(shards, entryLengths, buffer.array(), outboxes);
     }
 
     /** Throws {@link MalformedBytesException} unless {@link #encodeSegments} could have created this block. */
