@@ -35,6 +35,10 @@ final class LeadershipMonitor {
     private static final int SILENCE_TICKS = 6;
 
     private static final int CONFIRMATION_TICKS = 5;
+
+    /** Nodes that start or return reach the coordinators at different times, and the job does not wait for them. */
+    private static final int NEW_NODE_CONFIRMATION_TICKS = 30;
+
     private static final int FOLLOWER_REPORT_TICKS = 3;
 
     /** A transfer that fails blocks commits for an election timeout, so this delay doubles with each. */
@@ -54,6 +58,11 @@ final class LeadershipMonitor {
     private final Map<String, Follower> followers = new TreeMap<>();
     private long tick;
     private int confirmedTickCount;
+    private int previousNodeCount;
+
+    /** When this coordinator last lost a node or was a follower. */
+    private long lossTick;
+
     private long retryTick;
     private long retryDelayTicks = FIRST_RETRY_TICKS;
 
@@ -104,6 +113,10 @@ final class LeadershipMonitor {
         oneWayWorkers.retainAll(lastMessageTicks.keySet());
         followers.values().removeIf(follower -> tick - follower.tick() > FOLLOWER_REPORT_TICKS);
         int reachableNodeCount = lastMessageTicks.size() - oneWayWorkers.size();
+        if (reachableNodeCount < previousNodeCount || !isLeader.getAsBoolean()) {
+            lossTick = tick;
+        }
+        previousNodeCount = reachableNodeCount;
         if (isLeader.getAsBoolean()) {
             compareWithFollowers(reachableNodeCount);
         } else {
@@ -122,7 +135,9 @@ final class LeadershipMonitor {
                 .max(Comparator.comparingInt(entry -> entry.getValue().reachableNodeCount()))
                 .orElse(null);
         confirmedTickCount = best == null ? 0 : confirmedTickCount + 1;
-        if (best != null && confirmedTickCount >= CONFIRMATION_TICKS && tick >= retryTick) {
+        int requiredTickCount =
+                tick - lossTick < NEW_NODE_CONFIRMATION_TICKS ? CONFIRMATION_TICKS : NEW_NODE_CONFIRMATION_TICKS;
+        if (best != null && confirmedTickCount >= requiredTickCount && tick >= retryTick) {
             LOG.warn(
                     "Transferring the leadership to '{}', which reaches {} nodes; this coordinator reaches {}",
                     best.getKey(),

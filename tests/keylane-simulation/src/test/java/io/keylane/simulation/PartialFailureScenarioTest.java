@@ -87,6 +87,22 @@ class PartialFailureScenarioTest extends Scenario {
         assertThat(longestGap).isLessThan(MAX_GAP);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1000,false", "8000,true"})
+    void movesLeadershipForReturningNodeOnlyIfItStaysUnreachable(int delayMillis, boolean movesLeadership) {
+        String leaderName = cluster.getLog().getLeaderName();
+        getWorker(1).kill();
+        cutLinks(leaderName, List.of("worker-1"), Direction.BOTH);
+        runWithInput(Duration.ofSeconds(5));
+
+        getWorker(1).start();
+        runWithInput(Duration.ofMillis(delayMillis));
+        cluster.getNetwork().healPartitions();
+        runWithInputUntil(() -> listMembers().equals(WORKERS));
+
+        assertThat(!cluster.getLog().getLeaderName().equals(leaderName)).isEqualTo(movesLeadership);
+    }
+
     @Test
     void excludesNobodyWhileQuorumRemainsOrAllWorkersAreCutOff() {
         int attempt = getAttempt();
