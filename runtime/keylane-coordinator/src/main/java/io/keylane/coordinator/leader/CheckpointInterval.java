@@ -13,8 +13,11 @@ import java.util.List;
  * budget (journal/production-conditions.md).
  */
 final class CheckpointInterval {
-    /** Leaves a margin to a p99 of 250 ms. */
-    private static final long BUDGET_NANOS = Duration.ofMillis(230).toNanos();
+    /** Together with the longest interval, this is the target of 250 ms. */
+    private static final long TAIL_BUDGET_NANOS = Duration.ofMillis(150).toNanos();
+
+    /** A long tail also varies more, so the interval shrinks by twice the excess. */
+    private static final int EXCESS_FACTOR = 2;
 
     private static final long MIN_NANOS = Duration.ofMillis(30).toNanos();
     private static final long MAX_NANOS = Duration.ofMillis(100).toNanos();
@@ -55,7 +58,7 @@ final class CheckpointInterval {
         long p99Nanos = sorted[sorted.length * 99 / 100];
         intervalNanos = sorted[sorted.length / 2] > OVERLOAD_NANOS
                 ? settings.interval().toNanos()
-                : Math.max(MIN_NANOS, Math.min(MAX_NANOS, BUDGET_NANOS - p99Nanos));
+                : Math.max(MIN_NANOS, MAX_NANOS - EXCESS_FACTOR * Math.max(0, p99Nanos - TAIL_BUDGET_NANOS));
     }
 
     /** Publication counts twice: the input's path to the worker is not measured, and resembles the output's. */

@@ -16,7 +16,7 @@ final class CheckpointIntervalTest {
             new CheckpointInterval(new Checkpoints(Duration.ofMillis(50), Duration.ofSeconds(5), 8, true));
 
     @ParameterizedTest
-    @CsvSource({"10, 100", "100, 70", "150, 30", "400, 50"})
+    @CsvSource({"10, 100", "100, 80", "150, 30", "400, 50"})
     void followsRecentPhases(long phaseMillis, long expectedIntervalMillis) {
         recordCheckpoints(300, 140);
         recordCheckpoints(300, phaseMillis);
@@ -25,7 +25,7 @@ final class CheckpointIntervalTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 70", "3, 30"})
+    @CsvSource({"2, 80", "3, 30"})
     void shortensIntervalOnceOnePercentOfCheckpointsIsSlow(int slowCount, long expectedIntervalMillis) {
         recordCheckpoints(300, 100);
         recordCheckpoints(slowCount, 2000);
@@ -41,7 +41,7 @@ final class CheckpointIntervalTest {
         assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(100);
 
         recordCheckpoints(1, 100);
-        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(70);
+        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(80);
     }
 
     @Test

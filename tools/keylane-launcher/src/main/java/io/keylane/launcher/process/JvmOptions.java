@@ -12,6 +12,7 @@ import java.util.List;
 final class JvmOptions {
     private static final long MEBIBYTE = 1 << 20;
     private static final int FIRST_JDK_WITH_UNSAFE_WARNING = 24;
+    private static final int FIRST_JDK_WITHOUT_REFINEMENT_ZONES = 20;
     private static final int MAX_COLLECTOR_THREAD_COUNT = 4;
     /** Eight local nodes then use at most a tenth of the memory for their young generations. */
     private static final int MEMORY_PER_YOUNG_GENERATION = 48;
@@ -67,12 +68,17 @@ final class JvmOptions {
                 Math.min(MAX_COLLECTOR_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
         // Caches and memtables keep replacing old objects, and a full parallel collection takes 140 to 440 ms
         // (journal/production-conditions.md). What survives two young collections belongs to one of them.
-        return List.of(
+        List<String> options = new ArrayList<>(List.of(
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=30",
                 "-XX:MaxTenuringThreshold=1",
                 "-XX:ParallelGCThreads=" + threadCount,
-                "-XX:+UseTransparentHugePages");
+                "-XX:+UseTransparentHugePages"));
+        if (role == Role.WORKER && Runtime.version().feature() < FIRST_JDK_WITHOUT_REFINEMENT_ZONES) {
+            // Tasks keep writing to the same cards, so refining those between two pauses is wasted work.
+            options.addAll(List.of("-XX:-G1UseAdaptiveConcRefinement", "-XX:G1ConcRefinementGreenZone=2048"));
+        }
+        return options;
     }
 
     private static List<String> selectHeap(Role role, Configuration configuration, int localNodeCount) {
