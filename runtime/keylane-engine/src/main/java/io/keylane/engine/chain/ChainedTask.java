@@ -1,5 +1,6 @@
 package io.keylane.engine.chain;
 
+import io.keylane.engine.flow.PendingBytes;
 import io.keylane.api.function.Timer;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.client.StateClient;
@@ -300,7 +301,7 @@ final class ChainedTask implements TaskInput {
                 sentWatermark = WatermarkEncoding.encodeDelayed(drained.watermark(), outputDelayMillis);
             }
             List<ExchangeMessage.RecordChunk> chunks = router.takeChunks(index + 1, drained.epoch());
-            chunks.forEach(chunk -> creditBytes[index] -= chunk.records().length);
+            chunks.forEach(chunk -> creditBytes[index] -= PendingBytes.countChunk(chunk));
             listeners.get(index).emitOutput(drained.epoch(), chunks, sentWatermark, true);
             updateSourceCredit();
         }
