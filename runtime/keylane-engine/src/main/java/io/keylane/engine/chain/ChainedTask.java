@@ -1,10 +1,10 @@
 package io.keylane.engine.chain;
 
-import io.keylane.engine.flow.PendingBytes;
 import io.keylane.api.function.Timer;
 import io.keylane.api.graph.Operation;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.exchange.ExchangeReceiver;
+import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.engine.task.Fragment;

@@ -35,6 +35,7 @@ public final class FlowController {
     private final long drainTimeNanos;
     private final long initialBytes;
     private long limitBytes;
+    private long boundBytes = Long.MAX_VALUE;
     private long growthLimitBytes;
     private long peakUnfinishedBytes;
 
@@ -68,6 +69,11 @@ public final class FlowController {
 
     static long computeInitialBytes(int workerCount) {
         return Math.max(MIN_QUEUE_BYTES, workerCount * MIN_WINDOW_BYTES);
+    }
+
+    /** Returns the limit apart from its growth. */
+    long getBoundBytes() {
+        return boundBytes;
     }
 
     long getInitialBytes() {
@@ -118,7 +124,7 @@ public final class FlowController {
             queueBytes = Math.min(queueBytes, recentShareBytes * drainBudget.getBudgetNanos() / recentRoundNanos);
         }
         double memoryBytes = Math.min((double) maxBytes, epochBytes / effectBytesPerInputByte);
-        long boundBytes = (long) Math.max(1, Math.min(memoryBytes, Math.max((double) MIN_QUEUE_BYTES, queueBytes)));
+        boundBytes = (long) Math.max(1, Math.min(memoryBytes, Math.max((double) MIN_QUEUE_BYTES, queueBytes)));
         growthLimitBytes = Math.min(growthLimitBytes, Math.max(initialBytes, 2 * boundBytes));
         limitBytes = Math.min(boundBytes, growthLimitBytes);
     }

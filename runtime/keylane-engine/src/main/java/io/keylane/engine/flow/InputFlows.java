@@ -45,6 +45,13 @@ public final class InputFlows {
         return flows[flows.length - 1];
     }
 
+    /** Returns whether any source uses half of what its queues or the memory allow. */
+    public boolean isNearLimit() {
+        return Arrays.stream(flows, 0, getSourceFlowCount())
+                .anyMatch(flow ->
+                        2 * flow.getUnfinishedBytes() >= flow.getController().getBoundBytes());
+    }
+
     /** Returns the highest limit of any source, in records. */
     public long getLimitRecordCount() {
         return Arrays.stream(flows, 0, getSourceFlowCount())

@@ -186,7 +186,8 @@ final class TaskComponents {
                 timers::countDueTimers,
                 () -> executor.getTimersSetByRecords() + services.getOtherTimerCount(),
                 sources::getRecordCount,
-                sources::computeLag);
+                sources::computeLag,
+                flows::isNearLimit);
         timerAdmission = new TimerAdmission(
                 executor,
                 timerDispatcher::dispatchTimer,

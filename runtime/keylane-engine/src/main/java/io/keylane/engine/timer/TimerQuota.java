@@ -1,6 +1,7 @@
 package io.keylane.engine.timer;
 
 import io.keylane.protocol.runtime.EventLoop;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -8,7 +9,8 @@ import java.util.function.LongSupplier;
  * is a token bucket over time, and so does not depend on the checkpoint interval.
  *
  * <ul>
- *   <li>A burst fires at the lowest even rate that ends it within {@link #SPREAD_NANOS}.
+ *   <li>A burst fires at the lowest even rate that ends it within {@link #SPREAD_NANOS}, or within {@link
+ *       #LOADED_SPREAD_NANOS} if the task is near its input limit.
  *   <li>One that cannot end within {@link #DEADLINE_NANOS} fires at {@code timersPerSecond}, so that records keep their latency.
  *   <li>While the sources have a backlog, the rate is above what a task can run.
  *   <li>Timers always fire at least as fast as they are being set.
@@ -17,10 +19,13 @@ import java.util.function.LongSupplier;
  * <p>Thread ownership: the task's loop.
  */
 public final class TimerQuota {
-    /** With the reads of the last timers, the watermark passes within 300 ms. */
-    private static final long SPREAD_NANOS = 230_000_000;
+    /** With the latency of input and output, a burst is visible within 1 s. */
+    private static final long SPREAD_NANOS = 600_000_000;
 
-    /** With the latency of input and output, a burst that ends by then is visible within 1 s. */
+    /** With the reads of the last timers, the watermark passes within 300 ms. */
+    private static final long LOADED_SPREAD_NANOS = 150_000_000;
+
+    /** A burst that a stall has delayed keeps its rate until then. */
     private static final long DEADLINE_NANOS = 700_000_000;
 
     private static final long REFILL_INTERVAL_NANOS = 10_000_000;
@@ -45,12 +50,14 @@ public final class TimerQuota {
      * @param setTimerCount the total of the timers that functions have set
      * @param sourceRecordCount the total of the records that the sources have read
      * @param sourceLag their unread records
+     * @param isNearInputLimit whether any source uses half of its limit at the task
      */
     public record Load(
             LongSupplier dueTimerCount,
             LongSupplier setTimerCount,
             LongSupplier sourceRecordCount,
-            LongSupplier sourceLag) {}
+            LongSupplier sourceLag,
+            BooleanSupplier isNearInputLimit) {}
 
     private final EventLoop loop;
     private final double timersPerSecond;
@@ -63,6 +70,7 @@ public final class TimerQuota {
     private boolean hasUncountedTimers;
     private boolean isInBurst;
     private long burstStartNanos;
+    private long spreadNanos;
 
     // The last sample of the load.
     private long sampleNanos;
@@ -133,9 +141,13 @@ public final class TimerQuota {
         double missingCount = (double) load.dueTimerCount().getAsLong() - tokenCount;
         if (!isInBurst) {
             burstStartNanos = nowNanos;
+            spreadNanos = SPREAD_NANOS;
+        }
+        if (missingCount > 0 && load.isNearInputLimit().getAsBoolean()) {
+            spreadNanos = LOADED_SPREAD_NANOS;
         }
         isInBurst = missingCount > 0;
-        long remainingNanos = burstStartNanos + SPREAD_NANOS - nowNanos;
+        long remainingNanos = burstStartNanos + spreadNanos - nowNanos;
         double maxRate = MAX_RATE_FACTOR * timersPerSecond;
         if (hasBacklog) {
             return BACKLOG_RATE_FACTOR * timersPerSecond + setTimersPerSecond;

@@ -19,10 +19,11 @@ class TimerQuotaTest {
     private long dueCount;
     private long setCount;
     private long sourceLag;
+    private boolean isNearInputLimit;
     private final TimerQuota quota = new TimerQuota(
             simulation.startNode("task").getMainLoop(),
             TIMERS_PER_SECOND,
-            new TimerQuota.Load(() -> dueCount, () -> setCount, () -> 0, () -> sourceLag),
+            new TimerQuota.Load(() -> dueCount, () -> setCount, () -> 0, () -> sourceLag, () -> isNearInputLimit),
             this::fireTimers);
 
     @BeforeEach
@@ -41,15 +42,16 @@ class TimerQuotaTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3000,5", "25000,5", "70000,10"})
-    void spreadsBurstEvenlyAndEndsItInTime(long burstCount, int sliceCount) {
+    @CsvSource({"3000,false,13", "25000,false,13", "70000,false,13", "18000,true,4", "70000,true,10"})
+    void spreadsBurstEvenlyAndEndsItInTime(long burstCount, boolean isLoaded, int sliceCount) {
         dueCount = burstCount;
+        isNearInputLimit = isLoaded;
 
         List<Long> firedCounts = runSlices(sliceCount);
 
-        long evenCount = burstCount / sliceCount;
+        long evenCount = burstCount / (sliceCount - 1);
         assertThat(dueCount).isZero();
-        assertThat(firedCounts.get(0)).isLessThan(evenCount * 4 / 3 + 300);
+        assertThat(firedCounts.get(0)).isLessThan(evenCount + 300);
         assertThat(firedCounts.subList(1, sliceCount - 1))
                 .allMatch(count -> count > evenCount * 2 / 3 && count < evenCount * 4 / 3);
     }
