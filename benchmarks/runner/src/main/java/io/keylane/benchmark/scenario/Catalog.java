@@ -129,20 +129,9 @@ public final class Catalog {
     }
 
     private void addStallCases() {
-        for (String latency : List.of("remote", "fixed:50ms")) {
-            String name = "in-flight/" + latency.replace(':', '-');
-            Case shortInterval = addUniformCase(name, latency)
-                    .setTarget("10,000 reads in flight, checkpoint and watermark p99 <= 300 ms");
-            Case longInterval = addUniformCase(name + "-1s", latency).addArguments("--set", "checkpoint.interval=1s");
-            if (latency.equals("remote")) {
-                for (Case wideCase : List.of(shortInterval, longInterval)) {
-                    wideCase.setJob(WideReadsJob.NAME)
-                            .setProperty("cards", 2_000_000)
-                            .setProperty("events", 5_000_000);
-                }
-            }
-            addRatio(name, name + "-1s", Metric.EVENTS_PER_SECOND, ">= 0.9");
-        }
+        addInFlightCases("in-flight/remote", "remote").forEach(Catalog::selectWideReads);
+        addInFlightCases("in-flight/fixed-50ms", "fixed:50ms");
+        addInFlightCases("in-flight/wide-50ms", "fixed:50ms").forEach(Catalog::selectWideReads);
         addUniformCase("in-flight/timers", "fixed:50ms").setRate(HEADLINE_RATE).measureTimers();
         // 90% of 5.6 million events open a hold. The jump then makes all of them due, in the middle of the phase.
         addCase("timer-burst")
@@ -157,7 +146,20 @@ public final class Catalog {
                 .setTarget("bounded memory, p99 <= 1 s while 5 million timers fire");
     }
 
-    /** Uniformly distributed cards miss the cache most often.  */
+    /** Adds a backlog with default checkpoints, and the same with 1 s checkpoints. */
+    private List<Case> addInFlightCases(String name, String latency) {
+        addRatio(name, name + "-1s", Metric.EVENTS_PER_SECOND, ">= 0.9");
+        return List.of(
+                addUniformCase(name, latency)
+                        .setTarget("10,000 reads in flight, checkpoint and watermark p99 <= 300 ms"),
+                addUniformCase(name + "-1s", latency).addArguments("--set", "checkpoint.interval=1s"));
+    }
+
+    private static void selectWideReads(Case benchmarkCase) {
+        benchmarkCase.setJob(WideReadsJob.NAME).setProperty("cards", 2_000_000).setProperty("events", 5_000_000);
+    }
+
+    /** Uniformly distributed cards miss the cache most often. */
     private Case addUniformCase(String name, String latency) {
         return addCase(name)
                 .setWorkload("no-hot-key")
