@@ -42,7 +42,7 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
             "enable.metrics.push",
             "false");
 
-    /** The broker answers a fetch when it has 1 MiB or after 8 ms, which bounds both the delay and the fetch rate. */
+    /** The broker answers a fetch when it has 1 MiB or after 20 ms, which bounds both the delay and the fetch rate. */
     private static final Map<String, String> CONSUMER_DEFAULTS = Map.of(
             "fetch.min.bytes",
             "1048576",
@@ -56,7 +56,7 @@ record ClientProperties(String bootstrapServers, Map<String, String> userPropert
     /** With the default backoff of 100 ms, a transaction that directly follows another stalls. */
     private static final Map<String, String> PRODUCER_DEFAULTS = Map.of(
             "batch.size",
-            "4194304",
+            "524288",
             "compression.type",
             "lz4",
             "max.request.size",

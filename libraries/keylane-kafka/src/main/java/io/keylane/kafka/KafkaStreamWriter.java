@@ -5,6 +5,7 @@ import io.keylane.api.connector.EncodedRecords;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.kafka.publish.OutputRecord;
+import io.keylane.kafka.publish.RecordTarget;
 import io.keylane.kafka.publish.StreamProducer;
 import java.util.HashMap;
 import java.util.Map;
@@ -84,7 +85,7 @@ final class KafkaStreamWriter implements StreamWriter {
         closingThread.start();
     }
 
-    private void appendRecord(ByteReader reader, StreamProducer.RecordTarget target) {
+    private void appendRecord(ByteReader reader, RecordTarget target) {
         OutputRecord record = decoder.decodeRecord(reader);
         int partition = decoder.getPartition();
         if (partition == RecordDecoder.NO_PARTITION) {
@@ -94,7 +95,7 @@ final class KafkaStreamWriter implements StreamWriter {
     }
 
     /** A takeover drops published records by their count in each partition, so it must repeat the former writer's selection. */
-    private int selectPartition(OutputRecord record, StreamProducer.RecordTarget target) {
+    private int selectPartition(OutputRecord record, RecordTarget target) {
         RecordPartitioner partitioner = partitionersByTopic.computeIfAbsent(
                 decoder.getTopic(),
                 topic -> new RecordPartitioner(

@@ -40,6 +40,8 @@ class ConcurrentTransactionsTest {
                     List<String> values = IntStream.range(0, RECORDS_PER_TRANSACTION)
                             .mapToObj(index -> Integer.toString(expectedValues.size() + index))
                             .toList();
+                    // A transaction without output returns before its marker is written.
+                    TestOutput.publishRecords(sink, writer, List.of());
                     TestOutput.publishRecords(sink, writer, values);
                     expectedValues.addAll(values);
                 }

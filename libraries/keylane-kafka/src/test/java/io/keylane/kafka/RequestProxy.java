@@ -2,6 +2,7 @@ package io.keylane.kafka;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -69,6 +70,8 @@ final class RequestProxy implements AutoCloseable {
                     broker.getOutputStream().write(frame);
                 } else {
                     future.complete(new HeldRequest(frame, client, brokerPort));
+                    // A later request of this connection must not overtake it.
+                    client.getInputStream().transferTo(OutputStream.nullOutputStream());
                 }
             }
         }

@@ -89,6 +89,24 @@ class SequenceSinkTest extends BrokerFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesPipelinedBatchesOnceWhenConnectionEnds(boolean deliversFirstBatch) throws Exception {
+        String[] values = IntStream.range(0, 100).mapToObj(Integer::toString).toArray(String[]::new);
+        try (StreamWriter writer = startAttempt()) {
+            publishValues(writer, 1, values[0]);
+            var interception = broker.getProxy().holdNextRequest(ApiKeys.PRODUCE);
+            var publication = CompletableFuture.runAsync(
+                    () -> publishValues(writer, 2, Arrays.copyOfRange(values, 1, values.length)));
+            if (deliversFirstBatch) {
+                interception.get().deliverRequest();
+            }
+            interception.get().client().close();
+            publication.get();
+            assertVisibleOutput(writer, values);
+        }
+    }
+
     @Test
     void scansLogAfterProducerStateHasExpired() throws Exception {
         publishAndExpireState();

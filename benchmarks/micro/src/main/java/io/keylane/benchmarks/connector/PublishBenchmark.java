@@ -7,10 +7,12 @@ import io.keylane.api.serialization.ByteWriter;
 import io.keylane.kafka.KafkaCluster;
 import io.keylane.kafka.KafkaSink;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +119,8 @@ public final class PublishBenchmark {
     private long[] publishCheckpoints(StreamWriter writer, List<byte[]> checkpoint, long startNanos) {
         long[] delays = new long[CHECKPOINT_COUNT];
         CompletableFuture<Void> store = CompletableFuture.completedFuture(null);
+        Queue<Integer> pendingEnds = new ArrayDeque<>();
+        int visible = 0;
         for (int next = 0; next < CHECKPOINT_COUNT; ) {
             while (System.nanoTime() - startNanos < next * INTERVAL_NANOS) {
                 LockSupport.parkNanos(startNanos + next * INTERVAL_NANOS - System.nanoTime());
@@ -126,11 +130,19 @@ public final class PublishBenchmark {
             int count = Math.min(dueCount, Math.max(1, MAX_PUBLICATION_RECORD_COUNT / checkpoint.size()));
             EncodedRecords records = consumer -> IntStream.range(0, count)
                     .forEach(unused -> checkpoint.forEach(bytes -> consumer.accept(new ByteReader(bytes))));
+            next += count;
+            if (count < dueCount && writer.defersProgress() && pendingEnds.isEmpty()) {
+                // The first announcement is that of this call.
+                writer.announcePublication();
+                writer.announcePublication();
+            }
             writer.publishRecords(records, new byte[1]);
-            for (int end = next + count; next < end; next++) {
-                delays[next] = System.nanoTime() - startNanos - next * INTERVAL_NANOS;
-                if (next % (CHECKPOINTS_PER_SECOND / 2) == 0 && writer.defersProgress()) {
-                    store = store.thenRunAsync(() -> writer.storeProgress(false), threads);
+            for (pendingEnds.add(next); pendingEnds.size() > writer.getPendingPublicationCount(); ) {
+                for (int end = pendingEnds.remove(); visible < end; visible++) {
+                    delays[visible] = System.nanoTime() - startNanos - visible * INTERVAL_NANOS;
+                    if (visible % (CHECKPOINTS_PER_SECOND / 2) == 0 && writer.defersProgress()) {
+                        store = store.thenRunAsync(() -> writer.storeProgress(false), threads);
+                    }
                 }
             }
         }

@@ -16,6 +16,8 @@ import org.apache.kafka.common.requests.AbstractRequest;
  * <p>Thread ownership: one thread at a time, unless stated.
  */
 public final class BrokerClient implements AutoCloseable {
+    public static final int MAX_REQUESTS_PER_CONNECTION = 5;
+
     /** Bounds the time until a waiting client notices new metadata. */
     static final long MAX_POLL_MILLIS = 100;
 
@@ -82,6 +84,11 @@ public final class BrokerClient implements AutoCloseable {
         boolean hasEndedCall = connections.abandonCalls(
                 node -> !brokers.containsKey(node.id()) && !brokers.containsKey(Integer.MAX_VALUE - node.id()));
         connections.pollConnections(hasEndedCall ? 0 : Math.min(timeoutMillis, MAX_POLL_MILLIS));
+    }
+
+    /** Starts to send the queued calls, without waiting. */
+    public void flushCalls() {
+        pollConnections(0);
     }
 
     /** Performs I/O for {@code delayMillis}. */

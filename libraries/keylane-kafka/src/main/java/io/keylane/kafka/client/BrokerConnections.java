@@ -23,7 +23,6 @@ import org.apache.kafka.common.utils.internals.LogContext;
  * <p>Thread ownership: one thread at a time, except for {@link #wakeUp}.
  */
 final class BrokerConnections implements AutoCloseable {
-    private static final int MAX_REQUESTS_PER_CONNECTION = 5;
 
     private final List<BrokerCall> unsentCalls = new ArrayList<>();
     private final List<BrokerCall> pendingCalls = new ArrayList<>();
@@ -43,7 +42,7 @@ final class BrokerConnections implements AutoCloseable {
                 new LogContext("[%s] ".formatted(clientId)),
                 new ApiVersions(),
                 Time.SYSTEM,
-                MAX_REQUESTS_PER_CONNECTION,
+                BrokerClient.MAX_REQUESTS_PER_CONNECTION,
                 requestTimeoutMillis,
                 null,
                 new ManualMetadataUpdater(),

@@ -7,16 +7,14 @@ import io.keylane.kafka.client.ClusterAdmin;
 import io.keylane.kafka.client.ClusterView;
 import io.keylane.kafka.client.ProducerStates;
 import io.keylane.kafka.client.RetryLoop;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -25,14 +23,16 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one request in flight per leader, with one batch per partition. A broker serves a connection's requests one after
+ * Sends requests with one batch per partition. A broker serves a connection's requests one after
  * another, so only a partition's first and last batches wait for replication; the last one confirms all before it.
+ *
+ * <p>Full batches are pipelined, so that compression, transfer and the broker's work overlap. Smaller ones wait while their leader
+ * replicates a request, and grow meanwhile.
  */
 final class BatchSender {
     private static final short ALL_REPLICAS = -1;
@@ -43,6 +43,7 @@ final class BatchSender {
     private final ProducerSettings settings;
     private final TopicCatalog catalog;
     private final @Nullable String transactionalId;
+    /** In the order of sending. */
     private final Map<BrokerCall, Request> requestsInFlight = new LinkedHashMap<>();
 
     /** {@code transactionalId} is null for partitions that are published with sequences. */
@@ -63,27 +64,26 @@ final class BatchSender {
     void sendRecords(List<PartitionOutput> outputs, BooleanSupplier hasNextCall) {
         var retries = new RetryLoop(client, "send output", settings.deliveryTimeoutMillis());
         while (outputs.stream().anyMatch(PartitionOutput::hasUnconfirmedRecords) && !hasNextCall.getAsBoolean()) {
-            Set<PartitionOutput> inFlight = new HashSet<>();
-            requestsInFlight.values().forEach(request -> inFlight.addAll(request.unanswered.values()));
-            List<PartitionOutput> unsent = outputs.stream()
-                    .filter(output -> output.hasUnconfirmedRecords() && !inFlight.contains(output))
+            List<PartitionOutput> unconfirmed = outputs.stream()
+                    .filter(PartitionOutput::hasUnconfirmedRecords)
                     .toList();
             long epochMillis = System.currentTimeMillis();
-            if (validatePositions(unsent, epochMillis, retries)) {
-                startRequests(unsent, epochMillis, retries);
-                if (requestsInFlight.isEmpty() || !awaitAnyResponse(retries, hasNextCall)) {
+            if (validatePositions(unconfirmed, epochMillis, retries)) {
+                if (startRequests(unconfirmed, epochMillis, retries)) {
+                    client.flushCalls();
+                } else if (requestsInFlight.isEmpty() || !awaitAnyResponse(retries, hasNextCall)) {
                     retries.waitBeforeRetry();
                 }
             }
         }
     }
 
-    /** Looks up the positions that are not valid at {@code epochMillis}. Returns whether all were valid. */
+    /** Looks up the positions that are not valid at {@code epochMillis}. Returns false if there was any. Outputs with batches in flight are skipped. */
     boolean validatePositions(List<PartitionOutput> outputs, long epochMillis, RetryLoop retries) {
         ClusterView view = client.getView();
         outputs.forEach(output -> output.observeLeader(view));
         List<PartitionOutput> invalid = outputs.stream()
-                .filter(output -> !output.hasValidPosition(epochMillis))
+                .filter(output -> !output.hasValidPosition(epochMillis) && !output.hasBatchInFlight())
                 .toList();
         if (invalid.isEmpty()) {
             return true;
@@ -116,25 +116,48 @@ final class BatchSender {
         }
     }
 
-    private void startRequests(List<PartitionOutput> outputs, long epochMillis, RetryLoop retries) {
+    /** Starts at most one request per leader, and returns whether there was any. */
+    private boolean startRequests(List<PartitionOutput> outputs, long epochMillis, RetryLoop retries) {
         ClusterView view = client.getView();
-        Set<Node> busyLeaders =
-                requestsInFlight.keySet().stream().map(BrokerCall::getNode).collect(Collectors.toSet());
-        Map<Node, Request> requests = new HashMap<>();
+        Map<Node, List<PartitionOutput>> outputsByLeader = new HashMap<>();
         for (PartitionOutput output : outputs) {
+            // The view may be newer than that of the validation. All batches in flight must have one leader.
+            output.observeLeader(view);
             Node leader = view.findLeader(output.getPartition());
             if (leader == null) {
                 retries.recordError(
                         Errors.LEADER_NOT_AVAILABLE, "partition %s has no leader".formatted(output.getPartition()));
                 output.invalidatePosition();
-            } else if (!busyLeaders.contains(leader) && !output.isRateLimited(epochMillis)) {
-                requests.computeIfAbsent(leader, unused -> new Request()).addBatch(output, epochMillis);
+            } else if (output.canSendBatch(epochMillis)) {
+                outputsByLeader
+                        .computeIfAbsent(leader, unused -> new ArrayList<>())
+                        .add(output);
             }
         }
-        requests.forEach((leader, request) -> requestsInFlight.put(
-                client.startCall(
-                        leader, new ProduceRequest.Builder(MIN_VERSION, ApiKeys.PRODUCE.latestVersion(), request.data)),
-                request));
+        outputsByLeader.entrySet().removeIf(entry -> !acceptsRequest(entry.getKey(), entry.getValue()));
+        outputsByLeader.forEach((leader, leaderOutputs) -> {
+            var request = new Request();
+            leaderOutputs.forEach(output -> request.addBatch(output, epochMillis));
+            requestsInFlight.put(
+                    client.startCall(
+                            leader,
+                            new ProduceRequest.Builder(MIN_VERSION, ApiKeys.PRODUCE.latestVersion(), request.data)),
+                    request);
+        });
+        return !outputsByLeader.isEmpty();
+    }
+
+    private boolean acceptsRequest(Node leader, List<PartitionOutput> outputs) {
+        int requestCount = 0;
+        boolean isReplicating = false;
+        for (var entry : requestsInFlight.entrySet()) {
+            if (entry.getKey().getNode().equals(leader)) {
+                requestCount++;
+                isReplicating |= entry.getValue().data.acks() == ALL_REPLICAS;
+            }
+        }
+        return requestCount < BrokerClient.MAX_REQUESTS_PER_CONNECTION
+                && (!isReplicating || outputs.stream().anyMatch(PartitionOutput::hasFullBatch));
     }
 
     /** Returns whether no batch has to be repeated. */
@@ -154,22 +177,25 @@ final class BatchSender {
         return isSuccessful;
     }
 
+    /** {@code endCount} is the number of the record after {@code batch}. */
+    private record SentBatch(PartitionOutput output, PartitionBuffer.Batch batch, long endCount) {}
+
     private final class Request {
         final ProduceRequestData data = new ProduceRequestData()
                 .setTransactionalId(transactionalId)
                 .setAcks(LEADER_ONLY)
                 .setTimeoutMs(settings.requestTimeoutMillis());
-        final Map<TopicPartition, PartitionOutput> unanswered = new HashMap<>();
+        final Map<TopicPartition, SentBatch> unanswered = new HashMap<>();
         final Map<Uuid, String> topicsById = new HashMap<>();
         long byteCount;
 
         /** A batch that does not fit waits for the next round. */
         void addBatch(PartitionOutput output, long epochMillis) {
-            MemoryRecords batch = output.buildBatch(epochMillis);
-            if (byteCount > 0 && byteCount + batch.sizeInBytes() > settings.maxRequestBytes()) {
+            PartitionBuffer.Batch batch = output.buildBatch(epochMillis);
+            if (byteCount > 0 && byteCount + batch.bytes().sizeInBytes() > settings.maxRequestBytes()) {
                 return;
             }
-            byteCount += batch.sizeInBytes();
+            byteCount += batch.bytes().sizeInBytes();
             TopicPartition partition = output.getPartition();
             var topicData = data.topicData().find(partition.topic(), output.getTopicId());
             if (topicData == null) {
@@ -183,11 +209,11 @@ final class BatchSender {
                     .partitionData()
                     .add(new ProduceRequestData.PartitionProduceData()
                             .setIndex(partition.partition())
-                            .setRecords(batch));
-            unanswered.put(partition, output);
-            if (output.needsAllReplicas()) {
+                            .setRecords(batch.bytes()));
+            if (output.beginBatch(batch)) {
                 data.setAcks(ALL_REPLICAS);
             }
+            unanswered.put(partition, new SentBatch(output, batch, output.getSentCount()));
         }
 
         boolean hasOtherLeader(BrokerCall call, ClusterView view) {
@@ -208,21 +234,22 @@ final class BatchSender {
                                     result -> handleResult(new TopicPartition(topic, result.index()), result, retries));
                 }
             }
-            unanswered.values().forEach(PartitionOutput::invalidatePosition);
+            unanswered.values().forEach(sent -> sent.output.endBatch(false));
             return unanswered.isEmpty();
         }
 
         private void handleResult(
                 TopicPartition partition, ProduceResponseData.PartitionProduceResponse result, RetryLoop retries) {
-            PartitionOutput output = Objects.requireNonNull(unanswered.get(partition));
+            SentBatch sent = Objects.requireNonNull(unanswered.get(partition));
             Errors error = Errors.forCode(result.errorCode());
             if (error == Errors.NONE) {
                 unanswered.remove(partition);
-                output.acknowledgeBatch(result.baseOffset(), data.acks() == ALL_REPLICAS);
-            } else if ((error == Errors.MESSAGE_TOO_LARGE || error == Errors.RECORD_LIST_TOO_LARGE)
-                    && output.splitBatch()) {
-                unanswered.remove(partition);
-            } else {
+                sent.output.endBatch(true);
+                if (data.acks() == ALL_REPLICAS) {
+                    sent.output.confirmBatch(sent.batch, sent.endCount, result.baseOffset());
+                }
+            } else if ((error != Errors.MESSAGE_TOO_LARGE && error != Errors.RECORD_LIST_TOO_LARGE)
+                    || !sent.output.splitBatch(sent.batch)) {
                 // Another writer, a truncation or a pause of this process causes these, and a lookup resolves them.
                 boolean needsLookup = error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER || error == Errors.INVALID_TIMESTAMP;
                 retries.recordError(

@@ -29,6 +29,13 @@ final class PartitionBuffer {
     /** A buffer is released if it is larger than this multiple of a publication's bytes. */
     private static final int MAX_CAPACITY_FACTOR = 8;
 
+    /**
+     * Consecutive records, in a buffer of their own.
+     *
+     * @param endPosition the bytes of all records that were ever appended, through this batch
+     */
+    record Batch(MemoryRecords bytes, int recordCount, int uncompressedBytes, long endPosition) {}
+
     private final Compression compression;
     private int maxBatchBytes;
 
@@ -36,10 +43,11 @@ final class PartitionBuffer {
     private ByteWriter records = new ByteWriter();
 
     private ByteWriter batchBytes = new ByteWriter();
+    /** The bytes that were appended before the start of {@code records}. */
+    private long basePosition;
+
     private int removedBytes;
     private int batchStart;
-    private int batchEnd;
-    private int batchRecordCount;
 
     PartitionBuffer(ProducerSettings settings) {
         compression = settings.compression();
@@ -65,11 +73,12 @@ final class PartitionBuffer {
         ByteBuffer.wrap(records.getArray()).putInt(start, records.getSize() - start - Integer.BYTES);
     }
 
-    /** Returns the next batch, which is valid until the next call. */
-    MemoryRecords buildBatch(ProducerIdAndEpoch producer, boolean isTransactional, int sequence, long timestamp) {
-        frameRecords();
+    /** Returns the next batch. There must be an unsent record. */
+    Batch buildBatch(ProducerIdAndEpoch producer, boolean isTransactional, int sequence, long timestamp) {
+        ByteReader unsent = new ByteReader(records.getArray(), batchStart, getUnsentBytes());
+        int batchRecordCount = frameRecords(unsent);
         ByteBuffer buffer = compression.type() == CompressionType.NONE
-                ? ByteBuffer.wrap(batchBytes.getArray(), 0, batchBytes.getSize())
+                ? ByteBuffer.wrap(batchBytes.toByteArray())
                 : compressRecords();
         DefaultRecordBatch.writeHeader(
                 buffer,
@@ -89,23 +98,36 @@ final class PartitionBuffer {
                 /* isDeleteHorizonSet= */ false,
                 RecordBatch.NO_PARTITION_LEADER_EPOCH,
                 batchRecordCount);
-        return MemoryRecords.readableRecords(buffer.position(0));
+        return new Batch(
+                MemoryRecords.readableRecords(buffer.position(0)),
+                batchRecordCount,
+                batchBytes.getSize(),
+                basePosition + unsent.getPosition());
     }
 
-    boolean isLastBatch() {
-        return batchEnd == records.getSize();
+    int getUnsentBytes() {
+        return records.getSize() - batchStart;
     }
 
-    /** Lets the next batch follow the last one, and returns the record count of the last one. */
-    int advanceBatch() {
-        batchStart = batchEnd;
-        return batchRecordCount;
+    boolean hasFullBatch() {
+        return getUnsentBytes() >= maxBatchBytes;
     }
 
-    /** Halves the size limit after the broker has refused the batch. Returns false if it has only one record. */
-    boolean splitBatch() {
-        maxBatchBytes = batchBytes.getSize() / 2;
-        return batchRecordCount > 1;
+    /** Lets the next batch follow {@code batch}. */
+    void advanceBatch(Batch batch) {
+        batchStart = (int) (batch.endPosition - basePosition);
+    }
+
+    /** Halves the size limit after the broker has refused {@code batch}. Returns false if it has only one record. */
+    boolean splitBatch(Batch batch) {
+        maxBatchBytes = Math.min(maxBatchBytes, batch.uncompressedBytes / 2);
+        return batch.recordCount > 1;
+    }
+
+    /** Removes the records through {@code batch}. */
+    void removeThrough(Batch batch) {
+        removedBytes = (int) (batch.endPosition - basePosition);
+        releaseRemovedBytes();
     }
 
     /** Removes up to {@code recordCount} records. The next batch starts with the first remaining record. */
@@ -114,6 +136,11 @@ final class PartitionBuffer {
         for (long count = 0; count < recordCount && removedBytes < records.getSize(); count++) {
             removedBytes += Integer.BYTES + lengths.getInt(removedBytes);
         }
+        batchStart = removedBytes;
+        releaseRemovedBytes();
+    }
+
+    private void releaseRemovedBytes() {
         int keptBytes = records.getSize() - removedBytes;
         if (removedBytes > keptBytes) {
             byte[] array = records.getArray();
@@ -123,9 +150,10 @@ final class PartitionBuffer {
             }
             records.truncate(0);
             records.writeBytes(array, removedBytes, keptBytes);
+            basePosition += removedBytes;
+            batchStart -= removedBytes;
             removedBytes = 0;
         }
-        batchStart = removedBytes;
     }
 
     private void writeField(byte[] array, int offset, int length) {
@@ -135,24 +163,24 @@ final class PartitionBuffer {
         }
     }
 
-    /** Writes at least one record behind an empty batch header. */
-    private void frameRecords() {
+    /** Writes at least one record of {@code unsent} behind an empty batch header, and returns their number. */
+    private int frameRecords(ByteReader unsent) {
         batchBytes.truncate(0);
         batchBytes.writeBytes(EMPTY_HEADER);
-        batchRecordCount = 0;
-        ByteReader reader = new ByteReader(records.getArray(), batchStart, records.getSize() - batchStart);
-        while (reader.getRemainingBytes() > 0) {
-            int length = reader.readInt();
-            if (batchRecordCount > 0 && length > maxBatchBytes - batchBytes.getSize() - MAX_RECORD_PREFIX_BYTES) {
+        ByteBuffer lengths = ByteBuffer.wrap(records.getArray());
+        int recordCount = 0;
+        while (unsent.getRemainingBytes() > 0) {
+            int length = lengths.getInt(unsent.getPosition());
+            if (recordCount > 0 && length > maxBatchBytes - batchBytes.getSize() - MAX_RECORD_PREFIX_BYTES) {
                 break;
             }
-            batchBytes.writeSignedVarLong(2L + ByteUtils.sizeOfVarint(batchRecordCount) + length);
+            batchBytes.writeSignedVarLong(2L + ByteUtils.sizeOfVarint(recordCount) + length);
             batchBytes.writeByte(0); // Attributes.
             batchBytes.writeByte(0); // Timestamp delta.
-            batchBytes.writeSignedVarLong(batchRecordCount++);
-            batchBytes.writeBytes(records.getArray(), reader.skipBytes(length), length);
-            batchEnd = reader.getPosition();
+            batchBytes.writeSignedVarLong(recordCount++);
+            batchBytes.writeBytes(records.getArray(), unsent.skipBytes(Integer.BYTES + length) + Integer.BYTES, length);
         }
+        return recordCount;
     }
 
     private ByteBuffer compressRecords() {

@@ -8,7 +8,6 @@ import io.keylane.kafka.client.RetryLoop;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 
@@ -22,7 +21,8 @@ import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
  *   <li>Only an {@code acks=all} response or a lookup raises {@code confirmedCount}.
  *   <li>A batch is built only under a valid position: one from a recent lookup, with no error since. A broker without state for
  *       the producer would append any sequence.
- *   <li>The first batch under each position has {@code acks=all}, so any later leader has state and refuses a gap.
+ *   <li>The first batch under each position has {@code acks=all} and is alone in flight, so any later leader has state and refuses a gap.
+ *   <li>A lookup is applied only while no batch is in flight.
  * </ul>
  */
 final class PartitionOutput {
@@ -44,8 +44,10 @@ final class PartitionOutput {
     /** Exceeds {@code recordCount} while a takeover is given records that a former writer has published. */
     private long confirmedCount;
 
-    /** The records that at least the leader has acknowledged. */
+    /** Includes the records in flight. */
     private long sentCount;
+
+    private int inFlightBatchCount;
 
     /** The number of the record with sequence 0. */
     private long sequenceBase;
@@ -55,6 +57,10 @@ final class PartitionOutput {
     private int transactionEpoch;
     private long lookupEpochMillis = INVALID_POSITION;
     private boolean hasReplicatedBatch;
+
+    /** A broker refuses a transaction's first batch until the previous transaction has ended, so that batch is alone in flight too. */
+    private boolean awaitsFirstBatch;
+
     private int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
     private long intervalEpochMillis;
     private long intervalRecordCount;
@@ -138,6 +144,7 @@ final class PartitionOutput {
     void beginTransaction(ProducerIdAndEpoch transactionProducer) {
         producer = transactionProducer;
         sequenceBase = confirmedCount;
+        awaitsFirstBatch = true;
     }
 
     /** The epochs of a transactional id start again when it gets another producer id. */
@@ -174,7 +181,7 @@ final class PartitionOutput {
 
     /** Saves the lookup of a partition to which no writer had sent a record at {@code epochMillis}. */
     void assumeInitialPosition(long epochMillis) {
-        if (confirmedCount == 0) {
+        if (sentCount == 0) {
             lookupEpochMillis = epochMillis;
         }
     }
@@ -246,7 +253,7 @@ final class PartitionOutput {
         return searchOffset;
     }
 
-    boolean isRateLimited(long epochMillis) {
+    private boolean isRateLimited(long epochMillis) {
         if (Math.abs(epochMillis - intervalEpochMillis) > POSITION_VALIDITY_MILLIS) {
             intervalEpochMillis = epochMillis;
             intervalRecordCount = 0;
@@ -255,29 +262,59 @@ final class PartitionOutput {
     }
 
     /** {@code epochMillis} must be the clock reading with which {@link #hasValidPosition} held. */
-    MemoryRecords buildBatch(long epochMillis) {
+    PartitionBuffer.Batch buildBatch(long epochMillis) {
         return buffer.buildBatch(
                 producer, !usesSequences, (int) ((sentCount - sequenceBase) & Integer.MAX_VALUE), epochMillis);
     }
 
-    /** Returns whether the last built batch needs {@code acks=all}. */
-    boolean needsAllReplicas() {
-        return !hasReplicatedBatch || buffer.isLastBatch();
+    boolean hasBatchInFlight() {
+        return inFlightBatchCount > 0;
     }
 
-    boolean splitBatch() {
-        return buffer.splitBatch();
+    boolean canSendBatch(long epochMillis) {
+        return buffer.getUnsentBytes() > 0
+                && hasValidPosition(epochMillis)
+                && ((hasReplicatedBatch && !awaitsFirstBatch) || !hasBatchInFlight())
+                && !isRateLimited(epochMillis);
     }
 
-    void acknowledgeBatch(long baseOffset, boolean isReplicated) {
-        int batchRecordCount = buffer.advanceBatch();
-        sentCount += batchRecordCount;
-        intervalRecordCount += batchRecordCount;
-        if (isReplicated) {
+    boolean hasFullBatch() {
+        return buffer.hasFullBatch();
+    }
+
+    /** Returns whether {@code batch}, which was built last, needs {@code acks=all}. */
+    boolean beginBatch(PartitionBuffer.Batch batch) {
+        buffer.advanceBatch(batch);
+        inFlightBatchCount++;
+        sentCount += batch.recordCount();
+        intervalRecordCount += batch.recordCount();
+        return !hasReplicatedBatch || buffer.getUnsentBytes() == 0;
+    }
+
+    long getSentCount() {
+        return sentCount;
+    }
+
+    void endBatch(boolean isAcknowledged) {
+        inFlightBatchCount--;
+        awaitsFirstBatch = false;
+        if (!isAcknowledged) {
+            invalidatePosition();
+        }
+    }
+
+    boolean splitBatch(PartitionBuffer.Batch batch) {
+        return buffer.splitBatch(batch);
+    }
+
+    /** The in-sync replicas have {@code batch}, which ends at {@code count}. After an earlier batch has failed, only a lookup counts. */
+    void confirmBatch(PartitionBuffer.Batch batch, long count, long baseOffset) {
+        if (lookupEpochMillis != INVALID_POSITION) {
             hasReplicatedBatch = true;
             confirmedOffset = baseOffset;
-            searchOffset = baseOffset + batchRecordCount;
-            confirmRecords(sentCount);
+            searchOffset = baseOffset + batch.recordCount();
+            confirmedCount = count;
+            buffer.removeThrough(batch);
         }
     }
 

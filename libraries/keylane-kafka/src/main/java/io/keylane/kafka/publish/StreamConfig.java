@@ -49,6 +49,15 @@ public record StreamConfig(
         }
     }
 
+    /** Returns the settings of the output topics, after it has checked the durability of them and of the progress topic. */
+    List<TopicSettings> readCheckedSettings(BrokerClient client) {
+        var retries = new RetryLoop(client, "read the settings of the output topics", settings.maxBlockMillis());
+        catalog.getRecentSettings(retries, progressTopic).checkDurability(allowsUnsafeTopics);
+        return topics.stream()
+                .map(topic -> catalog.getRecentSettings(retries, topic).checkDurability(allowsUnsafeTopics))
+                .toList();
+    }
+
     /** Version 1 does not name its topics, so only the state or the batches of its producer show them. */
     private StreamSnapshot.Overlap findOverlap(RetryLoop retries, ProgressLog.Entry entry, ProgressRecord record) {
         List<TopicPartition> partitions = new ArrayList<>();

@@ -1,0 +1,43 @@
+package io.keylane.kafka.publish;
+
+import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.kafka.client.ClusterView;
+
+/** Adds the records of one publication to a stream's state, in order. */
+public final class RecordTarget {
+    private final StreamState state;
+    private final ClusterAdmin admin;
+    private String lastTopic = "";
+
+    RecordTarget(StreamState state, ClusterAdmin admin) {
+        this.state = state;
+        this.admin = admin;
+    }
+
+    public void appendRecord(String topic, int partition, OutputRecord record) {
+        registerTopic(topic);
+        state.getOutput(topic, partition).appendRecord(record);
+    }
+
+    /** Returns the count with which all writers of this stream distribute the records that name no partition. */
+    public int getPartitionCount(String topic) {
+        registerTopic(topic);
+        return state.getPartitionCount(topic);
+    }
+
+    /** Returns whether a former writer has published some of the following records of {@code topic}. */
+    public boolean hasPublishedRecords(String topic) {
+        return !state.selectOutputs(output -> output.isAheadOfRecords()
+                        && output.getPartition().topic().equals(topic))
+                .isEmpty();
+    }
+
+    /** A topic that the last progress record lacks is written in transactions. */
+    void registerTopic(String name) {
+        if (!name.equals(lastTopic) && !state.hasTopic(name)) {
+            ClusterView.Topic topic = admin.describeTopic(name);
+            state.addTopic(name, topic.id(), false, topic.partitions().size());
+        }
+        lastTopic = name;
+    }
+}
