@@ -1,11 +1,10 @@
 package io.keylane.coordinator;
 
-import io.keylane.api.Limits;
+import io.keylane.node.config.CommonSettings;
 import io.keylane.coordinator.raft.RaftSettings;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.config.Setting;
 import io.keylane.node.config.SettingParsers;
-import io.keylane.protocol.Placement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -28,22 +27,11 @@ public final class CoordinatorConfiguration {
             "8",
             "The number of checkpoints that may overlap.",
             SettingParsers.createIntParser(1, 64));
-    public static final Setting<Optional<Integer>> KEY_GROUPS = new Setting<>(
-            "job.key-groups",
-            "auto",
-            "The key group count of a new job, which limits its task count. With auto, the smallest multiple of the"
-                    + " first source's partition count that is at least 1,024.",
-            SettingParsers.createOptionalParser("auto", SettingParsers.createIntParser(1, Limits.MAX_KEY_GROUP_COUNT)));
     public static final Setting<Integer> EXPECTED_WORKERS = new Setting<>(
             "cluster.expected-workers",
             "1",
             "A job without running workers waits for this many, until none has arrived for 10 s, and at most 60 s.",
             SettingParsers.createIntParser(1, 10_000));
-    public static final Setting<Integer> EXPECTED_STORAGE_NODES = new Setting<>(
-            "cluster.expected-storage-nodes",
-            "3",
-            "A new job waits up to 10 s for this many storage nodes before its shards are placed.",
-            SettingParsers.createIntParser(Placement.REPLICA_COUNT, 10_000));
     public static final Setting<Duration> FAILURE_TIMEOUT = new Setting<>(
             "coordinator.failure-timeout",
             "1500ms",
@@ -74,9 +62,9 @@ public final class CoordinatorConfiguration {
             CHECKPOINT_INTERVAL,
             CHECKPOINT_TIMEOUT,
             MAX_CHECKPOINTS_IN_PROGRESS,
-            KEY_GROUPS,
+            CommonSettings.KEY_GROUPS,
             EXPECTED_WORKERS,
-            EXPECTED_STORAGE_NODES,
+            CommonSettings.EXPECTED_STORAGE_NODES,
             FAILURE_TIMEOUT,
             SHARD_MOVE_DELAY,
             SHARD_MOVES_PER_NODE,
@@ -87,9 +75,9 @@ public final class CoordinatorConfiguration {
 
     static CoordinatorSettings createSettings(Configuration configuration) {
         return new CoordinatorSettings(
-                configuration.get(KEY_GROUPS).orElse(CoordinatorSettings.AUTOMATIC_KEY_GROUP_COUNT),
+                configuration.get(CommonSettings.KEY_GROUPS).orElse(CoordinatorSettings.AUTOMATIC_KEY_GROUP_COUNT),
                 configuration.get(EXPECTED_WORKERS),
-                configuration.get(EXPECTED_STORAGE_NODES),
+                configuration.get(CommonSettings.EXPECTED_STORAGE_NODES),
                 new CoordinatorSettings.Checkpoints(
                         configuration
                                 .get(CHECKPOINT_INTERVAL)

@@ -1,5 +1,7 @@
 package io.keylane.storage;
 
+import io.keylane.node.config.CommonSettings;
+import io.keylane.protocol.Placement;
 import com.sun.management.OperatingSystemMXBean;
 import io.keylane.node.config.Configuration;
 import io.keylane.store.StoreMemory;
@@ -11,10 +13,11 @@ import java.util.Optional;
  * heap grows with {@code limitBytes} up to a maximum, and the off-heap cache gets most of the rest.
  *
  * @param limitBytes the memory of the machine or cgroup
+ * @param shardCount the shards that the node is expected to have
  * @param cacheBytes {@code storage.cache}, unless it is automatic
  * @param offHeapBytes {@code storage.off-heap-cache}, unless it is automatic
  */
-public record StorageMemory(long limitBytes, Optional<Long> cacheBytes, Optional<Long> offHeapBytes) {
+public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cacheBytes, Optional<Long> offHeapBytes) {
     private static final long MEBIBYTE = 1 << 20;
 
     /** Compiled code, classes, thread stacks, mapped libraries and direct buffers, under load. */
@@ -29,6 +32,11 @@ public record StorageMemory(long limitBytes, Optional<Long> cacheBytes, Optional
     private static final long MIN_CACHE_BYTES = 16 * MEBIBYTE;
     private static final long MAX_CACHE_BYTES = 680 * MEBIBYTE;
 
+    /** With less, run directories displace the memtables, and the fixed cost of each flush stalls writes. */
+    private static final long CACHE_BYTES_PER_SHARD = 96 << 10;
+
+    private static final int DEFAULT_KEY_GROUP_COUNT = 1024;
+
     /** A part of the buffers. An epoch is applied faster than it is flushed, and may exceed the reserve of a small cache. */
     private static final long BURST_BYTES = 16 * MEBIBYTE;
 
@@ -39,6 +47,7 @@ public record StorageMemory(long limitBytes, Optional<Long> cacheBytes, Optional
     public StorageMemory(Configuration configuration) {
         this(
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+configuration.get(CommonSettings.KEY_GROUPS).orElse(DEFAULT_KEY_GROUP_COUNT) * Placement.REPLICA_COUNT / configuration.get(CommonSettings.EXPECTED_STORAGE_NODES),
                 configuration.get(StorageRole.CACHE),
                 configuration.get(StorageRole.OFF_HEAP_CACHE));
     }
@@ -68,7 +77,8 @@ public record StorageMemory(long limitBytes, Optional<Long> cacheBytes, Optional
 
     private long getCacheBytes(long heapBytes) {
         long maxBytes = Math.min(MAX_CACHE_BYTES, heapBytes / 2);
-        return cacheBytes.orElse(Math.min(maxBytes, Math.max(MIN_CACHE_BYTES, getSpareBytes() / 10)));
+long minBytes = Math.max(MIN_CACHE_BYTES, Math.min(shardCount * CACHE_BYTES_PER_SHARD, getSpareBytes() / 2));
+        return cacheBytes.orElse(Math.min(maxBytes, Math.max(minBytes, getSpareBytes() / 10)));
     }
 
     /** Returns the heap for staged segments, repair pages and responses. */

@@ -1,5 +1,7 @@
 package io.keylane.node.config;
 
+import io.keylane.api.Limits;
+import io.keylane.protocol.Placement;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.NodeEndpoint;
 import java.net.InetAddress;
@@ -63,6 +65,19 @@ public final class CommonSettings {
             "false",
             "Whether the admin API may partition this node from others, for fault tests.",
             SettingParsers::parseBoolean);
+
+    /** This and the next setting are listed by the coordinators. A storage node reads them to divide its memory. */
+    public static final Setting<Optional<Integer>> KEY_GROUPS = new Setting<>(
+            "job.key-groups",
+            "auto",
+            "The key group count of a new job, which limits its task count. With auto, the smallest multiple of the"
+                    + " first source's partition count that is at least 1,024.",
+            SettingParsers.createOptionalParser("auto", SettingParsers.createIntParser(1, Limits.MAX_KEY_GROUP_COUNT)));
+    public static final Setting<Integer> EXPECTED_STORAGE_NODES = new Setting<>(
+            "cluster.expected-storage-nodes",
+            "3",
+            "A new job waits up to 10 s for this many storage nodes before its shards are placed.",
+            SettingParsers.createIntParser(Placement.REPLICA_COUNT, 10_000));
 
     public static final List<Setting<?>> ALL = List.of(
             NODE_NAME,
