@@ -1,7 +1,7 @@
 package io.keylane.coordinator;
 
-import io.keylane.node.config.CommonSettings;
 import io.keylane.coordinator.raft.RaftSettings;
+import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.Configuration;
 import io.keylane.node.config.Setting;
 import io.keylane.node.config.SettingParsers;

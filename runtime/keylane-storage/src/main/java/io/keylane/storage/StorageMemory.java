@@ -1,9 +1,9 @@
 package io.keylane.storage;
 
-import io.keylane.node.config.CommonSettings;
-import io.keylane.protocol.Placement;
 import com.sun.management.OperatingSystemMXBean;
+import io.keylane.node.config.CommonSettings;
 import io.keylane.node.config.Configuration;
+import io.keylane.protocol.Placement;
 import io.keylane.store.StoreMemory;
 import java.lang.management.ManagementFactory;
 import java.util.Optional;
@@ -27,7 +27,7 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
 
     private static final long MIN_YOUNG_BYTES = 64 * MEBIBYTE;
     private static final long MAX_YOUNG_BYTES = 256 * MEBIBYTE;
-    private static final long MIN_BUFFER_BYTES = 128 * MEBIBYTE;
+    private static final long MIN_BUFFER_BYTES = 192 * MEBIBYTE;
     private static final long MAX_BUFFER_BYTES = 768 * MEBIBYTE;
     private static final long MIN_CACHE_BYTES = 16 * MEBIBYTE;
     private static final long MAX_CACHE_BYTES = 680 * MEBIBYTE;
@@ -37,8 +37,8 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
 
     private static final int DEFAULT_KEY_GROUP_COUNT = 1024;
 
-    /** A part of the buffers. An epoch is applied faster than it is flushed, and may exceed the reserve of a small cache. */
-    private static final long BURST_BYTES = 16 * MEBIBYTE;
+    /** A part of the buffers. It holds the memtables of about a second of writes, while they wait for a flush or a copy. */
+    private static final long BURST_BYTES = 48 * MEBIBYTE;
 
     /** The resident size of the smallest node under load, without any memtable, filter, index or cached entry. */
     public static final long EMPTY_NODE_BYTES = NON_HEAP_BYTES + MIN_YOUNG_BYTES + MIN_BUFFER_BYTES;
@@ -47,7 +47,9 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
     public StorageMemory(Configuration configuration) {
         this(
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
-configuration.get(CommonSettings.KEY_GROUPS).orElse(DEFAULT_KEY_GROUP_COUNT) * Placement.REPLICA_COUNT / configuration.get(CommonSettings.EXPECTED_STORAGE_NODES),
+                configuration.get(CommonSettings.KEY_GROUPS).orElse(DEFAULT_KEY_GROUP_COUNT)
+                        * Placement.REPLICA_COUNT
+                        / configuration.get(CommonSettings.EXPECTED_STORAGE_NODES),
                 configuration.get(StorageRole.CACHE),
                 configuration.get(StorageRole.OFF_HEAP_CACHE));
     }
@@ -77,7 +79,7 @@ configuration.get(CommonSettings.KEY_GROUPS).orElse(DEFAULT_KEY_GROUP_COUNT) * P
 
     private long getCacheBytes(long heapBytes) {
         long maxBytes = Math.min(MAX_CACHE_BYTES, heapBytes / 2);
-long minBytes = Math.max(MIN_CACHE_BYTES, Math.min(shardCount * CACHE_BYTES_PER_SHARD, getSpareBytes() / 2));
+        long minBytes = Math.max(MIN_CACHE_BYTES, Math.min(shardCount * CACHE_BYTES_PER_SHARD, getSpareBytes() / 2));
         return cacheBytes.orElse(Math.min(maxBytes, Math.max(minBytes, getSpareBytes() / 10)));
     }
 

@@ -13,7 +13,8 @@ class StorageMemoryTest {
     @ValueSource(longs = {90, 150, 700, 4 << 10, 38 << 10, 1 << 20})
     void givesStoreMostOfTheLimitWithoutExceedingIt(long spareMebibytes) {
         long spareBytes = spareMebibytes << 20;
-        var memory = new StorageMemory(StorageMemory.EMPTY_NODE_BYTES + spareBytes, 24, Optional.empty(), Optional.empty());
+        var memory =
+                new StorageMemory(StorageMemory.EMPTY_NODE_BYTES + spareBytes, 24, Optional.empty(), Optional.empty());
         long heapBytes = memory.getYoungGenerationBytes() + memory.getOldGenerationBytes();
         StoreMemory store = memory.planStoreMemory(heapBytes);
 
@@ -41,6 +42,6 @@ class StorageMemoryTest {
         var memory = new StorageMemory(64L << 30, 24, Optional.of(8L << 30), Optional.of(1L << 30));
 
         assertThat(memory.getOldGenerationBytes()).isGreaterThan(10L << 30);
-        assertThat(memory.planStoreMemory(11L << 30)).isEqualTo(new StoreMemory(8L << 30, 1L << 30, 16 << 20));
+        assertThat(memory.planStoreMemory(11L << 30)).isEqualTo(new StoreMemory(8L << 30, 1L << 30, 48 << 20));
     }
 }

@@ -77,7 +77,7 @@ public final class ScaleModelBenchmark implements Callable<Integer> {
     public Integer call() throws IOException {
         Workload workload = Workload.loadFile(workloadFile, overrides);
         try (StateStore store = StateStores.open(
-                directory, new StoreMemory(cacheMib << 20, offHeapMib << 20, 16 << 20), workload.seed(), meters)) {
+                directory, new StoreMemory(cacheMib << 20, offHeapMib << 20, 48 << 20), workload.seed(), meters)) {
             replayEvents(
                     new PaymentReplay(workload, store, shardCount, batchSize),
                     store.getPosition(0).checkpoint().epoch());

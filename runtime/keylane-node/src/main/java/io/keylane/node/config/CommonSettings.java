@@ -1,9 +1,9 @@
 package io.keylane.node.config;
 
 import io.keylane.api.Limits;
-import io.keylane.protocol.Placement;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.NodeEndpoint;
+import io.keylane.protocol.Placement;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -73,6 +73,7 @@ public final class CommonSettings {
             "The key group count of a new job, which limits its task count. With auto, the smallest multiple of the"
                     + " first source's partition count that is at least 1,024.",
             SettingParsers.createOptionalParser("auto", SettingParsers.createIntParser(1, Limits.MAX_KEY_GROUP_COUNT)));
+
     public static final Setting<Integer> EXPECTED_STORAGE_NODES = new Setting<>(
             "cluster.expected-storage-nodes",
             "3",

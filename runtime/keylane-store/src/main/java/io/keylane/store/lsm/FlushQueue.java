@@ -57,12 +57,13 @@ final class FlushQueue {
         queuedBytes += sealedMemtable.memtable().getMemoryBytes();
     }
 
-    /** Returns the oldest queued memtable whose shard may get another run. It stays queued until it is flushed. */
+    /** Returns the oldest queued memtable that no task flushes and whose shard may get another run. It stays queued until it is flushed. */
     @Nullable
     SealedMemtable findFlushableMemtable() {
         for (SealedMemtable sealedMemtable : queuedMemtables) {
             Shard shard = sealedMemtable.shard();
             if ((shard.view.runs().length < CompactionPolicy.MAX_RUN_COUNT || shard.corruption != null)
+                    && !shard.isFlushing
                     && sealedMemtable.isOldest()) {
                 return sealedMemtable;
             }
@@ -92,8 +93,8 @@ final class FlushQueue {
         }
     }
 
-    boolean hasQueuedMemtable() {
-        return !queuedMemtables.isEmpty();
+    int getQueuedCount() {
+        return queuedMemtables.size();
     }
 
     long getWaitingBytes() {

@@ -7,8 +7,11 @@ import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Writes sealed memtables as runs, each shard's in order. The {@link StoreLock} guards {@code isCommitRequested}. */
-final class Flusher implements BackgroundTask {
+/** Writes sealed memtables as runs, each shard's in order. The {@link StoreLock} guards the fields. */
+final class Flusher {
+    /** A flush waits for each direct write, so one task would not keep up on a slow device. */
+    static final int TASK_COUNT = 2;
+
     private record Flush(SealedMemtable sealed, RunMerger merger) {}
 
     private final StoreContext context;
@@ -16,9 +19,9 @@ final class Flusher implements BackgroundTask {
     private final WriteBuffer writeBuffer;
     private final Compactor compactor;
     private final Committer committer;
-    private final RunMerger.Scratch scratch = new RunMerger.Scratch();
+
     private final Counter flushedBytes;
-    private volatile @Nullable Flush currentFlush;
+    private int runningFlushCount;
     private boolean isCommitRequested;
 
     Flusher(StoreContext context, WriteBuffer writeBuffer, Compactor compactor, Committer committer) {
@@ -40,34 +43,52 @@ final class Flusher implements BackgroundTask {
     }
 
     private void requestCommitIfFlushed() {
-        if (isCommitRequested && !writeBuffer.getFlushQueue().hasQueuedMemtable()) {
+        if (isCommitRequested && writeBuffer.getFlushQueue().getQueuedCount() == 0) {
             isCommitRequested = false;
             committer.requestCommit();
         }
     }
 
-    @Override
-    public long getDueNanos() {
-        return currentFlush != null || writeBuffer.getFlushQueue().findFlushableMemtable() != null ? NOW : NEVER;
-    }
+    /** A task begins a flush only while {@code taskIndex} others run one, so that one memtable wakes one thread. */
+    BackgroundTask createTask(int taskIndex) {
+        return new BackgroundTask() {
+            private final RunMerger.Scratch scratch = new RunMerger.Scratch();
+            private volatile @Nullable Flush currentFlush;
 
-    @Override
-    public void runStep() {
-        Flush flush = currentFlush;
-        if (flush == null) {
-            currentFlush = beginFlush();
-        } else if (flush.merger().mergeNextEntries()) {
-            currentFlush = null;
-            Run run = flush.merger().finishRun(flushedBytes);
-            try (var unused = lock.acquire()) {
-                compactor.recordFlush(flush.merger().getWorkBytes());
-                installRun(flush.sealed(), List.of(), run);
+            @Override
+            public long getDueNanos() {
+                return currentFlush != null
+                                || (runningFlushCount >= taskIndex
+                                        && writeBuffer.getFlushQueue().findFlushableMemtable() != null)
+                        ? NOW
+                        : NEVER;
             }
-            recycleMemtable(flush.sealed());
-        }
+
+            @Override
+            public void runStep() {
+                Flush flush = currentFlush;
+                if (flush == null) {
+                    currentFlush = beginFlush(scratch);
+                } else if (flush.merger().mergeNextEntries()) {
+                    currentFlush = null;
+                    finishFlush(flush);
+                }
+            }
+        };
     }
 
-    private @Nullable Flush beginFlush() {
+    private void finishFlush(Flush flush) {
+        Run run = flush.merger().finishRun(flushedBytes);
+        try (var unused = lock.acquire()) {
+            compactor.recordFlush(flush.merger().getWorkBytes());
+            installRun(flush.sealed(), List.of(), run);
+            flush.sealed().shard().isFlushing = false;
+            runningFlushCount--;
+        }
+        recycleMemtable(flush.sealed());
+    }
+
+    private @Nullable Flush beginFlush(RunMerger.Scratch scratch) {
         SealedMemtable sealed;
         long previousWatermark;
         try (var unused = lock.acquire()) {
@@ -75,6 +96,8 @@ final class Flusher implements BackgroundTask {
             if (sealed == null) {
                 return null;
             }
+            sealed.shard().isFlushing = true;
+            runningFlushCount++;
             previousWatermark = sealed.shard().flushedPosition.watermark();
         }
         CachedLookups.updateCells(context, sealed.shard(), sealed.memtable());

@@ -122,7 +122,9 @@ public final class LsmStateStore implements StateStore {
             threads.startTask("load-" + index, loads.createTask(index));
         }
         threads.startTask("memory", new MemoryBalancer(context, loads));
-        threads.startTask("flush", flusher);
+        for (int index = 0; index < Flusher.TASK_COUNT; index++) {
+            threads.startTask("flush-" + index, flusher.createTask(index));
+        }
         threads.startTask("purge", purger);
         threads.startTask("commit", committer);
         threads.startTask("maintenance", new Maintenance(context, writeBuffer));

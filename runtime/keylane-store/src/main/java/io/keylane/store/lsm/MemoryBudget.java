@@ -58,7 +58,7 @@ record MemoryBudget(long totalBytes, long offHeapBytes, long burstBytes, StoreSi
 
     /** Bounds the time and scratch space of one sort or rehash. */
     long getMaxShardMemtableBytes() {
-        return Math.min(sizes.maxShardMemtableBytes(), Math.max(totalBytes / 64, burstBytes / 4));
+        return Math.min(sizes.maxShardMemtableBytes(), Math.max(totalBytes / 64, burstBytes / 8));
     }
 
     ChunkPool createChunkPool() {

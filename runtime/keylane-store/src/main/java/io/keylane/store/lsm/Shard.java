@@ -38,6 +38,8 @@ final class Shard {
     long dueNanos;
     long sealEpoch = NO_EPOCH;
 
+    /** Whether a task flushes the oldest memtable. */
+    boolean isFlushing;
     /** Whether a consumer merges its current runs itself, because the producer has no run for them. */
     boolean isMergeLocal;
 

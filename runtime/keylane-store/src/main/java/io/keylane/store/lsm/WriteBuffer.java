@@ -121,10 +121,13 @@ final class WriteBuffer {
         while (growingBytes > sharedBytes - waitReserve.getBytes(maxBytes)) {
             requestSeal(growingShards.iterator().next());
         }
+        // A flush that must queue frees memory no sooner than a copy, and delays the runs for which other replicas
+        // wait.
         while (growingBytes + dueBytes + flushQueue.getWaitingBytes()
-                > sharedBytes + context.budget().burstBytes() / 2) {
+                        > sharedBytes + context.budget().burstBytes() / 3 * 2
+                && flushQueue.getQueuedCount() < Flusher.TASK_COUNT) {
             waitReserve.recordShortage();
-            if (dueShards.isEmpty()) {
+            if (flushQueue.getWaitingBytes() > 0) {
                 flushQueue.stopWaiting(flushQueue.listWaitingShards().get(0));
             } else {
                 sealMemtable(dueShards.iterator().next());

@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class RunWriter {
 
     /** Smaller states of a run share a table, because each table costs a write, a read and half a page. */
-private static final int MAX_TABLE_SIZE_RATIO = 8;
+    private static final int MAX_TABLE_SIZE_RATIO = 8;
 
-private final DataFile file;
+    private final DataFile file;
     private final IndexCache indexes;
     private final RunLayout layout;
     private final ByteWriter buffer;

@@ -187,27 +187,30 @@ class LsmLookupTest {
         meters = new SimpleMeterRegistry();
         store = LsmStateStore.open(
                 new SimulatedStoreDisk(), new StoreMemory(256 << 10, 1 << 20), 1, StoreSizes.DEFAULT, runtime, meters);
-        List<String> keys = createKeys("\1", 100_000).stream().sorted().toList();
+        List<String> keys = createKeys("\1", 20_000).stream().sorted().toList();
+        // The values are too large for the entry cache, which would otherwise take the repeated reads.
         Segment segment = new Segment();
-        keys.forEach(key -> segment.put(key, key.repeat(20)));
+        keys.forEach(key -> segment.put(key, key + " ".repeat(600)));
         store.applySegment(0, createPosition(1), segment.encode());
         runtime.runUntil(store.purgeShards(List.of(0L))::isDone);
 
-        for (int start = 10_000; start < keys.size(); start += 20_000) {
-            List<String> range = new ArrayList<>(keys.subList(start, start + 2000));
+        for (int start = 2000; start < keys.size(); start += 4000) {
+            List<String> range = new ArrayList<>(keys.subList(start, start + 400));
             Collections.shuffle(range, new Random(start));
-            for (int offset = 0; offset < 1500; offset += 300) {
+            for (int offset = 0; offset < 300; offset += 60) {
                 for (int repeat = 0; repeat < 40; repeat++) {
-                    readValues(0, range.subList(offset, offset + 300), Integer.MAX_VALUE);
+                    readValues(0, range.subList(offset, offset + 60), Integer.MAX_VALUE);
                 }
                 long endNanos = runtime.getNanos() + 2_000_000_000;
                 runtime.runUntil(() -> runtime.getNanos() >= endNanos);
             }
 
-            List<String> unreadKeys = range.subList(1500, 2000);
+            List<String> unreadKeys = range.subList(300, 400);
             assertThat(countDiskReads(0, unreadKeys)).as("start=%d", start).isZero();
             assertThat(readValues(0, unreadKeys, 1000))
-                    .isEqualTo(unreadKeys.stream().map(key -> key.repeat(20)).toList());
+                    .isEqualTo(unreadKeys.stream()
+                            .map(key -> key + " ".repeat(600))
+                            .toList());
         }
         store.deleteShard(0);
         assertThat(meters.get("keylane.store.off.heap.bytes").gauge().value())

@@ -88,8 +88,11 @@ final class JvmOptions {
             // regions: the first access to a page can take longer than the rest of a pause.
             case STORAGE -> {
                 StorageMemory memory = new StorageMemory(configuration);
-                yield formatHeap(
-                        memory.getOldGenerationBytes(), memory.getYoungGenerationBytes() / MEBIBYTE, localNodeCount);
+                List<String> options = new ArrayList<>(formatHeap(
+                        memory.getOldGenerationBytes(), memory.getYoungGenerationBytes() / MEBIBYTE, localNodeCount));
+                // An array of half a region or more, such as a table of 1 MB, would be allocated in the old generation.
+                options.add("-XX:G1HeapRegionSize=4m");
+                yield options;
             }
             // Beside the cache: evicted entries until they are collected, pending records, segments and outboxes.
             case WORKER ->
