@@ -46,7 +46,7 @@ public record CoordinatorSettings(
             double minGain,
             double minWarmUpRate,
             int maxMovesPerNode) {
-        public static final Balancing DEFAULTS = new Balancing(Duration.ofSeconds(5), 6, 0.8, 0.15, 1000, 32);
+        public static final Balancing DEFAULTS = new Balancing(Duration.ofSeconds(5), 6, 0.6, 0.15, 1000, 32);
 
         /** A zero {@code delay} turns rebalancing off. */
         public Balancing withLimits(Duration delay, int newMaxMovesPerNode) {
