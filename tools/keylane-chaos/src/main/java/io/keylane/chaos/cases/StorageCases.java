@@ -72,9 +72,33 @@ final class StorageCases {
         trial.requireAttempts(0);
     }
 
+    /** The planted entries have valid checksums, so only a comparison with the other replicas finds them. */
+    static void plantDivergence(Trial trial) {
+        SystemUnderTest system = trial.getSystem();
+        Path storeDirectory = system.getDataDirectory(NODE_NAME).resolve("store");
+        Polling.waitUntil(TIMEOUT, () -> storeDirectory.resolve("data").toFile().length() > 1 << 20);
+        system.killNodes(List.of(NODE_NAME));
+        long plantedCount = PlantedEntries.addEntries(storeDirectory);
+        system.startNode(NODE_NAME);
+
+        trial.requireCondition("the node recovers", trial.waitForRecovery());
+        waitForScrubPass(trial);
+        trial.requireCondition("a whole scrub pass ends", waitForScrubPass(trial));
+        // Runs that the node copies from its peers may replace a planted entry before the scrub arrives.
+        long repairedCount = getNodeStatus(trial).scrub().repairedShardCount();
+        trial.requireCondition(
+                "repairs in the status: %d of %d shards, at least 1".formatted(repairedCount, plantedCount),
+                repairedCount > 0 && repairedCount <= plantedCount);
+        system.killNodes(List.of(NODE_NAME));
+        trial.requireCondition("no planted entry remains", PlantedEntries.countEntries(storeDirectory) == 0);
+        system.startNode(NODE_NAME);
+        trial.requireAttempts(0);
+    }
+
+    /** Each node initiates the comparisons of a third of its shards. */
     private static boolean waitForScrubPass(Trial trial) {
         long startEpochMillis = System.currentTimeMillis();
-        return Polling.waitUntil(TIMEOUT, () -> getNodeStatus(trial).scrub().lastPassEndMillis() > startEpochMillis);
+        return Polling.waitUntil(TIMEOUT, () -> trial.getStatus().storageNodes().stream().allMatch(node -> node.scrub().lastPassEndMillis() > startEpochMillis || !node.isAlive()));
     }
 
     private static StatusResponse.StorageNodeStatus getNodeStatus(Trial trial) {
