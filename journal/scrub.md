@@ -26,5 +26,6 @@ random start. With run copies, a wrong merge can reach two or three replicas, an
 
 **Small shards.** One shard per poll of 500 ms limited a pass, whatever the rate. The chaos case `flipped_bits` exceeded its four
 minutes with 1,024 shards, and was wrongly cut to 96; it has the default count again. A shorter poll would not do, because each
-comparison also waits for an epoch 200 ms ahead. So a batch of shards shares that wait. Its size doubles while batches take at most 4 s,
-which keeps one snapshot open for large shards and needs no size estimate. In `ScrubTest`, 1,023 shards take under 15 s instead of 170 s or more.
+comparison also waits for an epoch 200 ms ahead. So a batch of shards shares that wait. At first its size doubled while batches took at most 4 s.
+That was unfair on real processes: the initiators share one rate, so all saw the same duration and kept their ratio, 1,961 comparisons against 413.
+The size now follows the bytes that the previous batch's shards have cost. In `ScrubTest`, 1,023 shards take under 15 s instead of 170 s or more.

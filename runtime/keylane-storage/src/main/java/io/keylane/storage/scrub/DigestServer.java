@@ -50,7 +50,8 @@ final class DigestServer {
         SnapshotDigest computation;
 
         String digest = "";
-        long lastRequestNanos;
+        long readBytes;
+long lastRequestNanos;
         boolean isClosed;
 
         Session(SessionKey key, DigestRequest request, JobReplica job, ShardReplica shard) {
@@ -123,14 +124,13 @@ final class DigestServer {
                     || shard == null
                     || !job.isServing(shard)
                     || countOtherBatches(initiator) >= MAX_BATCH_COUNT) {
-                return new DigestResponse(key.batchId, true, "", key.shard);
-            }
-            session = new Session(key, request, job, shard);
+                return new DigestResponse(key.batchId, true, "", key.shard, 0); }
+session = new Session(key, request, job, shard);
             sessions.put(key, session);
             job.getApplier().getEpochSnapshots().addRequest(session.snapshotRequest);
         }
         session.lastRequestNanos = context.getNanos();
-        return new DigestResponse(key.batchId, !session.isValid(), session.isValid() ? session.digest : "", key.shard);
+        return new DigestResponse(key.batchId, !session.isValid(), session.isValid() ? session.digest : "", key.shard, session.readBytes);
     }
 
     void handleDivergence(String initiator, DivergenceNotice notice) {
@@ -198,7 +198,8 @@ final class DigestServer {
             session.digest = digest;
             session.closeSnapshot();
         }
-        double readBytes = (double) byteCount.orElse(0);
+        session.readBytes += byteCount.orElse(0);
+double readBytes = (double) byteCount.orElse(0);
         context.getMetrics().scrubbedBytes.increment(readBytes);
         context.schedule(
                 (long) (readBytes * 1e9 / (double) context.getSettings().scrub().bytesPerSecond()), () -> {

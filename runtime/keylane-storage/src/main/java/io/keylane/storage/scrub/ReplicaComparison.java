@@ -15,6 +15,7 @@ final class ReplicaComparison {
     private final Map<String, Long> lastResponseNanos = new TreeMap<>();
     private final Map<String, String> digests = new TreeMap<>();
     private final Set<String> refusingNodes = new HashSet<>();
+private long readBytes;
 
     ReplicaComparison(DigestRequest request, List<String> nodeNames, long nowNanos) {
         this.request = request;
@@ -29,7 +30,12 @@ final class ReplicaComparison {
         return List.copyOf(lastResponseNanos.keySet());
     }
 
-    Map<String, String> getDigests() {
+    /** Returns the most that a node has read for its digest. */
+long getReadBytes() {
+return readBytes;
+}
+
+Map<String, String> getDigests() {
         return digests;
     }
 
@@ -43,6 +49,7 @@ final class ReplicaComparison {
             refusingNodes.add(nodeName);
         } else if (!response.digest().isEmpty()) {
             digests.put(nodeName, response.digest());
+readBytes = Math.max(readBytes, response.readBytes());
         }
     }
 

@@ -41,8 +41,7 @@ public final class Scrubber {
 
     private static final int MAX_BATCH_SHARD_COUNT = 64;
 
-    /** The next batch is twice as large if one ends within this time, and otherwise half as large. */
-    private static final long BATCH_DURATION_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final int BATCH_GROWTH_FACTOR = 4;
 
     public record Job(JobReplica replica, JobControl control) {}
 
@@ -68,10 +67,11 @@ public final class Scrubber {
     private final Set<Target> targetsWithoutMajority = new LinkedHashSet<>();
     private int batchJobId;
 
-    /** The shards of the batch that have been compared. A refused one says nothing about their size. */
-    private int batchShardCount;
+    private long batchShardLimit = 1;
 
-    private long batchStartNanos;
+/** The most that one shard of the batch has cost. */
+private long maxShardBytes;
+
     private boolean isPassRunning;
     private long nextPassNanos;
     private long lastPassEndMillis;
@@ -149,6 +149,8 @@ public final class Scrubber {
             Collections.rotate(passTargets, random.nextInt(passTargets.size()));
             targets.addAll(passTargets);
             isPassRunning = true;
+batchShardLimit = 1;
+maxShardBytes = 0;
             nextPassNanos = context.getNanos() + context.getSettings().scrub().intervalNanos();
         }
     }
@@ -165,22 +167,26 @@ public final class Scrubber {
         }
     }
 
-    /** A job's shards have similar sizes, so the previous batch predicts the duration of the next. */
+    /** A batch is what the scrub rate allows in a second. A job's shards have similar sizes, so the previous batch predicts that. */
     private void startBatch() {
-        boolean wasShort = context.getNanos() - batchStartNanos <= BATCH_DURATION_NANOS;
-        int maxShardCount = wasShort ? Math.min(MAX_BATCH_SHARD_COUNT, 2 * batchShardCount) : batchShardCount / 2;
-        if (!targets.isEmpty()) {
-            JobReplica job = targets.iterator().next().job.replica;
-            long batchId = random.nextLong();
-            targets.stream()
-                    .filter(target -> target.job.replica.equals(job))
-                    .limit(job.getJobId() == batchJobId ? Math.max(1, maxShardCount) : 1)
-                    .toList()
-                    .forEach(target -> startComparison(target, batchId));
-            batchJobId = job.getJobId();
+        if (targets.isEmpty()) {
+            return;
         }
-        batchShardCount = 0;
-        batchStartNanos = context.getNanos();
+        JobReplica job = targets.iterator().next().job.replica;
+        if (job.getJobId() != batchJobId) {
+            batchShardLimit = 1;
+        } else if (maxShardBytes > 0) {
+            long shardCount = Math.max(1, context.getSettings().scrub().bytesPerSecond() / maxShardBytes);
+            batchShardLimit = Math.min(shardCount, Math.min(MAX_BATCH_SHARD_COUNT, BATCH_GROWTH_FACTOR * batchShardLimit));
+        }
+        batchJobId = job.getJobId();
+        maxShardBytes = 0;
+        long batchId = random.nextLong();
+        targets.stream()
+                .filter(target -> target.job.replica.equals(job))
+                .limit(batchShardLimit)
+                .toList()
+                .forEach(target -> startComparison(target, batchId));
     }
 
     private void startComparison(Target target, long batchId) {
@@ -217,7 +223,7 @@ public final class Scrubber {
                 context.getMetrics().scrubDivergences.increment();
             }
             context.getMetrics().scrubbedShards.increment();
-            batchShardCount++;
+            maxShardBytes = Math.max(maxShardBytes, Math.max(1, current.getReadBytes()));
             finishTarget(target);
             return true;
         }
