@@ -74,10 +74,7 @@ class BadInputIT extends FraudClusterFixture {
         Keylane.runCommand("cluster", "start-node", getTarget(), "storage-9").requireFailure("storage-9");
         Keylane.runCommand("cluster", "set-latency", getTarget(), "slow").requireFailure("slow");
         for (LocalNode node : cluster.readManifest().findNodes(Role.STORAGE)) {
-            assertThat(new ProcessBuilder("bash", "-c", "kill -STOP " + node.pid())
-                            .start()
-                            .waitFor())
-                    .isZero();
+            Keylane.sendSignal("STOP", node.pid());
         }
         assertThat(stopCluster("--timeout", "2").errors()).contains("without a last checkpoint");
         Keylane.runCommand("status", getTarget()).requireFailure("not running");

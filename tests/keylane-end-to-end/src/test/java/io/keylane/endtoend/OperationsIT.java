@@ -75,10 +75,7 @@ class OperationsIT extends FraudClusterFixture {
         LocalNode first = cluster.readManifest().findNode("worker-0");
         long pausedPid = cluster.readManifest().findNode("worker-1").pid();
         // The upgrade waits for the exit of a paused worker.
-        assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + pausedPid)
-                        .start()
-                        .waitFor())
-                .isZero();
+        Keylane.sendSignal("STOP", pausedPid);
         Keylane.waitUntil("the job runs without the paused worker", () -> {
             JsonNode status = getStatus();
             return status.path("attempt").asInt() > 1

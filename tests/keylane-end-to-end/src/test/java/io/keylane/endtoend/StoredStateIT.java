@@ -1,5 +1,9 @@
 package io.keylane.endtoend;
 
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.protocol.format.Compression;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
@@ -89,7 +93,7 @@ class StoredStateIT extends AccountClusterFixture {
                 KEY);
         Path savepoint = directory.resolveSibling("savepoint");
         long savedEpoch = getEpoch();
-        runCommand("savepoint create", savepoint).requireSuccess();
+        runWithAssistant("savepoint create", savepoint);
         Path formerPath = directory.resolveSibling("before-move");
         runCommand("savepoint create", formerPath).requireSuccess();
         Path movedSavepoint = Files.move(formerPath, directory.resolveSibling("moved"));
@@ -111,9 +115,40 @@ class StoredStateIT extends AccountClusterFixture {
         Keylane.waitUntil(
                 "the job continues",
                 () -> cluster.createClient(null).getStatus().jobState() == JobState.RUNNING);
-        runCommand("savepoint restore", "--replace", savepoint).requireSuccess();
+        runWithAssistant("savepoint restore --replace", savepoint);
         assertThat(getEpoch()).as("epoch, which orders list elements").isGreaterThan(savedEpoch);
         assertThat(exportEntries()).isEqualTo(otherEntries);
+    }
+
+    /** A paused storage node keeps {@code command} from ending before the assistant has joined. */
+    private void runWithAssistant(String command, Path savepoint) throws IOException {
+        Path workDirectory = Files.createDirectories(directory.resolveSibling("work"));
+        var assistant = CompletableFuture.supplyAsync(() -> runCommand("savepoint assist", workDirectory));
+        long pausedPid = cluster.readManifest().findNode("storage-0").pid();
+        Keylane.sendSignal("STOP", pausedPid);
+        var leader = CompletableFuture.supplyAsync(() -> runCommand(command, "--work-directory", workDirectory, savepoint));
+        Keylane.waitUntil("the assistant has joined", () -> findFiles(workDirectory, file -> file.getFileName().toString().startsWith("member-")).size() == 2);
+        Keylane.sendSignal("CONT", pausedPid);
+        leader.join().requireSuccess();
+        assistant.join().requireSuccess();
+        assertThat(workDirectory).isEmptyDirectory();
+    }
+
+    /** Decompresses the parts of a savepoint's run file. */
+    private static byte[] readContent(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        if (!file.toString().endsWith(".run")) {
+            return bytes;
+        }
+        ByteWriter content = new ByteWriter();
+        ByteReader reader = new ByteReader(bytes);
+        reader.skipBytes(Integer.BYTES);
+        while (reader.getRemainingBytes() > 0) {
+            int frameLength = reader.readInt();
+            int partLength = reader.readInt();
+            content.writeBytes(Compression.decompressBytes(reader.readBytes(frameLength), 0, partLength));
+        }
+        return content.toByteArray();
     }
 
     private void waitForOffset(long offset) {
@@ -160,7 +195,7 @@ class StoredStateIT extends AccountClusterFixture {
 
     private static boolean containsText(Path file, String text) {
         try {
-            return Files.readString(file, StandardCharsets.ISO_8859_1).contains(text);
+            return new String(readContent(file), StandardCharsets.ISO_8859_1).contains(text);
         } catch (NoSuchFileException deleted) {
             return false;
         } catch (IOException exception) {

@@ -89,7 +89,7 @@ public final class JobRepair {
 
     private void handleRestoreOffer(String tool, RestoreOffer offer) {
         peers.recordRestore();
-        repairs.forEach(repair -> repair.restoreTool = null);
+        repairs.stream().filter(repair -> tool.equals(repair.restoreTool)).forEach(repair -> repair.restoreTool = null);
         Arrays.stream(offer.shards())
                 .filter(shard -> shard < repairs.size())
                 .forEach(shard -> repairs.get(shard).restoreTool = tool);

@@ -107,7 +107,7 @@ final class ClusterStartCommand implements Runnable {
             WorkerConfiguration.confirmRemovals(cluster.loadConfiguration(), graph);
             var loads = new StateLoads(cluster.createClient(name), name, graph, false, repeatsOutput);
             if (restored != null) {
-                loads.restoreSavepoint(restored);
+                loads.restoreSavepoint(restored, null);
             } else {
                 loads.importFiles(importPaths);
             }

@@ -1,5 +1,6 @@
 package io.keylane.cli.command;
 
+import io.keylane.transfer.savepoint.TransferAssistant;
 import io.keylane.api.JobGraph;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.node.StartupException;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "savepoint", aliases = "backup", description = "Copies a job's state to a directory, and restores it.")
 public final class SavepointCommand {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+private static final String WORK_DIRECTORY_DESCRIPTION = "A directory on a shared file system, through which 'savepoint assist' on other machines takes part.";
 
     @Command(name = "create", description = "Copies one checkpoint to a directory, while the job continues.")
     void createSavepoint(
@@ -34,14 +36,14 @@ public final class SavepointCommand {
                             paramLabel = "SAVEPOINT",
                             description = "An earlier savepoint, whose unchanged files are linked instead of copied.")
                     @Nullable
-                    Path baseDirectory,
+                    Path baseDirectory,@Option(names = "--work-directory", paramLabel = "DIRECTORY", description = WORK_DIRECTORY_DESCRIPTION) @Nullable Path workDirectory,
             @Parameters(
                             paramLabel = "SAVEPOINT",
                             description = "A new or empty directory, or that of an interrupted savepoint.")
                     Path directory)
             throws IOException {
         target.runOperation(client -> {
-            var writer = new SavepointWriter(client, directory, baseDirectory);
+            var writer = new SavepointWriter(client, directory, baseDirectory, workDirectory);
             if (stopsJob) {
                 client.stopJob(STOP_TIMEOUT);
             }
@@ -64,12 +66,20 @@ public final class SavepointCommand {
             @Mixin ClassPathOption classPath,
             @Option(names = "--replace", description = StateLoads.REPLACE_DESCRIPTION) boolean replacesJob,
             @Option(names = "--repeat-output", description = StateLoads.REPEAT_OUTPUT_DESCRIPTION)
-                    boolean repeatsOutput,
+                    boolean repeatsOutput,@Option(names = "--work-directory", paramLabel = "DIRECTORY", description = WORK_DIRECTORY_DESCRIPTION) @Nullable Path workDirectory,
             @Parameters(paramLabel = "SAVEPOINT") Path directory)
             throws IOException {
         JobGraph graph = target.loadJob(classPath.classPaths);
         target.runOperation(client -> new StateLoads(client, target.getJobName(), graph, replacesJob, repeatsOutput)
-                .restoreSavepoint(directory));
+                .restoreSavepoint(directory, workDirectory)); }
+
+    @Command(name = "assist", description = "Copies some shards of a savepoint or restore that runs on another machine.")
+    void assistTransfer(
+            @Mixin ClusterTarget target,
+            @Parameters(paramLabel = "WORK_DIRECTORY", description = "The --work-directory of that command.") Path workDirectory)
+            throws IOException {
+        long byteCount = new TransferAssistant(target.createClient().getAccess()).assistTransfer(workDirectory);
+        System.out.printf("Copied %d bytes.%n", byteCount);
     }
 
     @Command(

@@ -1,5 +1,6 @@
 package io.keylane.cli.command;
 
+import org.jspecify.annotations.Nullable;
 import io.keylane.admin.ClusterClient;
 import io.keylane.api.JobGraph;
 import io.keylane.transfer.load.ExportFiles;
@@ -31,9 +32,9 @@ record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean 
         }
     }
 
-    void restoreSavepoint(Path directory) throws IOException {
+    void restoreSavepoint(Path directory, @Nullable Path workDirectory) throws IOException {
         SavepointManifest manifest =
-                SavepointRestorer.restoreSavepoint(client, jobName, graph, directory, replacesJob, repeatsOutput);
+                SavepointRestorer.restoreSavepoint(client, jobName, graph, directory, workDirectory, replacesJob, repeatsOutput);
         System.out.printf(
                 "Restored job %s from checkpoint %s of %s.%n",
                 jobName, manifest.checkpoint(), Instant.ofEpochMilli(manifest.creationEpochMillis()));

@@ -2,7 +2,6 @@ package io.keylane.transfer.savepoint;
 
 import io.keylane.admin.ClusterAccess;
 import io.keylane.node.ClientEnvironment;
-import io.keylane.protocol.PinnedCheckpoint;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.RepairMessage.JobProgress;
 import io.keylane.protocol.message.RepairMessage.PinnedRunRequest;
@@ -23,15 +22,15 @@ final class BackupConnection implements MessageHandler, AutoCloseable {
 
     private record OpenRequest(String nodeName, CompletableFuture<Optional<PinnedRunResponse>> response) {}
 
-    private final PinnedCheckpoint pin;
+    private final TransferPlan plan;
     private final ClientEnvironment environment;
     private final AtomicLong nextRequestId = new AtomicLong();
     private final Map<Long, OpenRequest> openRequests = new ConcurrentHashMap<>();
 
-    BackupConnection(ClusterAccess access, PinnedCheckpoint pin) {
-        this.pin = pin;
+    BackupConnection(ClusterAccess access, TransferPlan plan) {
+        this.plan = plan;
         environment = ClientEnvironment.open(access.securityDirectory(), access.isTlsEnabled());
-        pin.placement().nodes().forEach(environment.getTransport()::registerEndpoint);
+        plan.placement().nodes().forEach(environment.getTransport()::registerEndpoint);
         environment.getTransport().setHandler(this);
     }
 
@@ -44,7 +43,7 @@ final class BackupConnection implements MessageHandler, AutoCloseable {
                 .getTransport()
                 .sendMessage(
                         nodeName,
-                        new PinnedRunRequest(pin.jobId(), requestId, JobProgress.NONE, pin.checkpoint(), shard, query));
+                        new PinnedRunRequest(plan.jobId(), requestId, JobProgress.NONE, plan.checkpoint(), shard, query));
         Optional<PinnedRunResponse> response = request.response
                 .completeOnTimeout(Optional.empty(), TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();

@@ -2,13 +2,14 @@ package io.keylane.transfer.savepoint;
 
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ProgressReporter;
-import io.keylane.protocol.CheckpointId;
+import io.keylane.admin.ClusterAccess;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.RepairMessage.RestoreStatus;
-import io.keylane.transfer.load.ImportSession;
+import java.util.Optional;
 import io.keylane.transfer.session.Futures;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +25,7 @@ import java.util.stream.IntStream;
 
 /**
  * Offers each shard of a savepoint to its first reachable replica, from which the others repair theirs, and waits until
- * every reachable replica and a quorum have it.
+ * every reachable replica and a quorum have it. The members of a {@link TransferGroup} offer equal shares.
  */
 final class RestoreScheduler implements RestoreServer.Listener {
     private static final long OFFER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -36,7 +37,15 @@ final class RestoreScheduler implements RestoreServer.Listener {
 
     private record NodeStatus(long arrivalNanos, BitSet shards) {}
 
-    private final Path directory;
+    /** Returns no placement if the restore has ended. */
+interface PlacementSource {
+Optional<Placement> readPlacement() throws IOException;
+}
+
+private final ClusterAccess access;
+private final TransferPlan plan;
+private final @Nullable TransferGroup group;
+private final AtomicLong sentBytes;
     private final SavepointRuns runs;
     private final long startNanos = System.nanoTime();
     private final ProgressReporter progress = new ProgressReporter("Restoring");
@@ -47,30 +56,29 @@ final class RestoreScheduler implements RestoreServer.Listener {
     private long lastProgressNanos = startNanos;
     private int lastRestoredCount;
 
-    RestoreScheduler(Path directory, SavepointRuns runs) {
-        this.directory = directory;
+    RestoreScheduler(ClusterAccess access, TransferPlan plan, SavepointRuns runs, @Nullable TransferGroup group, AtomicLong sentBytes) {
+this.access = access; this.plan = plan; this.group = group; this.sentBytes = sentBytes;
         this.runs = runs;
     }
 
-    /** {@code checkpoint} is committed, and no replica had a segment before it. */
-    void restoreShards(ImportSession session, CheckpointId checkpoint) throws IOException {
+    /** The plan's checkpoint is committed, and no replica had a segment before it. */
+    void restoreShards(PlacementSource placements) throws IOException {
         List<RestoreServer> servers = new ArrayList<>();
         try {
             // Each server has a thread for the network and one for the files.
             int maxCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
             while (servers.size()
-                    < Math.min(maxCount, session.grant().placement().nodes().size())) {
-                servers.add(new RestoreServer(session.access(), directory, runs, checkpoint, this));
+                    < Math.min(maxCount, plan.placement().nodes().size())) {
+                servers.add(new RestoreServer(access, plan.directory(), runs, plan.checkpoint(), this));
             }
-            for (Placement placement = session.readPlacement();
-                    !checkCompletion(placement);
-                    placement = session.readPlacement()) {
+            for (Placement placement = plan.placement(); placement != null && !checkCompletion(placement); placement = placements.readPlacement().orElse(null)) {
+IntPredicate isOwnShard = selectOwnShards();
                 for (int index = 0; index < placement.nodes().size(); index++) {
                     servers.get(index % servers.size())
                             .sendOffer(
                                     placement.nodes().get(index),
-                                    session.grant().jobId(),
-                                    selectShards(placement, index));
+                                    plan.jobId(),
+                                    selectShards(placement, index, isOwnShard));
                 }
                 LockSupport.parkNanos(OFFER_INTERVAL_NANOS);
                 if (failure.isDone()) {
@@ -84,8 +92,16 @@ final class RestoreScheduler implements RestoreServer.Listener {
         }
     }
 
-    private int[] selectShards(Placement placement, int nodeIndex) {
-        return IntStream.range(0, placement.getShardCount())
+    private IntPredicate selectOwnShards() throws IOException {
+        if (group == null) {
+            return shard -> true;
+        }
+        List<String> members = group.listLiveMembers();
+        int memberIndex = members.indexOf(group.getMemberName());
+        return shard -> memberIndex >= 0 && shard % members.size() == memberIndex;
+    }
+
+private int[] selectShards(Placement placement, int nodeIndex, IntPredicate isOwnShard) { return IntStream.range(0, placement.getShardCount()).filter(isOwnShard)
                 .filter(shard -> {
                     int[] replicas = listReachableReplicas(placement, shard);
                     return replicas.length > 0
@@ -153,6 +169,7 @@ final class RestoreScheduler implements RestoreServer.Listener {
     @Override
     public void recordBytes(long byteCount) {
         unreportedBytes.addAndGet(byteCount);
+sentBytes.addAndGet(byteCount);
     }
 
     @Override

@@ -1,10 +1,14 @@
 package io.keylane.transfer.savepoint;
 
+import io.keylane.node.PrivateFiles;
+import java.util.stream.IntStream;
+import java.util.Comparator;
+import java.util.Arrays;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
-import io.keylane.protocol.PinnedCheckpoint;
+
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.RepairMessage.PinnedRunResponse;
 import io.keylane.protocol.message.RunMessage.RunPage;
@@ -20,7 +24,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,8 +43,11 @@ import org.jspecify.annotations.Nullable;
  * Copies the runs of a pinned checkpoint from all storage nodes at once. It skips the runs that the directory has, and
  * links those that an earlier savepoint has intact.
  */
-final class RunDownloader {
+final class RunDownloader implements SharedDownload.Downloader {
     private static final int STREAMS_PER_NODE = 3;
+
+/** More would only take shards from other machines, since each stream compresses. */
+private static final int MAX_STREAM_COUNT = 4 * Runtime.getRuntime().availableProcessors();
 
     /** Smaller files are synced together at the end, so that they share the file system's journal commits. */
     private static final long MIN_SYNCED_FILE_BYTES = 4 << 20;
@@ -54,7 +61,8 @@ final class RunDownloader {
     /** A replica may still be applying the pinned checkpoint. */
     private static final Duration PIN_DELAY = Duration.ofSeconds(2);
 
-    private final PinnedCheckpoint pin;
+    private final ClusterAccess access;
+private final TransferPlan plan;
     private final Path directory;
     private final @Nullable Path baseDirectory;
     private final ProgressReporter progress;
@@ -65,35 +73,38 @@ final class RunDownloader {
     private final AtomicInteger formatVersion = new AtomicInteger();
     private final AtomicLong downloadedBytes;
 
+/** Includes the shards that other machines have claimed. */
+private final AtomicInteger handledShardCount = new AtomicInteger();
+
     /** {@code downloadedBytes} counts what comes from the storage nodes. */
-    RunDownloader(PinnedCheckpoint pin, Path directory, @Nullable Path baseDirectory, AtomicLong downloadedBytes) {
-        this.pin = pin;
-        this.directory = directory;
-        this.baseDirectory = baseDirectory;
+    RunDownloader(ClusterAccess access, TransferPlan plan, AtomicLong downloadedBytes) {
+this.access = access; this.plan = plan; this.directory = plan.directory(); this.baseDirectory = plan.baseDirectory();
         this.downloadedBytes = downloadedBytes;
-        progress = new ProgressReporter("Copying checkpoint " + pin.checkpoint());
+        progress = new ProgressReporter("Copying checkpoint " + plan.checkpoint());
     }
 
-    SavepointRuns downloadRuns(ClusterAccess access) throws IOException {
-        Map<String, Queue<Integer>> shardsByNode = new TreeMap<>();
-        for (int shard = 0; shard < pin.placement().getShardCount(); shard++) {
-            shardsByNode
-                    .computeIfAbsent(getReplicaName(shard, 0), name -> new ConcurrentLinkedQueue<>())
-                    .add(shard);
-        }
+    @Override
+    public DownloadedShards downloadShards(SharedDownload.Claims claims) throws IOException {
+        Queue<Integer> shards = new ConcurrentLinkedQueue<>(interleaveShards());
+        int streamCount = Math.min(MAX_STREAM_COUNT, STREAMS_PER_NODE * plan.placement().nodes().size());
+        handledShardCount.set(0);
         List<BackupConnection> connections = new ArrayList<>();
         try {
             List<Futures.Task> streams = new ArrayList<>();
-            for (Queue<Integer> shards : shardsByNode.values()) {
-                if (connections.size() < MAX_CONNECTION_COUNT) {
-                    connections.add(new BackupConnection(access, pin));
+            while (streams.size() < streamCount) {
+                int connectionIndex = streams.size() / STREAMS_PER_NODE % MAX_CONNECTION_COUNT;
+                if (connectionIndex == connections.size()) {
+                    connections.add(new BackupConnection(access, plan));
                 }
-                BackupConnection connection = connections.get(streams.size() / STREAMS_PER_NODE % MAX_CONNECTION_COUNT);
-                streams.addAll(Collections.nCopies(STREAMS_PER_NODE, () -> {
+                BackupConnection connection = connections.get(connectionIndex);
+                streams.add(() -> {
                     for (Integer shard = shards.poll(); shard != null; shard = shards.poll()) {
-                        downloadShard(connection, shard);
+                        if (claims.tryClaimShard(shard)) {
+                            downloadShard(connection, shard);
+                        }
+                        handledShardCount.incrementAndGet();
                     }
-                }));
+                });
             }
             Futures.runTasks(streams, streams.size());
         } finally {
@@ -104,13 +115,23 @@ final class RunDownloader {
                         .<Futures.Task>map(file -> () -> RunFile.finishFile(file))
                         .toList(),
                 SYNC_THREAD_COUNT);
-        return new SavepointRuns(formatVersion.get(), List.copyOf(runsByShard.values()));
+        unsyncedFiles.clear();
+        PrivateFiles.forcePath(directory);
+        return new DownloadedShards(formatVersion.get(), Map.copyOf(runsByShard));
+    }
+
+    /** Returns the shards of all first replicas in turn, so that all nodes send at once. */
+    private List<Integer> interleaveShards() {
+        Map<String, Integer> countsByNode = new TreeMap<>();
+        int[] turns = new int[plan.placement().getShardCount()];
+        Arrays.setAll(turns, shard -> countsByNode.merge(getReplicaName(shard, 0), 1, Integer::sum));
+        return IntStream.range(0, turns.length).boxed().sorted(Comparator.comparingInt(shard -> turns[shard])).toList();
     }
 
     private String getReplicaName(int shard, int replicaIndex) {
-        return pin.placement()
+        return plan.placement()
                 .nodes()
-                .get(pin.placement().getReplica(shard, replicaIndex))
+                .get(plan.placement().getReplica(shard, replicaIndex))
                 .name();
     }
 
@@ -122,7 +143,7 @@ final class RunDownloader {
             }
         }
         throw new ClusterUnavailableException(
-                "No storage node served shard=%d of checkpoint %s".formatted(shard, pin.checkpoint()));
+                "No storage node served shard=%d of checkpoint %s".formatted(shard, plan.checkpoint()));
     }
 
     private boolean tryDownloadShard(BackupConnection connection, String nodeName, int shard) throws IOException {
@@ -202,7 +223,7 @@ final class RunDownloader {
 
     private synchronized void recordBytes(long byteCount) {
         downloadedBytes.addAndGet(byteCount);
-        progress.recordProgress((double) runsByShard.size() / pin.placement().getShardCount(), byteCount);
+        progress.recordProgress((double) handledShardCount.get() / plan.placement().getShardCount(), byteCount);
     }
 
     /** Returns null if the node is unreachable or lacks the snapshot. */

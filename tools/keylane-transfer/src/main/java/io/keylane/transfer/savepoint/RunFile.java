@@ -1,5 +1,9 @@
 package io.keylane.transfer.savepoint;
 
+import com.github.luben.zstd.util.ZstdVersion;
+import java.nio.file.NoSuchFileException;
+import io.keylane.api.serialization.MalformedBytesException;
+import io.keylane.protocol.format.Compression;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
@@ -30,13 +34,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * file: length of the run's directory (4 bytes), part*
- * part: length (4 bytes), bytes as the store has them
+ * part: frame length, original length (4 bytes each), a Zstandard frame with the bytes as the store has them
  * </pre>
  *
  * The parts' own checksums cover the run's id and their index, so an intact part in the wrong file or position is detected.
+ *
+ * <p>All writers of a run put the same bytes at the same offsets, and none shortens the file below its final size. So a
+ * process that was taken for dead cannot damage the file of its successor.
  */
 final class RunFile implements Closeable {
-    private static final String PARTIAL_SUFFIX = ".partial";
+    /** Concurrent writers must agree on this, because it determines the frames. */
+static final String COMPRESSOR_VERSION = ZstdVersion.VERSION;
+
+private static final int PART_HEADER_BYTES = 2 * Integer.BYTES;
+private static final String PARTIAL_SUFFIX = ".partial";
     private static final Pattern NAME_PATTERN = Pattern.compile("shard-\\d{5,}-[0-9a-f]{16}\\.run(\\.partial)?");
 
     /** Far above the largest part. It keeps a damaged length from exhausting the heap. */
@@ -109,7 +120,8 @@ final class RunFile implements Closeable {
                         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))));
         try {
             result.skipIntactParts();
-            result.channel.truncate(result.offset).position(result.offset);
+            result.channel.position(result.offset);
+result.truncateIfComplete();
             return result;
         } catch (IOException exception) {
             result.close();
@@ -129,20 +141,41 @@ final class RunFile implements Closeable {
     void appendPage(RunPage page) throws IOException {
         directoryBytes = page.directoryBytes();
         for (byte[] part : page.parts()) {
+            byte[] frame = Compression.compressBytes(new byte[0], part);
             ByteBuffer header = ByteBuffer.allocate(getHeaderBytes());
-            header.putInt(0, directoryBytes).putInt(header.capacity() - Integer.BYTES, part.length);
+            if (verifier == null) {
+                header.putInt(directoryBytes);
+            }
+            header.putInt(frame.length).putInt(part.length).flip();
             verifyPart(part);
-            ByteBuffer[] buffers = {header, ByteBuffer.wrap(part)};
+            ByteBuffer[] buffers = {header, ByteBuffer.wrap(frame)};
             while (buffers[1].hasRemaining()) {
                 offset += channel.write(buffers);
             }
+        }
+        truncateIfComplete();
+    }
+
+    /** Removes the rest of a torn write. */
+    private void truncateIfComplete() throws IOException {
+        if (isComplete()) {
+            channel.truncate(offset);
         }
     }
 
     /** Makes a complete {@code file} durable, and gives it its name. The caller syncs the directory. */
     static void finishFile(Path file) throws IOException {
-        PrivateFiles.forcePath(getPartialPath(file));
+        try {
+            if (!Files.exists(file)) {
+PrivateFiles.forcePath(getPartialPath(file));
         Files.move(getPartialPath(file), file, StandardCopyOption.ATOMIC_MOVE);
+            }
+        } catch (NoSuchFileException exception) {
+            // Another writer may have finished the file.
+            if (!Files.exists(file)) {
+                throw exception;
+            }
+        }
     }
 
     /** Returns the parts from {@code partIndex} on, which must not be below the next index. */
@@ -150,7 +183,7 @@ final class RunFile implements Closeable {
         List<byte[]> parts = new ArrayList<>();
         for (long byteCount = 0; byteCount < RunPage.MAX_BYTES && !isComplete(); ) {
             if (verifier != null && verifier.getNextPartIndex() < partIndex) {
-                offset += Integer.BYTES
+                offset += PART_HEADER_BYTES
                         + (long) ByteBuffer.wrap(requireIntact(readBytes(offset, Integer.BYTES)))
                                 .getInt(0);
                 verifier.skipNextPart();
@@ -177,24 +210,28 @@ final class RunFile implements Closeable {
     private byte @Nullable [] readPart() throws IOException {
         int headerBytes = getHeaderBytes();
         byte[] header = readBytes(offset, headerBytes);
-        byte[] part = header == null
-                ? null
-                : readBytes(offset + headerBytes, ByteBuffer.wrap(header).getInt(headerBytes - Integer.BYTES));
-        if (header == null || part == null) {
+        if (header == null) {
             return null;
         }
-        directoryBytes = verifier == null ? ByteBuffer.wrap(header).getInt(0) : directoryBytes;
+        ByteBuffer fields = ByteBuffer.wrap(header);
+        directoryBytes = verifier == null ? fields.getInt() : directoryBytes;
+        byte[] frame = readBytes(offset + headerBytes, fields.getInt());
+        int partBytes = fields.getInt();
+        if (frame == null || partBytes < 0 || partBytes > MAX_PART_BYTES) {
+            return null;
+        }
         try {
+            byte[] part = Compression.decompressBytes(frame, 0, partBytes);
             verifyPart(part);
-        } catch (StoreException corruption) {
+            offset += headerBytes + (long) frame.length;
+            return part;
+        } catch (StoreException | MalformedBytesException corruption) {
             return null;
         }
-        offset += headerBytes + (long) part.length;
-        return part;
     }
 
     private int getHeaderBytes() {
-        return verifier == null ? 2 * Integer.BYTES : Integer.BYTES;
+        return PART_HEADER_BYTES + (verifier == null ? Integer.BYTES : 0);
     }
 
     private void verifyPart(byte[] part) {

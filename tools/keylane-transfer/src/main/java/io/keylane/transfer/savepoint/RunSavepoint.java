@@ -1,5 +1,10 @@
 package io.keylane.transfer.savepoint;
 
+import io.keylane.protocol.Placement;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.transfer.load.ImportSession;
@@ -9,7 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads a savepoint that consists of {@link RunFile}s. */
@@ -18,15 +23,15 @@ final class RunSavepoint implements Savepoint {
     private final SavepointManifest manifest;
     private final SavepointRuns runs;
     private final String restoreProgress;
+private final @Nullable Path workDirectory;
 
-    RunSavepoint(Path directory, SavepointManifest manifest, SavepointRuns runs) throws IOException {
+    RunSavepoint(Path directory, SavepointManifest manifest, SavepointRuns runs, @Nullable Path workDirectory) throws IOException {
+this.workDirectory = workDirectory;
         this.directory = directory;
         this.manifest = manifest;
         this.runs = runs;
         restoreProgress = "runs " + manifest.computeChecksum();
-        for (Map.Entry<Path, Long> file : runs.listFiles(directory).entrySet()) {
-            Savepoint.checkFileSize(file.getKey(), file.getValue());
-        }
+        runs.checkFileSizes(directory);
     }
 
     @Override
@@ -67,7 +72,25 @@ final class RunSavepoint implements Savepoint {
                 ? session.awaitStep(
                         session.submitCommit(editor -> editor.commitWithoutSegments(epoch, restoreProgress)))
                 : session.grant().completed();
-        new RestoreScheduler(directory, runs).restoreShards(session, checkpoint);
+        restoreShards(session, placement -> new TransferPlan(
+                true, session.grant().jobId(), checkpoint, placement, directory, null, RunFile.COMPRESSOR_VERSION));
+    }
+
+    private void restoreShards(ImportSession session, Function<Placement, TransferPlan> planFactory) throws IOException {
+        TransferPlan plan = planFactory.apply(session.readPlacement());
+        AtomicInteger sharedVersion = new AtomicInteger(plan.placement().version());
+        try (TransferGroup group = workDirectory == null ? null : TransferGroup.createGroup(workDirectory, plan)) {
+            new RestoreScheduler(session.access(), plan, runs, group, new AtomicLong()).restoreShards(() -> {
+                Placement placement = session.readPlacement();
+                if (group != null && sharedVersion.getAndSet(placement.version()) != placement.version()) {
+                    group.writePlan(planFactory.apply(placement));
+                }
+                return Optional.of(placement);
+            });
+            if (group != null) {
+                group.finishTransfer();
+            }
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.keylane.transfer.savepoint;
 
+import org.jspecify.annotations.Nullable;
 import io.keylane.admin.ClusterClient;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
@@ -19,11 +20,11 @@ public final class SavepointRestorer {
             ClusterClient client,
             String jobName,
             JobGraph graph,
-            Path directory,
+            Path directory, @Nullable Path workDirectory,
             boolean replacesJob,
             boolean repeatsOutput)
             throws IOException {
-        try (Savepoint source = Savepoint.open(directory)) {
+        try (Savepoint source = Savepoint.open(directory, workDirectory)) {
             SavepointManifest manifest = source.getManifest();
             String conflict = manifest.catalog().findUpgradeConflict(StateSchema.describeGraph(graph));
             if (conflict != null) {

@@ -55,7 +55,13 @@ public record SavepointRuns(int storeFormatVersion, List<List<SavedRun>> shards)
         return sizesByFile;
     }
 
-    /** Deletes the run files in {@code directory} that are not among these. */
+    void checkFileSizes(Path directory) throws IOException {
+for (Map.Entry<Path, Long> file : listFiles(directory).entrySet()) {
+Savepoint.checkFileSize(file.getKey(), file.getValue());
+}
+}
+
+/** Deletes the run files in {@code directory} that are not among these. */
     void deleteOtherFiles(Path directory) throws IOException {
         Set<Path> keptFiles = listFiles(directory).keySet();
         try (Stream<Path> files = Files.list(directory)) {

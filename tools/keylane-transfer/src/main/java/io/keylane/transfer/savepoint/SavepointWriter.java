@@ -26,15 +26,20 @@ public final class SavepointWriter {
     private final ClusterClient client;
     private final Path directory;
     private final @Nullable Path baseDirectory;
+private final @Nullable Path workDirectory;
     private final AtomicLong downloadedBytes = new AtomicLong();
 
-    /** The savepoint shares the unchanged runs of that in {@code baseDirectory}. */
-    public SavepointWriter(ClusterClient client, Path directory, @Nullable Path baseDirectory) throws IOException {
+    /**
+     * The savepoint shares the unchanged runs of that in {@code baseDirectory}. Each {@link TransferAssistant} of {@code
+     * workDirectory} copies some of the shards.
+     */
+    public SavepointWriter(ClusterClient client, Path directory, @Nullable Path baseDirectory, @Nullable Path workDirectory) throws IOException {
         if (baseDirectory != null) {
             Savepoint.open(baseDirectory).close();
         }
         this.baseDirectory = baseDirectory;
-        this.client = client;
+        this.workDirectory = workDirectory;
+this.client = client;
         this.directory = directory;
         if (Files.isRegularFile(directory)) {
             throw new StartupException("%s is a file, expected a new or empty directory".formatted(directory));
@@ -68,8 +73,10 @@ public final class SavepointWriter {
         new RegisteredSavepoints(client, jobName).registerSavepoint(directory, pin.jobInstanceId(), pin.checkpoint());
         long creationEpochMillis = System.currentTimeMillis();
         SavepointRuns runs =
-                new RunDownloader(pin, directory, baseDirectory, downloadedBytes).downloadRuns(client.getAccess());
+                downloadShards(new TransferPlan(false, pin.jobId(), pin.checkpoint(), pin.placement(), directory, baseDirectory, RunFile.COMPRESSOR_VERSION)).toSavepointRuns();
         runs.deleteOtherFiles(directory);
+// An assistant may have written to a local directory with the same path.
+runs.checkFileSizes(directory);
         return new SavepointManifest(
                 jobName,
                 pin.jobInstanceId(),
@@ -82,6 +89,18 @@ public final class SavepointWriter {
                 runs.sumShardBytes(),
                 pin.eventTime(),
                 runs);
+    }
+
+    private DownloadedShards downloadShards(TransferPlan plan) throws IOException {
+        RunDownloader downloader = new RunDownloader(client.getAccess(), plan, downloadedBytes);
+        if (workDirectory == null) {
+            return downloader.downloadShards(shard -> true);
+        }
+        try (TransferGroup group = TransferGroup.createGroup(workDirectory, plan)) {
+            DownloadedShards shards = new SharedDownload(group, plan.placement().getShardCount(), downloader).collectShards();
+            group.finishTransfer();
+            return shards;
+        }
     }
 
     /** A restored job starts after the checkpoint's offsets, so it would never publish that output. Returns the job's name. */

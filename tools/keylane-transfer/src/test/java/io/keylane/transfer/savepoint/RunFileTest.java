@@ -89,6 +89,22 @@ class RunFileTest {
     }
 
     @Test
+    void staysIntactWhenPausedWriterContinuesAfterItsSuccessor() throws IOException {
+        try (RunFile paused = RunFile.openForWriting(file, runId)) {
+            writeWithInterruptions();
+            while (!paused.isComplete()) {
+                paused.appendPage(readPart(paused.getNextPartIndex()));
+                assertThat(RunFile.isIntact(file, runId)).isTrue();
+            }
+        }
+        RunFile.openForWriting(file, runId).close();
+        RunFile.finishFile(file);
+
+        assertThat(RunFile.isIntact(file, runId)).isTrue();
+        assertThat(Files.size(file)).isLessThan(snapshot.listRuns().get(0).byteCount() / 2);
+    }
+
+    @Test
     void refusesDamagedPartFromNode() throws IOException {
         try (RunFile writer = RunFile.openForWriting(file, runId)) {
             writer.appendPage(readPart(0));
@@ -104,7 +120,7 @@ class RunFileTest {
     void namesFileWithDamagedHeaderOrPart() throws IOException {
         writeWithInterruptions();
         byte[] bytes = Files.readAllBytes(file);
-        for (int offset : new int[] {0, 1, 3, 4, 5, 7, 8, bytes.length / 2, bytes.length - 1}) {
+        for (int offset : new int[] {0, 1, 3, 4, 5, 7, 8, 11, 12, bytes.length / 2, bytes.length - 1}) {
             byte[] damaged = bytes.clone();
             damaged[offset] ^= (byte) 0x80;
             Files.write(file, damaged);
@@ -112,6 +128,7 @@ class RunFileTest {
             assertThatThrownBy(() -> RunFile.readPages(file, runId, (page, partIndex) -> {}))
                     .as("offset=%d", offset)
                     .hasMessageStartingWith(file + " is damaged");
+assertThat(RunFile.isIntact(file, runId)).isFalse();
         }
     }
 }

@@ -1,0 +1,66 @@
+package io.keylane.transfer.savepoint;
+
+import io.keylane.admin.ClusterAccess;
+import io.keylane.admin.ClusterUnavailableException;
+import io.keylane.admin.Polling;
+import io.keylane.node.StartupException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Carries a part of the bytes of a savepoint or restore that a command on another machine leads. */
+public final class TransferAssistant {
+    private final ClusterAccess access;
+    private final AtomicLong copiedBytes = new AtomicLong();
+
+    public TransferAssistant(ClusterAccess access) {
+        this.access = access;
+    }
+
+    /** Returns the bytes that it has copied, once a transfer has succeeded. After a failed one, it waits for the next. */
+    public long assistTransfer(Path workDirectory) throws IOException {
+        while (true) {
+            TransferGroup group = TransferGroup.joinGroup(workDirectory);
+            try (group) {
+                Optional<TransferPlan> plan = group.readPlan();
+                if (plan.isPresent()) {
+                    runPlan(group, plan.get());
+                }
+            } catch (ClusterUnavailableException exception) {
+                System.err.println(exception.getMessage() + ". The other machines continue without this one.");
+            } catch (IOException exception) {
+                if (!group.isFinished()) {
+                    throw exception;
+                }
+            }
+            // Joining again would take shards that this machine cannot copy.
+            while (group.hasLeader()) {
+                Polling.sleepFor(TransferGroup.HEARTBEAT_INTERVAL);
+            }
+            if (group.isFinished()) {
+                return copiedBytes.get();
+            }
+        }
+    }
+
+    private void runPlan(TransferGroup group, TransferPlan plan) throws IOException {
+        if (!plan.compressorVersion().equals(RunFile.COMPRESSOR_VERSION)) {
+            throw new StartupException("All machines must run the same release: compressor_version=%s, expected %s"
+                    .formatted(RunFile.COMPRESSOR_VERSION, plan.compressorVersion()));
+        } else if (!Files.isDirectory(plan.directory())) {
+            throw new StartupException(
+                    "The savepoint %s must be on a file system that all machines mount at the same path".formatted(plan.directory()));
+        }
+        if (plan.isRestore()) {
+            SavepointRuns runs = Objects.requireNonNull(SavepointManifest.readManifest(plan.directory()).runs());
+            new RestoreScheduler(access, plan, runs, group, copiedBytes)
+                    .restoreShards(() -> group.readPlan().map(TransferPlan::placement));
+        } else {
+            new SharedDownload(group, plan.placement().getShardCount(), new RunDownloader(access, plan, copiedBytes))
+                    .assistLeader();
+        }
+    }
+}
