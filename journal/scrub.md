@@ -24,6 +24,15 @@ and the store for real ones.
 **Open risks.** Progress is not stored: a node that restarts more often than a pass takes covers its shards only by chance, from a
 random start. With run copies, a wrong merge can reach two or three replicas, and then wins or goes unnoticed.
 
+**A planted entry reached all replicas.** The chaos case `divergent_replica` adds an entry to eight shards of a stopped node. The scrub
+repaired five. For the other three, that node produced the runs, and both peers had copied a merge with the entry before the scrub arrived.
+
+| Option | Verdict |
+|---|---|
+| Copy no merges from a restarted node until its shard is scrubbed | Triples the merges for a week at 2 TB, and covers only restarts. |
+| Merge locally whenever the inputs differ | The outputs then differ too, so one local flush would end all sharing of that data. |
+| **Compare the entries whenever the inputs differ** | Kept. It reads but does not write, and afterwards the runs are identical again. |
+
 **Small shards.** One shard per poll of 500 ms limited a pass, whatever the rate. The chaos case `flipped_bits` exceeded its four
 minutes with 1,024 shards, and was wrongly cut to 96; it has the default count again. A shorter poll would not do, because each
 comparison also waits for an epoch 200 ms ahead. So a batch of shards shares that wait. At first its size doubled while batches took at most 4 s.

@@ -67,6 +67,7 @@ public sealed interface RunMessage extends Message {
      * @param start for a query with boundaries, the run holds the changes after this checkpoint, through {@code end}
      * @param parts consecutive parts of the run as they are stored, with their checksums; the first is its directory
      * @param minWatermark the run represents its span only from this watermark on, because it lacks expired entries
+     * @param inputRunIds the runs of which the sender has merged this one, newest first; empty if it does not know of any
      */
     record RunPage(
             Availability availability,
@@ -75,7 +76,7 @@ public sealed interface RunMessage extends Message {
             long runId,
             int directoryBytes,
             List<byte[]> parts,
-            long minWatermark) {
+            long minWatermark, long[] inputRunIds) {
         /** A response ends at this size. A larger one would delay the main loops, and with them reads and acknowledgments. */
         public static final int MAX_BYTES = 2 << 20;
 
@@ -87,11 +88,11 @@ public sealed interface RunMessage extends Message {
                 long runId,
                 int directoryBytes,
                 List<byte[]> parts) {
-            this(availability, start, end, runId, directoryBytes, parts, Long.MIN_VALUE);
+            this(availability, start, end, runId, directoryBytes, parts, Long.MIN_VALUE, new long[0]);
         }
 
-        public RunPage withMinWatermark(long watermark) {
-            return new RunPage(availability, start, end, runId, directoryBytes, parts, watermark);
+        public RunPage withOrigin(long watermark, long[] runIds) {
+            return new RunPage(availability, start, end, runId, directoryBytes, parts, watermark, runIds);
         }
 
         public long countBytes() {

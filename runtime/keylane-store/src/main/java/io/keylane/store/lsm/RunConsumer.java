@@ -1,5 +1,9 @@
 package io.keylane.store.lsm;
 
+import io.keylane.store.run.RunParts;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.Availability;
@@ -21,28 +25,48 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies runs from other replicas, and puts each in the place of the memtable and runs of its {@link RunSpan}. Local
- * flushes and merges do not know of a copy in progress; one that no longer fits is dropped when it is complete.
+ * flushes and merges do not know of a copy in progress; one that no longer fits is dropped when it is complete. A merged
+ * run whose inputs were not the local runs must first pass a {@link RunComparison}.
  *
  * <p>Thread ownership: the caller of the {@link io.keylane.store.RunExchange}.
  */
 final class RunConsumer {
     private static final Logger LOG = LoggerFactory.getLogger(RunConsumer.class);
 
-    private record Transfer(Shard shard, RunSpan span, long runId, RunCopy copy) {
+    /** A comparison advances by this many merge steps at once, because it does so only with each request. */
+private static final int COMPARISON_STEP_COUNT = 16;
+
+private record Transfer(Shard shard, RunSpan span, long runId, RunCopy copy, boolean needsComparison) {
         /** The caller holds the lock. */
         boolean replacesMemtable() {
             return span.end().isAfter(shard.flushedPosition.checkpoint());
         }
     }
 
-    private final StoreContext context;
+    /** A complete copy that waits for its comparison with {@code localRuns}. It holds a reference to each. */
+    private static final class UnconfirmedRun {
+        final Run run;
+        final List<Run> localRuns;
+
+        @Nullable
+        RunComparison comparison;
+
+        UnconfirmedRun(Run run, List<Run> localRuns) {
+            this.run = run;
+            this.localRuns = localRuns;
+            localRuns.forEach(Run::addReference);
+        }
+    }
+
+private final StoreContext context;
     private final FlushQueue flushQueue;
     private final Flusher flusher;
     private final Compactor compactor;
     private final Committer committer;
     private final Counter copiedBytes;
     private final List<Transfer> transfers = new ArrayList<>();
-    private final ByteWriter buffer = new ByteWriter();
+    private final Map<Transfer, UnconfirmedRun> unconfirmedRuns = new HashMap<>();
+private final ByteWriter buffer = new ByteWriter();
 
     /** For copies of merged runs. The caller asks for queries about every 50 ms. */
     private final Pacer pacer = new Pacer(Duration.ofMillis(60));
@@ -73,13 +97,14 @@ final class RunConsumer {
 
     /** While a merged run is copied, which may take minutes, the shard's memtables are copied beside it. */
     List<RunQuery> createQueries(long shardId) {
-        List<Transfer> shardTransfers = listTransfers(shardId);
+        listTransfers(shardId).forEach(this::continueComparison);
+List<Transfer> shardTransfers = listTransfers(shardId);
         List<RunQuery> queries = new ArrayList<>();
         List<Transfer> dueTransfers;
         try (var unused = context.lock().acquire()) {
             boolean isMergeDue = pacer.getDueNanos() <= context.runtime().getNanos();
             dueTransfers = shardTransfers.stream()
-                    .filter(transfer -> isMergeDue || transfer.replacesMemtable())
+                    .filter(transfer -> !unconfirmedRuns.containsKey(transfer)).filter(transfer -> isMergeDue || transfer.replacesMemtable())
                     .toList();
             Shard shard = context.shards().findShard(shardId);
             if (shard != null && shardTransfers.stream().noneMatch(Transfer::replacesMemtable)) {
@@ -118,7 +143,7 @@ final class RunConsumer {
 
     private Optional<Transfer> findTransfer(RunQuery query) {
         return listTransfers(query.shard()).stream()
-                .filter(transfer -> transfer.runId() == query.runId())
+                .filter(transfer -> transfer.runId() == query.runId() && !unconfirmedRuns.containsKey(transfer))
                 .findFirst();
     }
 
@@ -166,10 +191,72 @@ final class RunConsumer {
             Run run = RunPages.finishCopy(
                     context, transfer.copy(), transfer.span().end());
             copiedBytes.increment((double) run.getStatistics().dataBytes());
-            if (!installRun(transfer.shard(), transfer.span(), run)) {
-                context.runs().releaseRuns(List.of(run));
+            if (transfer.needsComparison()) {
+                try (var unused = context.lock().acquire()) {
+                    // The runs of a deleted shard may be free.
+                    Run[] runs = transfer.shard().isDeleted ? new Run[0] : transfer.shard().view.runs();
+                    unconfirmedRuns.put(transfer, new UnconfirmedRun(run, transfer.span().selectRuns(runs)));
+                }
+                continueComparison(transfer);
+            } else {
+                finishTransfer(transfer, run, true);
             }
-            removeTransfer(transfer);
+        }
+    }
+
+    private void finishTransfer(Transfer transfer, Run run, boolean isAccepted) {
+        if (!isAccepted || !installRun(transfer.shard(), transfer.span(), run)) {
+            context.runs().releaseRuns(List.of(run));
+        }
+        UnconfirmedRun unconfirmed = unconfirmedRuns.remove(transfer);
+        if (unconfirmed != null) {
+            context.runs().releaseRuns(unconfirmed.localRuns);
+        }
+        removeTransfer(transfer);
+    }
+
+    private void continueComparison(Transfer transfer) {
+        UnconfirmedRun unconfirmed = unconfirmedRuns.get(transfer);
+        if (unconfirmed == null) {
+            return;
+        }
+        RunComparison.Result result = compareNextKeys(transfer, unconfirmed);
+        if (result != RunComparison.Result.UNFINISHED) {
+            finishTransfer(transfer, unconfirmed.run, result == RunComparison.Result.EQUAL);
+        }
+        if (result == RunComparison.Result.DIFFERENT) {
+            stopWaiting(transfer.shard().id, true);
+        }
+    }
+
+    /** A copy that no longer fits counts as different, and so does damage, which the local merge then reports. */
+    private RunComparison.Result compareNextKeys(Transfer transfer, UnconfirmedRun unconfirmed) {
+        Shard shard = transfer.shard();
+        ReadEpochs.Epoch epoch = context.readEpochs().beginRead();
+        try {
+            List<Run> olderRuns;
+            try (var unused = context.lock().acquire()) {
+                if (shard.isDeleted || !hasBoundaries(shard, transfer.span())) {
+                    return RunComparison.Result.DIFFERENT;
+                }
+                olderRuns = new RunSpan(CheckpointId.INITIAL, transfer.span().start()).selectRuns(shard.view.runs());
+            }
+            if (unconfirmed.comparison == null) {
+                unconfirmed.comparison = new RunComparison(context.hasher(), unconfirmed.localRuns, unconfirmed.run);
+            }
+            RunComparison.Result result = unconfirmed.comparison.compareNextKeys(
+                    COMPARISON_STEP_COUNT * context.getSizes().stepEntryCount(), olderRuns, shard.reclaimedExpiry.get());
+            if (result == RunComparison.Result.DIFFERENT) {
+                LOG.warn("Refused another replica's run of shard={}: its entries differ from the local ones", shard.id);
+            }
+            return result;
+        } catch (StoreException exception) {
+            if (!exception.isCorruption()) {
+                throw exception;
+            }
+            return RunComparison.Result.DIFFERENT;
+        } finally {
+            context.readEpochs().endRead(epoch);
         }
     }
 
@@ -180,8 +267,10 @@ final class RunConsumer {
         }
         RunCopy copy = RunPages.startCopy(
                 context, page.runId(), page.directoryBytes(), page.parts().get(0), buffer);
-        Transfer transfer = new Transfer(shard, new RunSpan(page.start(), page.end()), page.runId(), copy);
+        RunSpan span = new RunSpan(page.start(), page.end());
+        Transfer transfer;
         try (var unused = context.lock().acquire()) {
+            transfer = new Transfer(shard, span, page.runId(), copy, !hasInputs(shard, span, page.inputRunIds()));
             // After a purge, an older run may hold erased entries, so none of it must reach the disk.
             if (!hasBoundaries(shard, transfer.span())) {
                 return null;
@@ -199,11 +288,23 @@ final class RunConsumer {
                 stopWaiting(shardId, sealed == null);
                 return null;
             }
+            // Only runs are compared, so the memtable must become one first.
+            if (sealed != null && transfer.needsComparison()) {
+                stopWaiting(shardId, false);
+                return null;
+            }
             shard.raiseReclaimedExpiry(page.minWatermark());
             shard.openCopyCount++;
         }
         transfers.add(transfer);
         return transfer;
+    }
+
+    /** Returns whether the local runs of {@code span} are {@code inputRunIds}, apart from the flush of a waiting memtable. */
+    private static boolean hasInputs(Shard shard, RunSpan span, long[] inputRunIds) {
+        long[] localRunIds = RunParts.getRunIds(span.selectRuns(shard.view.runs()));
+        int start = inputRunIds.length > 0 && span.end().isAfter(shard.flushedPosition.checkpoint()) ? 1 : 0;
+        return Arrays.equals(localRunIds, 0, localRunIds.length, inputRunIds, start, inputRunIds.length);
     }
 
     private void removeTransfer(Transfer transfer) {
@@ -254,8 +355,13 @@ final class RunConsumer {
     }
 
     private void abortTransfer(Transfer transfer) {
-        transfer.copy().abortRun();
+        UnconfirmedRun unconfirmed = unconfirmedRuns.get(transfer);
+if (unconfirmed != null) {
+finishTransfer(transfer, unconfirmed.run, false);
+} else {
+transfer.copy().abortRun();
         removeTransfer(transfer);
+}
     }
 
     private void stopWaiting(long shardId, boolean includesMerge) {

@@ -37,6 +37,7 @@ public final class Run {
 
     /** The lock of the store guards this, and the manifest records it. */
     private CheckpointId endCheckpoint = CheckpointId.INITIAL;
+private volatile long[] inputRunIds = {};
 
     final RunDirectory directory;
     final DataFile file;
@@ -129,7 +130,16 @@ public final class Run {
         endCheckpoint = checkpoint;
     }
 
-    public RunStatistics getStatistics() {
+    /** Returns the runs of which this process has merged this one, newest first. */
+public long[] getInputRunIds() {
+return inputRunIds;
+}
+
+public void setInputRuns(List<Run> inputs) {
+inputRunIds = RunParts.getRunIds(inputs);
+}
+
+public RunStatistics getStatistics() {
         return directory.statistics();
     }
 

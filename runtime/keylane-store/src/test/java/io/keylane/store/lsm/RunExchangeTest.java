@@ -1,5 +1,6 @@
 package io.keylane.store.lsm;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.readValue;
 import static io.keylane.store.StoreFixtures.scanShard;
@@ -82,6 +83,31 @@ class RunExchangeTest {
         waitUntil(() -> consumer.fetchRuns(producer, 1));
         assertThat(consumer.getMeter("flushed.bytes")).isZero();
         assertThat(scanShard(consumer.store(), 0)).hasSize(70_000).isEqualTo(scanShard(producer.store(), 0));
+    }
+
+    /** The first run is too large for the merges, so a tombstone for its key {@code key-0-0} stays. */
+    @ParameterizedTest(name = "producer: {0}={1}")
+    @CsvSource({"planted,value,false", "changed,other,false", "changed,,false", "key-0-0,,false", "absent,,true"})
+    void copiesMergeOfOtherInputsOnlyIfItsEntriesAreEqual(String key, String value, boolean isEqual) {
+        applyAndSeal(40_000);
+        waitUntil(() -> consumer.fetchRuns(producer, Integer.MAX_VALUE));
+        epoch++;
+        for (ReplicaStore replica : List.of(producer, consumer)) {
+            replica.store().applySegment(0, createPosition(epoch), new Segment().put("changed", "value").encode());
+        }
+        Segment planted = value == null ? new Segment().delete(key) : new Segment().put(key, value);
+        producer.store().applySegment(0, createPosition(epoch), planted.encode());
+        List.of(producer, consumer).forEach(replica -> StoreFixtures.flushShard(replica.store(), 0));
+        String expectedValue = readValue(consumer.store(), 0, key);
+
+        for (int round = 0; round < 15; round++) {
+            applyAndSeal(100);
+            waitUntil(() -> consumer.fetchRuns(producer, Integer.MAX_VALUE));
+        }
+
+        assertThat(producer.getMeter("compacted.bytes")).isPositive();
+        assertThat(readValue(consumer.store(), 0, key)).isEqualTo(expectedValue);
+        waitUntil(() -> (consumer.getMeter("compacted.bytes") == 0) == isEqual);
     }
 
     @Test
