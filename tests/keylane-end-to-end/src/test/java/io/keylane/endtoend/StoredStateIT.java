@@ -3,7 +3,7 @@ package io.keylane.endtoend;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.protocol.format.Compression;
-import java.util.concurrent.CompletableFuture;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
@@ -120,18 +120,20 @@ class StoredStateIT extends AccountClusterFixture {
         assertThat(exportEntries()).isEqualTo(otherEntries);
     }
 
-    /** A paused storage node keeps {@code command} from ending before the assistant has joined. */
     private void runWithAssistant(String command, Path savepoint) throws IOException {
-        Path workDirectory = Files.createDirectories(directory.resolveSibling("work"));
-        var assistant = CompletableFuture.supplyAsync(() -> runCommand("savepoint assist", workDirectory));
-        long pausedPid = cluster.readManifest().findNode("storage-0").pid();
-        Keylane.sendSignal("STOP", pausedPid);
-        var leader = CompletableFuture.supplyAsync(() -> runCommand(command, "--work-directory", workDirectory, savepoint));
-        Keylane.waitUntil("the assistant has joined", () -> findFiles(workDirectory, file -> file.getFileName().toString().startsWith("member-")).size() == 2);
-        Keylane.sendSignal("CONT", pausedPid);
-        leader.join().requireSuccess();
-        assistant.join().requireSuccess();
-        assertThat(workDirectory).isEmptyDirectory();
+        Path workDirectory = directory.resolveSibling("work");
+        Path errorFile = directory.resolveSibling("assistant.err");
+        Process assistant = Keylane.prepareCommand("savepoint", "assist", "--dir", directory, workDirectory)
+                .redirectError(errorFile.toFile())
+                .start();
+        try {
+            Keylane.waitUntil("the assistant waits", () -> containsText(errorFile, "waiting for"));
+            runCommand(command, "--work-directory", workDirectory, savepoint).requireSuccess();
+            Keylane.waitUntil("the assistant has ended", () -> !assistant.isAlive());
+            assertThat(assistant.exitValue()).as(Files.readString(errorFile)).isZero();
+        } finally {
+            assistant.destroy();
+        }
     }
 
     /** Decompresses the parts of a savepoint's run file. */

@@ -23,7 +23,10 @@ public final class TransferAssistant {
     /** Returns the bytes that it has copied, once a transfer has succeeded. After a failed one, it waits for the next. */
     public long assistTransfer(Path workDirectory) throws IOException {
         while (true) {
-            TransferGroup group = TransferGroup.joinGroup(workDirectory);
+            TransferGroup group = TransferGroup.joinGroup(workDirectory).orElse(null);
+if (group == null) {
+return copiedBytes.get();
+}
             try (group) {
                 Optional<TransferPlan> plan = group.readPlan();
                 if (plan.isPresent()) {

@@ -38,6 +38,7 @@ final class TransferGroup implements Closeable {
     private static final String MEMBER_PREFIX = "member-";
     private static final String LEADER_NAME = MEMBER_PREFIX + "leader";
     private static final String PLAN_FILE_NAME = "plan.json";
+private static final String SUCCESS_FILE_NAME = "last-success";
 
     private record Heartbeat(String content, long firstSeenNanos) {}
 
@@ -64,17 +65,23 @@ final class TransferGroup implements Closeable {
         return new TransferGroup(directory, LEADER_NAME);
     }
 
-    /** Waits for a group whose leader is running. */
-    static TransferGroup joinGroup(Path workDirectory) throws IOException {
+    /** Waits for a group whose leader is running. Returns none if a transfer succeeds before that. */
+static Optional<TransferGroup> joinGroup(Path workDirectory) throws IOException {
+Optional<String> earlierSuccess = readFile(workDirectory.resolve(SUCCESS_FILE_NAME));
         ProgressReporter progress = new ProgressReporter("Assisting");
         Map<Path, String> firstHeartbeats = new HashMap<>();
         for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < JOIN_TIMEOUT.toNanos(); ) {
             for (Path directory : listFiles(workDirectory, GROUP_PREFIX)) {
                 String heartbeat = readFile(directory.resolve(LEADER_NAME)).orElse(null);
                 if (heartbeat != null && !heartbeat.equals(firstHeartbeats.computeIfAbsent(directory, key -> heartbeat))) {
-                    return new TransferGroup(directory, MEMBER_PREFIX + UUID.randomUUID());
-                }
-            }
+                    try {
+return Optional.of(new TransferGroup(directory, MEMBER_PREFIX + UUID.randomUUID()));
+} catch (NoSuchFileException finished) {
+return Optional.empty();
+} } }
+if (!readFile(workDirectory.resolve(SUCCESS_FILE_NAME)).equals(earlierSuccess)) {
+return Optional.empty();
+}
             progress.recordWait("a savepoint command with --work-directory=" + workDirectory);
             Polling.sleepFor(HEARTBEAT_INTERVAL);
         }
@@ -131,6 +138,7 @@ final class TransferGroup implements Closeable {
     void finishTransfer() throws IOException {
         Path target = directory.resolveSibling("finished-" + directory.getFileName());
         PrivateFiles.deleteRecursively(Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE));
+PrivateFiles.writeFile(directory.resolveSibling(SUCCESS_FILE_NAME), directory.getFileName() + "\n");
     }
 
     boolean isFinished() {

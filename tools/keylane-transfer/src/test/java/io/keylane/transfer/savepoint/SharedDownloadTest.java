@@ -40,7 +40,7 @@ class SharedDownloadTest {
     @Test
     void keepsPublishedShardsOfFailedAssistantAndTakesOverItsOtherClaims() throws IOException {
         try (TransferGroup leader = createGroup(directory)) {
-            try (TransferGroup assistant = TransferGroup.joinGroup(directory)) {
+            try (TransferGroup assistant = TransferGroup.joinGroup(directory).orElseThrow()) {
                 SharedDownload download = new SharedDownload(assistant, SHARD_COUNT, claims -> {
                     DownloadedShards shards = claimShards(claims, 2);
                     if (shards.runsByShard().isEmpty() && claims.tryClaimShard(2)) {
@@ -65,7 +65,7 @@ class SharedDownloadTest {
         Files.writeString(Files.createDirectory(directory.resolve("transfer-0")).resolve("member-leader"), "killed");
         for (boolean isSuccess : new boolean[] {false, true}) {
             TransferGroup leader = createGroup(directory);
-            try (TransferGroup assistant = TransferGroup.joinGroup(directory)) {
+            try (TransferGroup assistant = TransferGroup.joinGroup(directory).orElseThrow()) {
                 assertThat(assistant.readPlan().orElseThrow().directory()).isEqualTo(directory.resolve("savepoint"));
                 assertThat(assistant.listLiveMembers()).hasSize(2).isEqualTo(leader.listLiveMembers());
                 if (isSuccess) {
