@@ -105,10 +105,11 @@ final class Keylane {
     }
 
     static void sendSignal(String signal, long pid) {
-runProcess(new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, pid))).requireSuccess();
-}
+        runProcess(new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, pid)))
+                .requireSuccess();
+    }
 
-static void waitUntil(String description, BooleanSupplier condition) {
+    static void waitUntil(String description, BooleanSupplier condition) {
         assertThat(Polling.waitUntil(TIMEOUT, condition)).as(description).isTrue();
     }
 

@@ -1,13 +1,12 @@
 package io.keylane.endtoend;
 
-import io.keylane.api.serialization.ByteWriter;
-import io.keylane.api.serialization.ByteReader;
-import io.keylane.protocol.format.Compression;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.protocol.format.Compression;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -76,7 +76,8 @@ public sealed interface RunMessage extends Message {
             long runId,
             int directoryBytes,
             List<byte[]> parts,
-            long minWatermark, long[] inputRunIds) {
+            long minWatermark,
+            long[] inputRunIds) {
         /** A response ends at this size. A larger one would delay the main loops, and with them reads and acknowledgments. */
         public static final int MAX_BYTES = 2 << 20;
 

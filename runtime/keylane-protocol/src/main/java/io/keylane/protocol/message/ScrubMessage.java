@@ -14,7 +14,8 @@ public sealed interface ScrubMessage extends Message {
             implements ScrubMessage {}
 
     /** {@code digest} is empty while it is being computed, and if the request {@code isRefused}. It has cost {@code readBytes}. */
-    record DigestResponse(long batchId, boolean isRefused, String digest, int shard, long readBytes) implements ScrubMessage {}
+    record DigestResponse(long batchId, boolean isRefused, String digest, int shard, long readBytes)
+            implements ScrubMessage {}
 
     /** The other two replicas agree on a digest that differs from the receiver's, so it replaces its replica. */
     record DivergenceNotice(long batchId, int shard) implements ScrubMessage {}

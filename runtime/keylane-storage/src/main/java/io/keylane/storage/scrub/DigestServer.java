@@ -51,7 +51,7 @@ final class DigestServer {
 
         String digest = "";
         long readBytes;
-long lastRequestNanos;
+        long lastRequestNanos;
         boolean isClosed;
 
         Session(SessionKey key, DigestRequest request, JobReplica job, ShardReplica shard) {
@@ -124,13 +124,15 @@ long lastRequestNanos;
                     || shard == null
                     || !job.isServing(shard)
                     || countOtherBatches(initiator) >= MAX_BATCH_COUNT) {
-                return new DigestResponse(key.batchId, true, "", key.shard, 0); }
-session = new Session(key, request, job, shard);
+                return new DigestResponse(key.batchId, true, "", key.shard, 0);
+            }
+            session = new Session(key, request, job, shard);
             sessions.put(key, session);
             job.getApplier().getEpochSnapshots().addRequest(session.snapshotRequest);
         }
         session.lastRequestNanos = context.getNanos();
-        return new DigestResponse(key.batchId, !session.isValid(), session.isValid() ? session.digest : "", key.shard, session.readBytes);
+        return new DigestResponse(
+                key.batchId, !session.isValid(), session.isValid() ? session.digest : "", key.shard, session.readBytes);
     }
 
     void handleDivergence(String initiator, DivergenceNotice notice) {
@@ -199,7 +201,7 @@ session = new Session(key, request, job, shard);
             session.closeSnapshot();
         }
         session.readBytes += byteCount.orElse(0);
-double readBytes = (double) byteCount.orElse(0);
+        double readBytes = (double) byteCount.orElse(0);
         context.getMetrics().scrubbedBytes.increment(readBytes);
         context.schedule(
                 (long) (readBytes * 1e9 / (double) context.getSettings().scrub().bytesPerSecond()), () -> {

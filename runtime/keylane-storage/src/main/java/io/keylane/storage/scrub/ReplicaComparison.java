@@ -15,7 +15,7 @@ final class ReplicaComparison {
     private final Map<String, Long> lastResponseNanos = new TreeMap<>();
     private final Map<String, String> digests = new TreeMap<>();
     private final Set<String> refusingNodes = new HashSet<>();
-private long readBytes;
+    private long readBytes;
 
     ReplicaComparison(DigestRequest request, List<String> nodeNames, long nowNanos) {
         this.request = request;
@@ -31,11 +31,11 @@ private long readBytes;
     }
 
     /** Returns the most that a node has read for its digest. */
-long getReadBytes() {
-return readBytes;
-}
+    long getReadBytes() {
+        return readBytes;
+    }
 
-Map<String, String> getDigests() {
+    Map<String, String> getDigests() {
         return digests;
     }
 
@@ -49,7 +49,7 @@ Map<String, String> getDigests() {
             refusingNodes.add(nodeName);
         } else if (!response.digest().isEmpty()) {
             digests.put(nodeName, response.digest());
-readBytes = Math.max(readBytes, response.readBytes());
+            readBytes = Math.max(readBytes, response.readBytes());
         }
     }
 

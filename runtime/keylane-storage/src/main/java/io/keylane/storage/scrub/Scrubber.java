@@ -69,8 +69,8 @@ public final class Scrubber {
 
     private long batchShardLimit = 1;
 
-/** The most that one shard of the batch has cost. */
-private long maxShardBytes;
+    /** The most that one shard of the batch has cost. */
+    private long maxShardBytes;
 
     private boolean isPassRunning;
     private long nextPassNanos;
@@ -149,8 +149,8 @@ private long maxShardBytes;
             Collections.rotate(passTargets, random.nextInt(passTargets.size()));
             targets.addAll(passTargets);
             isPassRunning = true;
-batchShardLimit = 1;
-maxShardBytes = 0;
+            batchShardLimit = 1;
+            maxShardBytes = 0;
             nextPassNanos = context.getNanos() + context.getSettings().scrub().intervalNanos();
         }
     }
@@ -177,7 +177,8 @@ maxShardBytes = 0;
             batchShardLimit = 1;
         } else if (maxShardBytes > 0) {
             long shardCount = Math.max(1, context.getSettings().scrub().bytesPerSecond() / maxShardBytes);
-            batchShardLimit = Math.min(shardCount, Math.min(MAX_BATCH_SHARD_COUNT, BATCH_GROWTH_FACTOR * batchShardLimit));
+            batchShardLimit =
+                    Math.min(shardCount, Math.min(MAX_BATCH_SHARD_COUNT, BATCH_GROWTH_FACTOR * batchShardLimit));
         }
         batchJobId = job.getJobId();
         maxShardBytes = 0;

@@ -226,7 +226,7 @@ final class Compactor {
                 CheckpointId end = inputs.get(0).getEndCheckpoint();
                 if (output != null) {
                     output.setEndCheckpoint(end);
-output.setInputRuns(inputs);
+                    output.setInputRuns(inputs);
                 }
                 merge.shard().view = merge.shard().view.replaceRuns(inputs, output);
                 // The merge may have taken only some runs of an import.

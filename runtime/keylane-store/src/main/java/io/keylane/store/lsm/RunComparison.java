@@ -44,7 +44,7 @@ final class RunComparison {
             if (first == null) {
                 return Result.EQUAL;
             }
-            boolean isEqual = order == 0 && nextCopied != null
+            boolean isEqual = (order == 0 && nextCopied != null)
                     ? haveEqualValues(first, nextCopied, watermark)
                     : !isLive(first, watermark) && !hasLiveValue(olderRuns, first, watermark);
             if (!isEqual) {
@@ -79,9 +79,12 @@ final class RunComparison {
     }
 
     private boolean hasLiveValue(List<Run> runs, SortedCursor entry, long watermark) {
-        byte[] key = Arrays.copyOfRange(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyOffset() + entry.getKeyLength());
+        byte[] key = Arrays.copyOfRange(
+                entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyOffset() + entry.getKeyLength());
         long hash = hasher.hashKey(key, 0, key.length);
-        Run[] candidates = runs.stream().filter(run -> run.mayContainKey(key, 0, key.length, hash)).toArray(Run[]::new);
+        Run[] candidates = runs.stream()
+                .filter(run -> run.mayContainKey(key, 0, key.length, hash))
+                .toArray(Run[]::new);
         SortedCursor found = new CursorMerger(RunCursor.openCursors(candidates, key, key)).findNext();
         return found != null && compareKeys(found, entry) == 0 && isLive(found, watermark);
     }

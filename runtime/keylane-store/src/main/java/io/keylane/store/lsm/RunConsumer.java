@@ -1,9 +1,5 @@
 package io.keylane.store.lsm;
 
-import io.keylane.store.run.RunParts;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.Availability;
@@ -13,10 +9,14 @@ import io.keylane.store.StoreException;
 import io.keylane.store.lsm.FlushQueue.SealedMemtable;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunCopy;
+import io.keylane.store.run.RunParts;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +34,9 @@ final class RunConsumer {
     private static final Logger LOG = LoggerFactory.getLogger(RunConsumer.class);
 
     /** A comparison advances by this many merge steps at once, because it does so only with each request. */
-private static final int COMPARISON_STEP_COUNT = 16;
+    private static final int COMPARISON_STEP_COUNT = 16;
 
-private record Transfer(Shard shard, RunSpan span, long runId, RunCopy copy, boolean needsComparison) {
+    private record Transfer(Shard shard, RunSpan span, long runId, RunCopy copy, boolean needsComparison) {
         /** The caller holds the lock. */
         boolean replacesMemtable() {
             return span.end().isAfter(shard.flushedPosition.checkpoint());
@@ -58,7 +58,7 @@ private record Transfer(Shard shard, RunSpan span, long runId, RunCopy copy, boo
         }
     }
 
-private final StoreContext context;
+    private final StoreContext context;
     private final FlushQueue flushQueue;
     private final Flusher flusher;
     private final Compactor compactor;
@@ -66,7 +66,7 @@ private final StoreContext context;
     private final Counter copiedBytes;
     private final List<Transfer> transfers = new ArrayList<>();
     private final Map<Transfer, UnconfirmedRun> unconfirmedRuns = new HashMap<>();
-private final ByteWriter buffer = new ByteWriter();
+    private final ByteWriter buffer = new ByteWriter();
 
     /** For copies of merged runs. The caller asks for queries about every 50 ms. */
     private final Pacer pacer = new Pacer(Duration.ofMillis(60));
@@ -98,13 +98,14 @@ private final ByteWriter buffer = new ByteWriter();
     /** While a merged run is copied, which may take minutes, the shard's memtables are copied beside it. */
     List<RunQuery> createQueries(long shardId) {
         listTransfers(shardId).forEach(this::continueComparison);
-List<Transfer> shardTransfers = listTransfers(shardId);
+        List<Transfer> shardTransfers = listTransfers(shardId);
         List<RunQuery> queries = new ArrayList<>();
         List<Transfer> dueTransfers;
         try (var unused = context.lock().acquire()) {
             boolean isMergeDue = pacer.getDueNanos() <= context.runtime().getNanos();
             dueTransfers = shardTransfers.stream()
-                    .filter(transfer -> !unconfirmedRuns.containsKey(transfer)).filter(transfer -> isMergeDue || transfer.replacesMemtable())
+                    .filter(transfer -> !unconfirmedRuns.containsKey(transfer))
+                    .filter(transfer -> isMergeDue || transfer.replacesMemtable())
                     .toList();
             Shard shard = context.shards().findShard(shardId);
             if (shard != null && shardTransfers.stream().noneMatch(Transfer::replacesMemtable)) {
@@ -194,8 +195,11 @@ List<Transfer> shardTransfers = listTransfers(shardId);
             if (transfer.needsComparison()) {
                 try (var unused = context.lock().acquire()) {
                     // The runs of a deleted shard may be free.
-                    Run[] runs = transfer.shard().isDeleted ? new Run[0] : transfer.shard().view.runs();
-                    unconfirmedRuns.put(transfer, new UnconfirmedRun(run, transfer.span().selectRuns(runs)));
+                    Run[] runs = transfer.shard().isDeleted
+                            ? new Run[0]
+                            : transfer.shard().view.runs();
+                    unconfirmedRuns.put(
+                            transfer, new UnconfirmedRun(run, transfer.span().selectRuns(runs)));
                 }
                 continueComparison(transfer);
             } else {
@@ -245,7 +249,9 @@ List<Transfer> shardTransfers = listTransfers(shardId);
                 unconfirmed.comparison = new RunComparison(context.hasher(), unconfirmed.localRuns, unconfirmed.run);
             }
             RunComparison.Result result = unconfirmed.comparison.compareNextKeys(
-                    COMPARISON_STEP_COUNT * context.getSizes().stepEntryCount(), olderRuns, shard.reclaimedExpiry.get());
+                    COMPARISON_STEP_COUNT * context.getSizes().stepEntryCount(),
+                    olderRuns,
+                    shard.reclaimedExpiry.get());
             if (result == RunComparison.Result.DIFFERENT) {
                 LOG.warn("Refused another replica's run of shard={}: its entries differ from the local ones", shard.id);
             }
@@ -356,12 +362,12 @@ List<Transfer> shardTransfers = listTransfers(shardId);
 
     private void abortTransfer(Transfer transfer) {
         UnconfirmedRun unconfirmed = unconfirmedRuns.get(transfer);
-if (unconfirmed != null) {
-finishTransfer(transfer, unconfirmed.run, false);
-} else {
-transfer.copy().abortRun();
-        removeTransfer(transfer);
-}
+        if (unconfirmed != null) {
+            finishTransfer(transfer, unconfirmed.run, false);
+        } else {
+            transfer.copy().abortRun();
+            removeTransfer(transfer);
+        }
     }
 
     private void stopWaiting(long shardId, boolean includesMerge) {

@@ -63,7 +63,8 @@ final class RunProducer {
         }
         return maxBytes <= 0
                 ? RunPage.createEmpty(Availability.PENDING)
-                : readPage(match.get(), query, maxBytes).withOrigin(minWatermark, match.get().run().getInputRunIds());
+                : readPage(match.get(), query, maxBytes)
+                        .withOrigin(minWatermark, match.get().run().getInputRunIds());
     }
 
     private static Optional<Match> findMatch(Run[] runs, RunQuery query) {

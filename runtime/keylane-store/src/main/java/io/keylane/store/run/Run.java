@@ -37,7 +37,8 @@ public final class Run {
 
     /** The lock of the store guards this, and the manifest records it. */
     private CheckpointId endCheckpoint = CheckpointId.INITIAL;
-private volatile long[] inputRunIds = {};
+
+    private volatile long[] inputRunIds = {};
 
     final RunDirectory directory;
     final DataFile file;
@@ -131,15 +132,15 @@ private volatile long[] inputRunIds = {};
     }
 
     /** Returns the runs of which this process has merged this one, newest first. */
-public long[] getInputRunIds() {
-return inputRunIds;
-}
+    public long[] getInputRunIds() {
+        return inputRunIds;
+    }
 
-public void setInputRuns(List<Run> inputs) {
-inputRunIds = RunParts.getRunIds(inputs);
-}
+    public void setInputRuns(List<Run> inputs) {
+        inputRunIds = RunParts.getRunIds(inputs);
+    }
 
-public RunStatistics getStatistics() {
+    public RunStatistics getStatistics() {
         return directory.statistics();
     }
 

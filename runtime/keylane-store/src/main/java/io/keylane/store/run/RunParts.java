@@ -20,10 +20,10 @@ public final class RunParts {
     }
 
     public static long[] getRunIds(List<Run> runs) {
-return runs.stream().mapToLong(RunParts::getRunId).toArray();
-}
+        return runs.stream().mapToLong(RunParts::getRunId).toArray();
+    }
 
-public static int getSalt(long runId) {
+    public static int getSalt(long runId) {
         return (int) (runId >> Integer.SIZE);
     }
 

@@ -1,6 +1,5 @@
 package io.keylane.store.lsm;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.readValue;
 import static io.keylane.store.StoreFixtures.scanShard;
@@ -24,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RunExchangeTest {
@@ -93,7 +93,11 @@ class RunExchangeTest {
         waitUntil(() -> consumer.fetchRuns(producer, Integer.MAX_VALUE));
         epoch++;
         for (ReplicaStore replica : List.of(producer, consumer)) {
-            replica.store().applySegment(0, createPosition(epoch), new Segment().put("changed", "value").encode());
+            replica.store()
+                    .applySegment(
+                            0,
+                            createPosition(epoch),
+                            new Segment().put("changed", "value").encode());
         }
         Segment planted = value == null ? new Segment().delete(key) : new Segment().put(key, value);
         producer.store().applySegment(0, createPosition(epoch), planted.encode());

@@ -36,7 +36,7 @@ public enum FaultCase {
     FULL_DISK(StorageCases::fillDisk),
     WIPED_STORAGE_NODE(StorageCases::wipeNode),
     FLIPPED_BITS(StorageCases::flipBits),
-DIVERGENT_REPLICA(StorageCases::plantDivergence),
+    DIVERGENT_REPLICA(StorageCases::plantDivergence),
     HOT_KEY(RecordCases::sendHotKey),
     SLOW_KEY_BACKLOG(RecordCases::sendSlowKeyBacklog),
     INVALID_RECORDS(RecordCases::sendInvalidRecords),
@@ -63,7 +63,8 @@ DIVERGENT_REPLICA(StorageCases::plantDivergence),
     public Map<String, String> getSettings() {
         return switch (this) {
             case WIPED_STORAGE_NODE -> Map.of("storage.log-flush-size", "32MiB", "storage.log-retention-size", "4MiB");
-            case FLIPPED_BITS, DIVERGENT_REPLICA -> Map.of("storage.log-flush-size", "8MiB", "storage.scrub-interval", "20s");
+            case FLIPPED_BITS, DIVERGENT_REPLICA ->
+                Map.of("storage.log-flush-size", "8MiB", "storage.scrub-interval", "20s");
             default -> Map.of();
         };
     }

@@ -26,7 +26,8 @@ final class PlantedEntries {
         Entries.writeKey(entry, KEY, 0, KEY.length);
         Entries.writeCell(entry, KEY, 0, KEY.length, State.NO_EXPIRY);
         try (StateStore store = openStore(storeDirectory)) {
-            List<Long> shards = Arrays.stream(store.listShards()).limit(SHARD_COUNT).boxed().toList();
+            List<Long> shards =
+                    Arrays.stream(store.listShards()).limit(SHARD_COUNT).boxed().toList();
             shards.forEach(shard -> store.applySegment(shard, store.getPosition(shard), entry.toByteArray()));
             // Unlike a flush, a purge also rewrites a shard whose position is already durable.
             store.purgeShards(shards).join();

@@ -98,7 +98,8 @@ final class StorageCases {
     /** Each node initiates the comparisons of a third of its shards. */
     private static boolean waitForScrubPass(Trial trial) {
         long startEpochMillis = System.currentTimeMillis();
-        return Polling.waitUntil(TIMEOUT, () -> trial.getStatus().storageNodes().stream().allMatch(node -> node.scrub().lastPassEndMillis() > startEpochMillis || !node.isAlive()));
+        return Polling.waitUntil(TIMEOUT, () -> trial.getStatus().storageNodes().stream()
+                .allMatch(node -> node.scrub().lastPassEndMillis() > startEpochMillis || !node.isAlive()));
     }
 
     private static StatusResponse.StorageNodeStatus getNodeStatus(Trial trial) {

@@ -1,6 +1,5 @@
 package io.keylane.cli.command;
 
-import io.keylane.transfer.savepoint.TransferAssistant;
 import io.keylane.api.JobGraph;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.node.StartupException;
@@ -8,6 +7,7 @@ import io.keylane.transfer.savepoint.RegisteredSavepoints;
 import io.keylane.transfer.savepoint.Savepoint;
 import io.keylane.transfer.savepoint.SavepointManifest;
 import io.keylane.transfer.savepoint.SavepointWriter;
+import io.keylane.transfer.savepoint.TransferAssistant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +24,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "savepoint", aliases = "backup", description = "Copies a job's state to a directory, and restores it.")
 public final class SavepointCommand {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
-private static final String WORK_DIRECTORY_DESCRIPTION = "A directory on a shared file system, through which 'savepoint assist' on other machines takes part.";
+    private static final String WORK_DIRECTORY_DESCRIPTION =
+            "A directory on a shared file system, through which 'savepoint assist' on other machines takes part.";
 
     @Command(name = "create", description = "Copies one checkpoint to a directory, while the job continues.")
     void createSavepoint(
@@ -36,7 +37,10 @@ private static final String WORK_DIRECTORY_DESCRIPTION = "A directory on a share
                             paramLabel = "SAVEPOINT",
                             description = "An earlier savepoint, whose unchanged files are linked instead of copied.")
                     @Nullable
-                    Path baseDirectory,@Option(names = "--work-directory", paramLabel = "DIRECTORY", description = WORK_DIRECTORY_DESCRIPTION) @Nullable Path workDirectory,
+                    Path baseDirectory,
+            @Option(names = "--work-directory", paramLabel = "DIRECTORY", description = WORK_DIRECTORY_DESCRIPTION)
+                    @Nullable
+                    Path workDirectory,
             @Parameters(
                             paramLabel = "SAVEPOINT",
                             description = "A new or empty directory, or that of an interrupted savepoint.")
@@ -66,17 +70,24 @@ private static final String WORK_DIRECTORY_DESCRIPTION = "A directory on a share
             @Mixin ClassPathOption classPath,
             @Option(names = "--replace", description = StateLoads.REPLACE_DESCRIPTION) boolean replacesJob,
             @Option(names = "--repeat-output", description = StateLoads.REPEAT_OUTPUT_DESCRIPTION)
-                    boolean repeatsOutput,@Option(names = "--work-directory", paramLabel = "DIRECTORY", description = WORK_DIRECTORY_DESCRIPTION) @Nullable Path workDirectory,
+                    boolean repeatsOutput,
+            @Option(names = "--work-directory", paramLabel = "DIRECTORY", description = WORK_DIRECTORY_DESCRIPTION)
+                    @Nullable
+                    Path workDirectory,
             @Parameters(paramLabel = "SAVEPOINT") Path directory)
             throws IOException {
         JobGraph graph = target.loadJob(classPath.classPaths);
         target.runOperation(client -> new StateLoads(client, target.getJobName(), graph, replacesJob, repeatsOutput)
-                .restoreSavepoint(directory, workDirectory)); }
+                .restoreSavepoint(directory, workDirectory));
+    }
 
-    @Command(name = "assist", description = "Copies some shards of a savepoint or restore that runs on another machine.")
+    @Command(
+            name = "assist",
+            description = "Copies some shards of a savepoint or restore that runs on another machine.")
     void assistTransfer(
             @Mixin ClusterTarget target,
-            @Parameters(paramLabel = "WORK_DIRECTORY", description = "The --work-directory of that command.") Path workDirectory)
+            @Parameters(paramLabel = "WORK_DIRECTORY", description = "The --work-directory of that command.")
+                    Path workDirectory)
             throws IOException {
         long byteCount = new TransferAssistant(target.createClient().getAccess()).assistTransfer(workDirectory);
         System.out.printf("Copied %d bytes.%n", byteCount);

@@ -1,6 +1,5 @@
 package io.keylane.cli.command;
 
-import org.jspecify.annotations.Nullable;
 import io.keylane.admin.ClusterClient;
 import io.keylane.api.JobGraph;
 import io.keylane.transfer.load.ExportFiles;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The two ways to load a job's state, for their own commands and for {@code cluster start}. */
 record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean replacesJob, boolean repeatsOutput) {
@@ -33,8 +33,8 @@ record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean 
     }
 
     void restoreSavepoint(Path directory, @Nullable Path workDirectory) throws IOException {
-        SavepointManifest manifest =
-                SavepointRestorer.restoreSavepoint(client, jobName, graph, directory, workDirectory, replacesJob, repeatsOutput);
+        SavepointManifest manifest = SavepointRestorer.restoreSavepoint(
+                client, jobName, graph, directory, workDirectory, replacesJob, repeatsOutput);
         System.out.printf(
                 "Restored job %s from checkpoint %s of %s.%n",
                 jobName, manifest.checkpoint(), Instant.ofEpochMilli(manifest.creationEpochMillis()));

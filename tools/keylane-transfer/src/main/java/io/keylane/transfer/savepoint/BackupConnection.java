@@ -43,7 +43,8 @@ final class BackupConnection implements MessageHandler, AutoCloseable {
                 .getTransport()
                 .sendMessage(
                         nodeName,
-                        new PinnedRunRequest(plan.jobId(), requestId, JobProgress.NONE, plan.checkpoint(), shard, query));
+                        new PinnedRunRequest(
+                                plan.jobId(), requestId, JobProgress.NONE, plan.checkpoint(), shard, query));
         Optional<PinnedRunResponse> response = request.response
                 .completeOnTimeout(Optional.empty(), TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();

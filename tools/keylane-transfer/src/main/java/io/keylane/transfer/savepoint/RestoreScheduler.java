@@ -1,27 +1,27 @@
 package io.keylane.transfer.savepoint;
 
+import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ProgressReporter;
-import io.keylane.admin.ClusterAccess;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.RepairMessage.RestoreStatus;
-import java.util.Optional;
 import io.keylane.transfer.session.Futures;
 import java.io.IOException;
-import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Offers each shard of a savepoint to its first reachable replica, from which the others repair theirs, and waits until
@@ -38,14 +38,14 @@ final class RestoreScheduler implements RestoreServer.Listener {
     private record NodeStatus(long arrivalNanos, BitSet shards) {}
 
     /** Returns no placement if the restore has ended. */
-interface PlacementSource {
-Optional<Placement> readPlacement() throws IOException;
-}
+    interface PlacementSource {
+        Optional<Placement> readPlacement() throws IOException;
+    }
 
-private final ClusterAccess access;
-private final TransferPlan plan;
-private final @Nullable TransferGroup group;
-private final AtomicLong sentBytes;
+    private final ClusterAccess access;
+    private final TransferPlan plan;
+    private final @Nullable TransferGroup group;
+    private final AtomicLong sentBytes;
     private final SavepointRuns runs;
     private final long startNanos = System.nanoTime();
     private final ProgressReporter progress = new ProgressReporter("Restoring");
@@ -56,8 +56,16 @@ private final AtomicLong sentBytes;
     private long lastProgressNanos = startNanos;
     private int lastRestoredCount;
 
-    RestoreScheduler(ClusterAccess access, TransferPlan plan, SavepointRuns runs, @Nullable TransferGroup group, AtomicLong sentBytes) {
-this.access = access; this.plan = plan; this.group = group; this.sentBytes = sentBytes;
+    RestoreScheduler(
+            ClusterAccess access,
+            TransferPlan plan,
+            SavepointRuns runs,
+            @Nullable TransferGroup group,
+            AtomicLong sentBytes) {
+        this.access = access;
+        this.plan = plan;
+        this.group = group;
+        this.sentBytes = sentBytes;
         this.runs = runs;
     }
 
@@ -67,12 +75,13 @@ this.access = access; this.plan = plan; this.group = group; this.sentBytes = sen
         try {
             // Each server has a thread for the network and one for the files.
             int maxCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-            while (servers.size()
-                    < Math.min(maxCount, plan.placement().nodes().size())) {
+            while (servers.size() < Math.min(maxCount, plan.placement().nodes().size())) {
                 servers.add(new RestoreServer(access, plan.directory(), runs, plan.checkpoint(), this));
             }
-            for (Placement placement = plan.placement(); placement != null && !checkCompletion(placement); placement = placements.readPlacement().orElse(null)) {
-IntPredicate isOwnShard = selectOwnShards();
+            for (Placement placement = plan.placement();
+                    placement != null && !checkCompletion(placement);
+                    placement = placements.readPlacement().orElse(null)) {
+                IntPredicate isOwnShard = selectOwnShards();
                 for (int index = 0; index < placement.nodes().size(); index++) {
                     servers.get(index % servers.size())
                             .sendOffer(
@@ -101,7 +110,9 @@ IntPredicate isOwnShard = selectOwnShards();
         return shard -> memberIndex >= 0 && shard % members.size() == memberIndex;
     }
 
-private int[] selectShards(Placement placement, int nodeIndex, IntPredicate isOwnShard) { return IntStream.range(0, placement.getShardCount()).filter(isOwnShard)
+    private int[] selectShards(Placement placement, int nodeIndex, IntPredicate isOwnShard) {
+        return IntStream.range(0, placement.getShardCount())
+                .filter(isOwnShard)
                 .filter(shard -> {
                     int[] replicas = listReachableReplicas(placement, shard);
                     return replicas.length > 0
@@ -169,7 +180,7 @@ private int[] selectShards(Placement placement, int nodeIndex, IntPredicate isOw
     @Override
     public void recordBytes(long byteCount) {
         unreportedBytes.addAndGet(byteCount);
-sentBytes.addAndGet(byteCount);
+        sentBytes.addAndGet(byteCount);
     }
 
     @Override

@@ -1,14 +1,10 @@
 package io.keylane.transfer.savepoint;
 
-import io.keylane.node.PrivateFiles;
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import java.util.Arrays;
 import io.keylane.admin.ClusterAccess;
 import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
-
+import io.keylane.node.PrivateFiles;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.RepairMessage.PinnedRunResponse;
 import io.keylane.protocol.message.RunMessage.RunPage;
@@ -24,7 +20,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
-
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +34,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +44,8 @@ import org.jspecify.annotations.Nullable;
 final class RunDownloader implements SharedDownload.Downloader {
     private static final int STREAMS_PER_NODE = 3;
 
-/** More would only take shards from other machines, since each stream compresses. */
-private static final int MAX_STREAM_COUNT = 4 * Runtime.getRuntime().availableProcessors();
+    /** More would only take shards from other machines, since each stream compresses. */
+    private static final int MAX_STREAM_COUNT = 4 * Runtime.getRuntime().availableProcessors();
 
     /** Smaller files are synced together at the end, so that they share the file system's journal commits. */
     private static final long MIN_SYNCED_FILE_BYTES = 4 << 20;
@@ -62,7 +60,7 @@ private static final int MAX_STREAM_COUNT = 4 * Runtime.getRuntime().availablePr
     private static final Duration PIN_DELAY = Duration.ofSeconds(2);
 
     private final ClusterAccess access;
-private final TransferPlan plan;
+    private final TransferPlan plan;
     private final Path directory;
     private final @Nullable Path baseDirectory;
     private final ProgressReporter progress;
@@ -73,12 +71,15 @@ private final TransferPlan plan;
     private final AtomicInteger formatVersion = new AtomicInteger();
     private final AtomicLong downloadedBytes;
 
-/** Includes the shards that other machines have claimed. */
-private final AtomicInteger handledShardCount = new AtomicInteger();
+    /** Includes the shards that other machines have claimed. */
+    private final AtomicInteger handledShardCount = new AtomicInteger();
 
     /** {@code downloadedBytes} counts what comes from the storage nodes. */
     RunDownloader(ClusterAccess access, TransferPlan plan, AtomicLong downloadedBytes) {
-this.access = access; this.plan = plan; this.directory = plan.directory(); this.baseDirectory = plan.baseDirectory();
+        this.access = access;
+        this.plan = plan;
+        this.directory = plan.directory();
+        this.baseDirectory = plan.baseDirectory();
         this.downloadedBytes = downloadedBytes;
         progress = new ProgressReporter("Copying checkpoint " + plan.checkpoint());
     }
@@ -86,7 +87,8 @@ this.access = access; this.plan = plan; this.directory = plan.directory(); this.
     @Override
     public DownloadedShards downloadShards(SharedDownload.Claims claims) throws IOException {
         Queue<Integer> shards = new ConcurrentLinkedQueue<>(interleaveShards());
-        int streamCount = Math.min(MAX_STREAM_COUNT, STREAMS_PER_NODE * plan.placement().nodes().size());
+        int streamCount = Math.min(
+                MAX_STREAM_COUNT, STREAMS_PER_NODE * plan.placement().nodes().size());
         handledShardCount.set(0);
         List<BackupConnection> connections = new ArrayList<>();
         try {
@@ -125,7 +127,10 @@ this.access = access; this.plan = plan; this.directory = plan.directory(); this.
         Map<String, Integer> countsByNode = new TreeMap<>();
         int[] turns = new int[plan.placement().getShardCount()];
         Arrays.setAll(turns, shard -> countsByNode.merge(getReplicaName(shard, 0), 1, Integer::sum));
-        return IntStream.range(0, turns.length).boxed().sorted(Comparator.comparingInt(shard -> turns[shard])).toList();
+        return IntStream.range(0, turns.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(shard -> turns[shard]))
+                .toList();
     }
 
     private String getReplicaName(int shard, int replicaIndex) {
@@ -223,7 +228,8 @@ this.access = access; this.plan = plan; this.directory = plan.directory(); this.
 
     private synchronized void recordBytes(long byteCount) {
         downloadedBytes.addAndGet(byteCount);
-        progress.recordProgress((double) handledShardCount.get() / plan.placement().getShardCount(), byteCount);
+        progress.recordProgress(
+                (double) handledShardCount.get() / plan.placement().getShardCount(), byteCount);
     }
 
     /** Returns null if the node is unreachable or lacks the snapshot. */

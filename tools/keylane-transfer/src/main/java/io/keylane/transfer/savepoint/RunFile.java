@@ -1,12 +1,11 @@
 package io.keylane.transfer.savepoint;
 
 import com.github.luben.zstd.util.ZstdVersion;
-import java.nio.file.NoSuchFileException;
 import io.keylane.api.serialization.MalformedBytesException;
-import io.keylane.protocol.format.Compression;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.format.Compression;
 import io.keylane.protocol.message.RunMessage.Availability;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.store.StoreException;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -44,10 +44,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunFile implements Closeable {
     /** Concurrent writers must agree on this, because it determines the frames. */
-static final String COMPRESSOR_VERSION = ZstdVersion.VERSION;
+    static final String COMPRESSOR_VERSION = ZstdVersion.VERSION;
 
-private static final int PART_HEADER_BYTES = 2 * Integer.BYTES;
-private static final String PARTIAL_SUFFIX = ".partial";
+    private static final int PART_HEADER_BYTES = 2 * Integer.BYTES;
+    private static final String PARTIAL_SUFFIX = ".partial";
     private static final Pattern NAME_PATTERN = Pattern.compile("shard-\\d{5,}-[0-9a-f]{16}\\.run(\\.partial)?");
 
     /** Far above the largest part. It keeps a damaged length from exhausting the heap. */
@@ -121,7 +121,7 @@ private static final String PARTIAL_SUFFIX = ".partial";
         try {
             result.skipIntactParts();
             result.channel.position(result.offset);
-result.truncateIfComplete();
+            result.truncateIfComplete();
             return result;
         } catch (IOException exception) {
             result.close();
@@ -167,8 +167,8 @@ result.truncateIfComplete();
     static void finishFile(Path file) throws IOException {
         try {
             if (!Files.exists(file)) {
-PrivateFiles.forcePath(getPartialPath(file));
-        Files.move(getPartialPath(file), file, StandardCopyOption.ATOMIC_MOVE);
+                PrivateFiles.forcePath(getPartialPath(file));
+                Files.move(getPartialPath(file), file, StandardCopyOption.ATOMIC_MOVE);
             }
         } catch (NoSuchFileException exception) {
             // Another writer may have finished the file.

@@ -1,12 +1,8 @@
 package io.keylane.transfer.savepoint;
 
-import io.keylane.protocol.Placement;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import io.keylane.admin.ProgressReporter;
 import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.Placement;
 import io.keylane.transfer.load.ImportSession;
 import io.keylane.transfer.session.Futures;
 import java.io.IOException;
@@ -14,8 +10,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a savepoint that consists of {@link RunFile}s. */
 final class RunSavepoint implements Savepoint {
@@ -23,10 +22,11 @@ final class RunSavepoint implements Savepoint {
     private final SavepointManifest manifest;
     private final SavepointRuns runs;
     private final String restoreProgress;
-private final @Nullable Path workDirectory;
+    private final @Nullable Path workDirectory;
 
-    RunSavepoint(Path directory, SavepointManifest manifest, SavepointRuns runs, @Nullable Path workDirectory) throws IOException {
-this.workDirectory = workDirectory;
+    RunSavepoint(Path directory, SavepointManifest manifest, SavepointRuns runs, @Nullable Path workDirectory)
+            throws IOException {
+        this.workDirectory = workDirectory;
         this.directory = directory;
         this.manifest = manifest;
         this.runs = runs;
@@ -72,11 +72,20 @@ this.workDirectory = workDirectory;
                 ? session.awaitStep(
                         session.submitCommit(editor -> editor.commitWithoutSegments(epoch, restoreProgress)))
                 : session.grant().completed();
-        restoreShards(session, placement -> new TransferPlan(
-                true, session.grant().jobId(), checkpoint, placement, directory, null, RunFile.COMPRESSOR_VERSION));
+        restoreShards(
+                session,
+                placement -> new TransferPlan(
+                        true,
+                        session.grant().jobId(),
+                        checkpoint,
+                        placement,
+                        directory,
+                        null,
+                        RunFile.COMPRESSOR_VERSION));
     }
 
-    private void restoreShards(ImportSession session, Function<Placement, TransferPlan> planFactory) throws IOException {
+    private void restoreShards(ImportSession session, Function<Placement, TransferPlan> planFactory)
+            throws IOException {
         TransferPlan plan = planFactory.apply(session.readPlacement());
         AtomicInteger sharedVersion = new AtomicInteger(plan.placement().version());
         try (TransferGroup group = workDirectory == null ? null : TransferGroup.createGroup(workDirectory, plan)) {

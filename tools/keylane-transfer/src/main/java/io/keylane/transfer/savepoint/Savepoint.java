@@ -15,17 +15,21 @@ import org.jspecify.annotations.Nullable;
 public interface Savepoint extends StateSource {
     /** Checks the manifest and the size of each file. */
     static Savepoint open(Path directory) throws IOException {
-return open(directory, null);
-}
+        return open(directory, null);
+    }
 
-/** With a {@code workDirectory}, each {@link TransferAssistant} of that directory takes a part of a restore. */
-static Savepoint open(Path directory, @Nullable Path workDirectory) throws IOException {
+    /** With a {@code workDirectory}, each {@link TransferAssistant} of that directory takes a part of a restore. */
+    static Savepoint open(Path directory, @Nullable Path workDirectory) throws IOException {
         SavepointManifest manifest = SavepointManifest.readManifest(directory);
         SavepointRuns runs = manifest.runs();
         if (runs == null && workDirectory != null) {
-throw new StartupException("%s has format_version=1, which only one machine can restore. Omit --work-directory".formatted(directory));
-}
-return runs == null ? new SavepointSource(directory) : new RunSavepoint(directory, manifest, runs, workDirectory);
+            throw new StartupException(
+                    "%s has format_version=1, which only one machine can restore. Omit --work-directory"
+                            .formatted(directory));
+        }
+        return runs == null
+                ? new SavepointSource(directory)
+                : new RunSavepoint(directory, manifest, runs, workDirectory);
     }
 
     static void checkFileSize(Path file, long expectedBytes) throws IOException {

@@ -1,6 +1,5 @@
 package io.keylane.transfer.savepoint;
 
-import org.jspecify.annotations.Nullable;
 import io.keylane.admin.ClusterClient;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
@@ -11,6 +10,7 @@ import io.keylane.transfer.load.OutputGuard;
 import io.keylane.transfer.load.StateImporter;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Restores a savepoint as an import, after checking that the job can read it and will repeat no output. */
 public final class SavepointRestorer {
@@ -20,7 +20,8 @@ public final class SavepointRestorer {
             ClusterClient client,
             String jobName,
             JobGraph graph,
-            Path directory, @Nullable Path workDirectory,
+            Path directory,
+            @Nullable Path workDirectory,
             boolean replacesJob,
             boolean repeatsOutput)
             throws IOException {

@@ -56,12 +56,12 @@ public record SavepointRuns(int storeFormatVersion, List<List<SavedRun>> shards)
     }
 
     void checkFileSizes(Path directory) throws IOException {
-for (Map.Entry<Path, Long> file : listFiles(directory).entrySet()) {
-Savepoint.checkFileSize(file.getKey(), file.getValue());
-}
-}
+        for (Map.Entry<Path, Long> file : listFiles(directory).entrySet()) {
+            Savepoint.checkFileSize(file.getKey(), file.getValue());
+        }
+    }
 
-/** Deletes the run files in {@code directory} that are not among these. */
+    /** Deletes the run files in {@code directory} that are not among these. */
     void deleteOtherFiles(Path directory) throws IOException {
         Set<Path> keptFiles = listFiles(directory).keySet();
         try (Stream<Path> files = Files.list(directory)) {

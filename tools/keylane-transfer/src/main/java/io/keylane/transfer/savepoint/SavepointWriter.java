@@ -26,20 +26,22 @@ public final class SavepointWriter {
     private final ClusterClient client;
     private final Path directory;
     private final @Nullable Path baseDirectory;
-private final @Nullable Path workDirectory;
+    private final @Nullable Path workDirectory;
     private final AtomicLong downloadedBytes = new AtomicLong();
 
     /**
      * The savepoint shares the unchanged runs of that in {@code baseDirectory}. Each {@link TransferAssistant} of {@code
      * workDirectory} copies some of the shards.
      */
-    public SavepointWriter(ClusterClient client, Path directory, @Nullable Path baseDirectory, @Nullable Path workDirectory) throws IOException {
+    public SavepointWriter(
+            ClusterClient client, Path directory, @Nullable Path baseDirectory, @Nullable Path workDirectory)
+            throws IOException {
         if (baseDirectory != null) {
             Savepoint.open(baseDirectory).close();
         }
         this.baseDirectory = baseDirectory;
         this.workDirectory = workDirectory;
-this.client = client;
+        this.client = client;
         this.directory = directory;
         if (Files.isRegularFile(directory)) {
             throw new StartupException("%s is a file, expected a new or empty directory".formatted(directory));
@@ -72,11 +74,18 @@ this.client = client;
         // Before the first file, because an interrupted savepoint holds state too.
         new RegisteredSavepoints(client, jobName).registerSavepoint(directory, pin.jobInstanceId(), pin.checkpoint());
         long creationEpochMillis = System.currentTimeMillis();
-        SavepointRuns runs =
-                downloadShards(new TransferPlan(false, pin.jobId(), pin.checkpoint(), pin.placement(), directory, baseDirectory, RunFile.COMPRESSOR_VERSION)).toSavepointRuns();
+        SavepointRuns runs = downloadShards(new TransferPlan(
+                        false,
+                        pin.jobId(),
+                        pin.checkpoint(),
+                        pin.placement(),
+                        directory,
+                        baseDirectory,
+                        RunFile.COMPRESSOR_VERSION))
+                .toSavepointRuns();
         runs.deleteOtherFiles(directory);
-// An assistant may have written to a local directory with the same path.
-runs.checkFileSizes(directory);
+        // An assistant may have written to a local directory with the same path.
+        runs.checkFileSizes(directory);
         return new SavepointManifest(
                 jobName,
                 pin.jobInstanceId(),
@@ -97,7 +106,8 @@ runs.checkFileSizes(directory);
             return downloader.downloadShards(shard -> true);
         }
         try (TransferGroup group = TransferGroup.createGroup(workDirectory, plan)) {
-            DownloadedShards shards = new SharedDownload(group, plan.placement().getShardCount(), downloader).collectShards();
+            DownloadedShards shards =
+                    new SharedDownload(group, plan.placement().getShardCount(), downloader).collectShards();
             group.finishTransfer();
             return shards;
         }

@@ -59,7 +59,8 @@ final class SharedDownload {
                 return collected;
             }
             releaseClaims(collected, ownerlessShards);
-            progress.recordWait("%d shards of assistants".formatted(shardCount - collected.runsByShard().size()));
+            progress.recordWait("%d shards of assistants"
+                    .formatted(shardCount - collected.runsByShard().size()));
             Polling.sleepFor(TransferGroup.HEARTBEAT_INTERVAL);
         }
     }
@@ -97,7 +98,9 @@ final class SharedDownload {
         List<String> members = group.listLiveMembers();
         for (int shard = 0; shard < shardCount; shard++) {
             boolean isOwnerless = !collected.runsByShard().containsKey(shard)
-                    && TransferGroup.readFile(getClaimFile(shard)).filter(owner -> !members.contains(owner)).isPresent();
+                    && TransferGroup.readFile(getClaimFile(shard))
+                            .filter(owner -> !members.contains(owner))
+                            .isPresent();
             boolean isReleased = isOwnerless && ownerlessShards.get(shard);
             if (isReleased) {
                 Files.delete(getClaimFile(shard));

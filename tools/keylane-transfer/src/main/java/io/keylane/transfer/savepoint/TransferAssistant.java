@@ -24,9 +24,9 @@ public final class TransferAssistant {
     public long assistTransfer(Path workDirectory) throws IOException {
         while (true) {
             TransferGroup group = TransferGroup.joinGroup(workDirectory).orElse(null);
-if (group == null) {
-return copiedBytes.get();
-}
+            if (group == null) {
+                return copiedBytes.get();
+            }
             try (group) {
                 Optional<TransferPlan> plan = group.readPlan();
                 if (plan.isPresent()) {
@@ -55,10 +55,12 @@ return copiedBytes.get();
                     .formatted(RunFile.COMPRESSOR_VERSION, plan.compressorVersion()));
         } else if (!Files.isDirectory(plan.directory())) {
             throw new StartupException(
-                    "The savepoint %s must be on a file system that all machines mount at the same path".formatted(plan.directory()));
+                    "The savepoint %s must be on a file system that all machines mount at the same path"
+                            .formatted(plan.directory()));
         }
         if (plan.isRestore()) {
-            SavepointRuns runs = Objects.requireNonNull(SavepointManifest.readManifest(plan.directory()).runs());
+            SavepointRuns runs = Objects.requireNonNull(
+                    SavepointManifest.readManifest(plan.directory()).runs());
             new RestoreScheduler(access, plan, runs, group, copiedBytes)
                     .restoreShards(() -> group.readPlan().map(TransferPlan::placement));
         } else {

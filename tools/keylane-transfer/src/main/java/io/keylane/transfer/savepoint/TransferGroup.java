@@ -2,9 +2,9 @@ package io.keylane.transfer.savepoint;
 
 import io.keylane.admin.Polling;
 import io.keylane.admin.ProgressReporter;
-import io.keylane.node.admin.AdminJson;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
+import io.keylane.node.admin.AdminJson;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,7 +38,7 @@ final class TransferGroup implements Closeable {
     private static final String MEMBER_PREFIX = "member-";
     private static final String LEADER_NAME = MEMBER_PREFIX + "leader";
     private static final String PLAN_FILE_NAME = "plan.json";
-private static final String SUCCESS_FILE_NAME = "last-success";
+    private static final String SUCCESS_FILE_NAME = "last-success";
 
     private record Heartbeat(String content, long firstSeenNanos) {}
 
@@ -66,22 +66,25 @@ private static final String SUCCESS_FILE_NAME = "last-success";
     }
 
     /** Waits for a group whose leader is running. Returns none if a transfer succeeds before that. */
-static Optional<TransferGroup> joinGroup(Path workDirectory) throws IOException {
-Optional<String> earlierSuccess = readFile(workDirectory.resolve(SUCCESS_FILE_NAME));
+    static Optional<TransferGroup> joinGroup(Path workDirectory) throws IOException {
+        Optional<String> earlierSuccess = readFile(workDirectory.resolve(SUCCESS_FILE_NAME));
         ProgressReporter progress = new ProgressReporter("Assisting");
         Map<Path, String> firstHeartbeats = new HashMap<>();
         for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < JOIN_TIMEOUT.toNanos(); ) {
             for (Path directory : listFiles(workDirectory, GROUP_PREFIX)) {
                 String heartbeat = readFile(directory.resolve(LEADER_NAME)).orElse(null);
-                if (heartbeat != null && !heartbeat.equals(firstHeartbeats.computeIfAbsent(directory, key -> heartbeat))) {
+                if (heartbeat != null
+                        && !heartbeat.equals(firstHeartbeats.computeIfAbsent(directory, key -> heartbeat))) {
                     try {
-return Optional.of(new TransferGroup(directory, MEMBER_PREFIX + UUID.randomUUID()));
-} catch (NoSuchFileException finished) {
-return Optional.empty();
-} } }
-if (!readFile(workDirectory.resolve(SUCCESS_FILE_NAME)).equals(earlierSuccess)) {
-return Optional.empty();
-}
+                        return Optional.of(new TransferGroup(directory, MEMBER_PREFIX + UUID.randomUUID()));
+                    } catch (NoSuchFileException finished) {
+                        return Optional.empty();
+                    }
+                }
+            }
+            if (!readFile(workDirectory.resolve(SUCCESS_FILE_NAME)).equals(earlierSuccess)) {
+                return Optional.empty();
+            }
             progress.recordWait("a savepoint command with --work-directory=" + workDirectory);
             Polling.sleepFor(HEARTBEAT_INTERVAL);
         }
@@ -130,7 +133,9 @@ return Optional.empty();
             return false;
         }
         Heartbeat heartbeat = heartbeatsByMember.merge(
-                name, new Heartbeat(content, System.nanoTime()), (old, next) -> old.content.equals(content) ? old : next);
+                name,
+                new Heartbeat(content, System.nanoTime()),
+                (old, next) -> old.content.equals(content) ? old : next);
         return name.equals(memberName) || System.nanoTime() - heartbeat.firstSeenNanos < MEMBER_TIMEOUT.toNanos();
     }
 
@@ -138,7 +143,7 @@ return Optional.empty();
     void finishTransfer() throws IOException {
         Path target = directory.resolveSibling("finished-" + directory.getFileName());
         PrivateFiles.deleteRecursively(Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE));
-PrivateFiles.writeFile(directory.resolveSibling(SUCCESS_FILE_NAME), directory.getFileName() + "\n");
+        PrivateFiles.writeFile(directory.resolveSibling(SUCCESS_FILE_NAME), directory.getFileName() + "\n");
     }
 
     boolean isFinished() {

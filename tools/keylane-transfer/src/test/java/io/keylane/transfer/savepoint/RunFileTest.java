@@ -128,7 +128,7 @@ class RunFileTest {
             assertThatThrownBy(() -> RunFile.readPages(file, runId, (page, partIndex) -> {}))
                     .as("offset=%d", offset)
                     .hasMessageStartingWith(file + " is damaged");
-assertThat(RunFile.isIntact(file, runId)).isFalse();
+            assertThat(RunFile.isIntact(file, runId)).isFalse();
         }
     }
 }

@@ -24,7 +24,8 @@ class SharedDownloadTest {
         Placement placement = new Placement(1, List.of(), new int[0], List.of());
         return TransferGroup.createGroup(
                 workDirectory,
-                new TransferPlan(false, 1, new CheckpointId(1, 2), placement, directory.resolve("savepoint"), null, ""));
+                new TransferPlan(
+                        false, 1, new CheckpointId(1, 2), placement, directory.resolve("savepoint"), null, ""));
     }
 
     private static DownloadedShards claimShards(SharedDownload.Claims claims, int endShard) throws IOException {
@@ -81,6 +82,7 @@ class SharedDownloadTest {
 
     @Test
     void refusesWorkDirectoryWithinSavepoint() {
-        assertThatThrownBy(() -> createGroup(directory.resolve("savepoint"))).hasMessageContaining("outside the savepoint");
+        assertThatThrownBy(() -> createGroup(directory.resolve("savepoint")))
+                .hasMessageContaining("outside the savepoint");
     }
 }
