@@ -9,6 +9,7 @@ import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
+import io.keylane.engine.model.InputLog;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
 import io.keylane.storage.runtime.StorageSettings;
@@ -17,6 +18,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,9 +37,7 @@ class LargeValueScenarioTest {
         appendRecords("large-", BURST_COUNT, "write");
         appendRecords("large-", BURST_COUNT, "");
         appendRecords("small-", 20_000, "");
-        MeterRegistry meters = cluster.startWorker(
-                "worker-0",
-                WorkerSettings.createDefault(TaskLimits.createDefault(1 << 20)).withResources(2, EFFECT_BYTES));
+        MeterRegistry meters = startWorker();
 
         long recordCount = cluster.input.getEndOffset(0);
         for (int millis = 0;
@@ -54,6 +54,50 @@ class LargeValueScenarioTest {
 
         assertThat(cluster.getOutputs()).hasSize(BURST_COUNT).containsOnly(Integer.toString(VALUE_BYTES));
         assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(expectedAttempt);
+    }
+
+    @Test
+    void admitsBurstOfOneSourceGraduallyAfterSmallRecordsOfAnother() {
+        InputLog<CustomJobCluster.Event> largeInput = new InputLog<>(1);
+        cluster.secondInput = largeInput;
+        appendRecords("small-", 5000, "");
+        startWorker();
+        cluster.runUntil(() -> cluster.getJobRecord() != null && cluster.countCommittedRecords() == 5000);
+
+        for (int index = 0; index < BURST_COUNT; index++) {
+            largeInput.appendRecord(0, new CustomJobCluster.Event("large-" + index, 0, "write"));
+        }
+        cluster.runUntil(() -> {
+            long uncommittedCount = 5000 + BURST_COUNT - cluster.countCommittedRecords();
+            assertThat(uncommittedCount - largeInput.countUnreadOffsets()).isLessThan(EFFECT_BYTES / VALUE_BYTES);
+            return uncommittedCount == 0;
+        });
+
+        assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(1);
+    }
+
+    @Test
+    void rollsBackBurstOfLargeReadsAndReplaysOnlyThatSlowly() {
+        appendRecords("large-", BURST_COUNT, "write");
+        appendRecords("small-", 20_000, "");
+        appendRecords("large-", BURST_COUNT, "");
+        appendRecords("small-", 20_000, "");
+        startWorker();
+        cluster.runUntil(() -> cluster.getJobRecord() != null
+                && cluster.getJobRecord().attempt().number() == 2);
+
+        cluster.simulation.runUntil(
+                () -> cluster.countCommittedRecords() == cluster.input.getEndOffset(0), Duration.ofSeconds(5));
+
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getOutputs()).hasSize(BURST_COUNT);
+        assertThat(cluster.getJobRecord().attempt().number()).isEqualTo(2);
+    }
+
+    private MeterRegistry startWorker() {
+        return cluster.startWorker(
+                "worker-0",
+                WorkerSettings.createDefault(TaskLimits.createDefault(1 << 20)).withResources(2, EFFECT_BYTES));
     }
 
     private void appendRecords(String keyPrefix, int recordCount, String text) {

@@ -18,10 +18,10 @@ package io.keylane.engine.flow;
 public final class FlowController {
 
     /** Each sending worker starts with at least this window at each task. */
-    static final long MIN_WINDOW_BYTES = 4L * PendingBytes.TYPICAL_RECORD_BYTES;
+    static final long MIN_WINDOW_BYTES = 2L * PendingBytes.TYPICAL_RECORD_BYTES;
 
     /** Queue delay alone never lowers the limit below this. */
-    private static final long MIN_QUEUE_BYTES = 2 * MIN_WINDOW_BYTES;
+    private static final long MIN_QUEUE_BYTES = 4 * MIN_WINDOW_BYTES;
 
     /** Measurements decay over this many drain times. That dilutes a collection pause, and soon forgets a cold JVM. */
     private static final double MEASUREMENT_DRAIN_TIME_COUNT = 6;
@@ -74,6 +74,10 @@ public final class FlowController {
     /** Returns the limit apart from its growth. */
     long getBoundBytes() {
         return boundBytes;
+    }
+
+    long getEpochBytes() {
+        return epochBytes;
     }
 
     long getInitialBytes() {

@@ -16,6 +16,7 @@ public final class InputFlow {
 
     private final int index;
     private final FlowController controller;
+    private final LargeWrites largeWrites;
     private final long[] creditBytesBySender;
     private boolean hasCredit;
     private long unfinishedCount;
@@ -33,6 +34,7 @@ public final class InputFlow {
     InputFlow(int index, FlowController controller, int workerCount) {
         this.index = index;
         this.controller = controller;
+        largeWrites = new LargeWrites(controller.getEpochBytes() / 2);
         creditBytesBySender = new long[workerCount];
     }
 
@@ -42,6 +44,10 @@ public final class InputFlow {
 
     public FlowController getController() {
         return controller;
+    }
+
+    public LargeWrites getLargeWrites() {
+        return largeWrites;
     }
 
     public void startRecord(int serializedBytes) {
@@ -71,6 +77,7 @@ public final class InputFlow {
         roundFinishedCount++;
         roundFinishedBytes += byteCount;
         roundWrittenBytes += writtenBytes;
+        largeWrites.addWrite(writtenBytes);
         if (senderIndex >= 0) {
             creditBytesBySender[senderIndex] += byteCount;
             hasCredit = true;

@@ -45,6 +45,21 @@ public final class InputFlows {
         return flows[flows.length - 1];
     }
 
+    public void completeCheckpoint(long epoch) {
+        for (InputFlow flow : flows) {
+            flow.getLargeWrites().completeCheckpoint(epoch);
+        }
+    }
+
+    public boolean needsCheckpoint() {
+        for (InputFlow flow : flows) {
+            if (flow.getLargeWrites().isFull()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether any source uses half of what its queues or the memory allow. */
     public boolean isNearLimit() {
         return Arrays.stream(flows, 0, getSourceFlowCount())

@@ -34,6 +34,7 @@ final class InputLimits {
             InputFlow flow = parts.flows.getFlow(flowIndex);
             FlowController controller = flow.getController();
             long oldLimitBytes = controller.getLimitBytes();
+            flow.getLargeWrites().finishRound(parts.epochs.getOpenEpoch().getNumber(), addedEpochBytes);
             // Timers precede the sources, and so may claim the whole thread.
             flow.finishRound(
                     durationNanos,
@@ -64,7 +65,7 @@ final class InputLimits {
 
     /** Reports nothing that lets senders continue while the task is paused, and no change of less than an eighth. */
     private void reportChanges(InputFlow flow) {
-        boolean acceptsInput = parts.budgets.canReturnCredit();
+        boolean acceptsInput = parts.budgets.canReturnCredit(flow);
         long limitBytes = flow.getController().getLimitBytes();
         long oldBytes = reportedLimitBytes[flow.getIndex()];
         if (Math.abs(limitBytes - oldBytes) > oldBytes / 8 && (acceptsInput || limitBytes < oldBytes)) {

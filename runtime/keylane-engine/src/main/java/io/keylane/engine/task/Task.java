@@ -93,6 +93,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
             parts.timers.completeCheckpoint(new CheckpointId(parts.attempt, epoch));
             parts.services.getCollections().completeCheckpoint(new CheckpointId(parts.attempt, epoch));
             parts.epochs.completeCheckpoint(epoch);
+            parts.flows.completeCheckpoint(epoch);
             parts.overloads.completeCheckpoint(epoch, parts.epochs.getIncompleteBytes());
             if (rounds.isWaitingForBudget()) {
                 scheduleRound();

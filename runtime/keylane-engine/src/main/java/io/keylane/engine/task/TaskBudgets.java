@@ -5,6 +5,7 @@ import io.keylane.engine.client.StateClient;
 import io.keylane.engine.collection.CollectionCache;
 import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.engine.flow.InputFlow;
+import io.keylane.engine.flow.InputFlows;
 import io.keylane.engine.flow.PendingBytes;
 import io.keylane.engine.keyed.KeyedExecutor;
 import io.keylane.engine.timer.TimerService;
@@ -22,6 +23,7 @@ final class TaskBudgets {
     private static final int MAX_INCOMPLETE_EPOCH_BUDGETS = 4;
 
     private final TaskLimits limits;
+    private final InputFlows flows;
 
     private final StateCache cache;
     private final CollectionCache collections;
@@ -37,6 +39,7 @@ final class TaskBudgets {
     /** {@code floor} names the task's attempt and the epoch of its parent. */
     TaskBudgets(
             TaskLimits limits,
+            InputFlows flows,
             CheckpointId floor,
             StateCache cache,
             CollectionCache collections,
@@ -45,6 +48,7 @@ final class TaskBudgets {
             KeyedExecutor executor,
             StateClient client) {
         this.limits = limits;
+        this.flows = flows;
 
         this.floor = floor;
         this.cache = cache;
@@ -75,12 +79,18 @@ final class TaskBudgets {
 
     /** Returns whether the source of {@code flow} may be read, or its timers may become due. */
     boolean canAdmitNewWork(InputFlow flow) {
-        return flow.getFreeBytes() > 0 && executor.getPendingBytes() < limits.pendingRecordBytes() && canReturnCredit();
+        return flow.getFreeBytes() > 0
+                && executor.getPendingBytes() < limits.pendingRecordBytes()
+                && canReturnCredit(flow);
     }
 
     /** Returns whether other tasks may be told to send more records. */
-    boolean canReturnCredit() {
-        return !isPaused && !needsCheckpoint();
+    boolean canReturnCredit(InputFlow flow) {
+        return !isPaused && !needsCheckpoint() && !flow.getLargeWrites().isFull();
+    }
+
+    boolean isAnyFlowPaused() {
+        return isPaused || needsCheckpoint() || flows.needsCheckpoint();
     }
 
     /** Returns how many records fit into the budget for pending records; at least 1. */
@@ -91,7 +101,7 @@ final class TaskBudgets {
 
     /** Returns true once for each {@code sourceEpoch} in which only a checkpoint can free memory. */
     boolean shouldRequestCheckpoint(long sourceEpoch) {
-        if (checkpointRequestEpoch >= sourceEpoch || !needsCheckpoint()) {
+        if (checkpointRequestEpoch >= sourceEpoch || !(needsCheckpoint() || flows.needsCheckpoint())) {
             return false;
         }
         checkpointRequestEpoch = sourceEpoch;

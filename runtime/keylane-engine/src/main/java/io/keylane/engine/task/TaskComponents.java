@@ -169,6 +169,7 @@ final class TaskComponents {
         window = new PrefetchWindow(loop, limits.prefetchWindowNanos(), executor, onProgress);
         budgets = new TaskBudgets(
                 limits,
+                flows,
                 new CheckpointId(attempt, completedEpoch),
                 cache,
                 services.getCollections(),

@@ -76,7 +76,7 @@ final class TaskRounds {
             isWaitingForReads = !isWaitingForReads;
             parts.client.addWaitingTasks(isWaitingForReads ? 1 : -1);
         }
-        isWaitingForBudget = hasWaitingWork || !parts.budgets.canReturnCredit();
+        isWaitingForBudget = hasWaitingWork || parts.budgets.isAnyFlowPaused();
         boolean hasTimerWork = parts.processingTimers.hasChanged() || parts.processingTimers.finishInput();
         return hasReadyKeys
                 || hasTimerWork

@@ -25,7 +25,7 @@ class FlowControllerTest {
     void keepsInitialLimitWhileNoRecordFinishes() {
         runRounds(1000, 10 * MILLISECOND, 0, 0);
 
-        assertThat(flow.getLimitRecordCount()).isEqualTo(64);
+        assertThat(flow.getLimitRecordCount()).isEqualTo(32);
     }
 
     @Test
