@@ -29,8 +29,12 @@ Workers report, and the leader selects a greedy vertex cover of the broken links
 was never detected, although its simulated case passed. The injected fault let handshakes through, so each new connection
 counted as healthy for two seconds. A connection now counts once the peer has sent a second packet, which a deaf one never does.
 
+A path that drops only large packets passed that test on each new connection, since acknowledgments are small, and the simulated job stalled for
+good. A connection must now also deliver the first message that it replays. The channel for segments is probed too, while it has a backlog.
+
 Followers count the nodes that they hear, and the leader transfers to one that hears more. Stepping down was the
-alternative; it needs an election timeout, and the same node can win again.
+alternative; it needs an election timeout, and the same node can win again. A returning zone once reached a follower half a second before the leader,
+which moved the leadership for nothing. The short confirmation now applies only after the leader has lost a node, or has just been elected.
 
 ## Readmission
 
@@ -47,6 +51,24 @@ Going from 10 to 20 workers of 50 tasks on one overloaded machine, at 2,000 even
 
 For 30 minutes, three workers and three storage nodes shared one core with four busy loops, and one card had half of the
 events. No worker was excluded. The leader changed once, when the whole machine stalled for over 10 s.
+
+## The gap after a kill
+
+One run with three workers, on a busy machine, had a gap of 1,055 ms:
+
+| Step | ms | Change |
+|---|---|---|
+| The connection closes, and the leader waits for a report | 444 | A connection that is still refused after 30 ms ends the wait. |
+| Raft commit and assignment | 35 to 45 | None |
+| Takeover of the output, during which the tasks start and drain their first epochs | 570 | None. A wall-clock profile showed only round trips to Kafka. |
+
+The next two runs had gaps of 441 and 447 ms. A shorter timeout for every closed connection was the alternative, but a live worker needs a TLS handshake and a
+report to answer it. A machine that vanishes closes nothing, and still costs the failure timeout. In these runs, a defect made all topics use transactions.
+
+## A returning zone
+
+Its workers pass their probes seconds apart, so a join delay of 1 s caused two handovers. Workers whose incidents are at most 5 s apart now wait 10 s after the last return.
+Waiting until all of them have returned would need a timeout anyway, for one that never does.
 
 ## Caches after a failure
 
@@ -72,7 +94,6 @@ The state of these runs is too small to show what retained caches gain.
 
 ## Open risks
 
-- A path that passes small packets and drops large ones can look connected.
-- The workers of a returning zone can rejoin in two handovers instead of one.
+- A path that drops only large packets was tested only in the simulation.
 - Time that a hypervisor steals is seen only as timer lateness.
-- Only the class of connection that carries reads is probed for storage.
+- Workers that are killed more than 30 ms apart can cost one attempt each.

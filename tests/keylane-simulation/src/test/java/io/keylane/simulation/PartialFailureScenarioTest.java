@@ -53,6 +53,21 @@ class PartialFailureScenarioTest extends Scenario {
         assertExcludedUntilHealed("worker-1", Cause.PEER_UNREACHABLE, cluster.getNetwork()::healPartitions);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 130})
+    void excludesWorkerWhoseLargePacketsReachNoStorageQuorum(int maxPacketBytes) {
+        cluster.getNetwork().blockLargePackets("worker-1", List.of("storage-0", "storage-2"), maxPacketBytes);
+
+        assertExcludedUntilHealed("worker-1", Cause.STORAGE_UNREACHABLE, cluster.getNetwork()::healPartitions);
+    }
+
+    @Test
+    void excludesOneEndOfLinkThatDropsLargePackets() {
+        cluster.getNetwork().blockLargePackets("worker-0", List.of("worker-1"), 100);
+
+        assertExcludedUntilHealed("worker-1", Cause.PEER_UNREACHABLE, cluster.getNetwork()::healPartitions);
+    }
+
     @Test
     void excludesWorkerThatReachesNoDestination() {
         WorkerHost worker = cluster.getWorkers().get(1);

@@ -138,12 +138,20 @@ final class HealthProbe {
         connectionCheckNanos = nowNanos;
         List<String> previous = unreachableNodes;
         unreachableNodes = targets.entrySet().stream()
-                .filter(target -> !transport.isConnected(
-                                target.getKey(), target.getValue().trafficClass())
-                        && nowNanos - target.getValue().addedNanos() >= CONNECT_NANOS)
+                .filter(target ->
+                        !isReachable(target.getKey(), target.getValue().trafficClass())
+                                && nowNanos - target.getValue().addedNanos() >= CONNECT_NANOS)
                 .map(Map.Entry::getKey)
                 .toList();
         return !unreachableNodes.equals(previous);
+    }
+
+    /** Opens no connection for segments to a node that gets none. */
+    private boolean isReachable(String nodeName, TrafficClass trafficClass) {
+        return transport.isConnected(nodeName, trafficClass)
+                && (trafficClass != TrafficClass.REQUEST
+                        || transport.getBacklogBytes(nodeName, TrafficClass.BULK) == 0
+                        || transport.isConnected(nodeName, TrafficClass.BULK));
     }
 
     private void takeSample(long nowNanos) {

@@ -48,7 +48,10 @@ final class Channel {
     private volatile boolean isConnected;
     private volatile boolean isConnectionRequested;
 
-    /** Whether the active link has had a second packet. A peer that hears nothing sends only the first. */
+    /**
+     * Whether the active link has had a second packet, and has delivered its first replayed message. A peer that hears
+     * nothing sends only one packet, and a path that drops large packets passes only acknowledgments.
+     */
     private volatile boolean isConfirmedByPeer;
 
     private @Nullable Link activeLink;
@@ -257,6 +260,7 @@ final class Channel {
     private final class Link implements ConnectionListener {
         final Connection connection;
         long silentMillis;
+        long firstReplayedNumber = -1;
         boolean hasAcknowledgment;
         boolean isClosed;
 
@@ -277,6 +281,7 @@ final class Channel {
             isConnected = true;
             reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
             delayNextAttempt(reconnectDelayNanos);
+            firstReplayedNumber = queue.getOldestNumber();
             queue.replayPackets(connection, receivedNumber);
             queue.writeUnsentPackets(connection, receivedNumber);
             sendAcknowledgment(this);
@@ -310,8 +315,10 @@ final class Channel {
                     activate();
                 }
             }
-            if (isActive() && isConfirmedByPeer != hasAcknowledgment) {
-                isConfirmedByPeer = hasAcknowledgment;
+            boolean isConfirmed =
+                    hasAcknowledgment && (firstReplayedNumber < 0 || firstReplayedNumber != queue.getOldestNumber());
+            if (isActive() && isConfirmedByPeer != isConfirmed) {
+                isConfirmedByPeer = isConfirmed;
             }
             hasAcknowledgment = true;
             handlePartialPacket();

@@ -73,6 +73,11 @@ final class SendQueue {
         }
     }
 
+    /** Returns the sequence number of the oldest message in flight, or -1. */
+    long getOldestNumber() {
+        return inFlightPackets.isEmpty() ? -1 : inFlightPackets.getFirst().sequenceNumber();
+    }
+
     void removeAcknowledged(long acknowledgedNumber) {
         while (!inFlightPackets.isEmpty() && inFlightPackets.getFirst().sequenceNumber() <= acknowledgedNumber) {
             inFlightBytes -= releasePayload(inFlightPackets.removeFirst().payload());

@@ -37,7 +37,7 @@ final class SimulatedConnection implements Connection {
     /** {@code delivery} runs on the receiver's main loop. */
     private record Packet(int length, boolean hasMessage, Runnable delivery) {}
 
-    private record Arrival(long timeNanos, Runnable delivery) {}
+    private record Arrival(long timeNanos, int byteCount, Runnable delivery) {}
 
     private final SimulatedCluster cluster;
     private final SimulatedNetwork network;
@@ -122,11 +122,11 @@ final class SimulatedConnection implements Connection {
     boolean transmitBytes(int byteCount) {
         transmittedPacketBytes += byteCount;
         if (getRemainingPacketBytes() > 0) {
-            addArrival(0, () -> remoteEnd.getListener().handlePartialPacket());
+            addArrival(0, byteCount, () -> remoteEnd.getListener().handlePartialPacket());
         } else {
             Packet packet = queuedPackets.removeFirst();
             transmittedPacketBytes = 0;
-            addArrival(packet.hasMessage() ? network.drawStallNanos() : 0, packet.delivery());
+            addArrival(packet.hasMessage() ? network.drawStallNanos() : 0, byteCount, packet.delivery());
         }
         return !queuedPackets.isEmpty();
     }
@@ -178,16 +178,16 @@ final class SimulatedConnection implements Connection {
         }
     }
 
-    private void addArrival(long stallNanos, Runnable delivery) {
+    private void addArrival(long stallNanos, int byteCount, Runnable delivery) {
         long delayNanos = network.drawDelayNanos() + stallNanos;
-        arrivals.addLast(new Arrival(cluster.getNanos() + delayNanos, delivery));
+        arrivals.addLast(new Arrival(cluster.getNanos() + delayNanos, byteCount, delivery));
         if (arrivals.size() == 1) {
             cluster.schedule(delayNanos, this::deliverArrivals);
         }
     }
 
     private void deliverArrivals() {
-        if (!network.isReachable(node.getName(), remoteEnd.node.getName())) {
+        if (isNextArrivalBlocked()) {
             // A closed socket is not retransmitted; its peer times out.
             if (!isClosed && !node.isCrashed()) {
                 cluster.schedule(retransmitDelayNanos, this::deliverArrivals);
@@ -200,12 +200,19 @@ final class SimulatedConnection implements Connection {
             // A restarted machine answers with a TCP reset.
             receivePacket(this::handleRemoteClose);
         }
-        while (!arrivals.isEmpty() && arrivals.getFirst().timeNanos() <= cluster.getNanos()) {
+        while (!arrivals.isEmpty()
+                && arrivals.getFirst().timeNanos() <= cluster.getNanos()
+                && !isNextArrivalBlocked()) {
             remoteEnd.receivePacket(arrivals.removeFirst().delivery());
         }
         if (!arrivals.isEmpty()) {
             cluster.schedule(arrivals.getFirst().timeNanos() - cluster.getNanos(), this::deliverArrivals);
         }
+    }
+
+    private boolean isNextArrivalBlocked() {
+        return !network.passesPacket(
+                node.getName(), remoteEnd.node.getName(), arrivals.getFirst().byteCount());
     }
 
     private void receivePacket(Runnable delivery) {

@@ -41,6 +41,7 @@ public final class SimulatedNetwork {
     private final SplittableRandom random;
     private final List<Interceptor> interceptors = new ArrayList<>();
     private final Set<Link> blockedLinks = new HashSet<>();
+    private final Map<Link, Integer> maxPacketBytesByLink = new HashMap<>();
     private final Set<String> isolatedNames = new HashSet<>();
     private final Map<String, SimulatedUplink> uplinks = new HashMap<>();
     private final ByteWriter encodingBuffer = new ByteWriter();
@@ -97,7 +98,14 @@ public final class SimulatedNetwork {
         isolatedNames.add(name);
     }
 
+    /** Blocks the packets of {@code senderName} above {@code maxPacketBytes}, as a wrong MTU does. It counts as a partition. */
+    public void blockLargePackets(String senderName, Collection<String> receiverNames, int maxPacketBytes) {
+        receiverNames.forEach(
+                receiverName -> maxPacketBytesByLink.put(new Link(senderName, receiverName), maxPacketBytes));
+    }
+
     public void healPartitions() {
+        maxPacketBytesByLink.clear();
         blockedLinks.clear();
         isolatedNames.clear();
     }
@@ -116,6 +124,12 @@ public final class SimulatedNetwork {
         if (receiver != null && isReachable(senderName, receiverName)) {
             receiver.getMainLoop().execute(() -> receiver.getChannels().deliverMessage(senderName, message));
         }
+    }
+
+    boolean passesPacket(String senderName, String receiverName, int packetBytes) {
+        return isReachable(senderName, receiverName)
+                && packetBytes
+                        <= maxPacketBytesByLink.getOrDefault(new Link(senderName, receiverName), Integer.MAX_VALUE);
     }
 
     boolean requiresEndpoints() {
