@@ -89,3 +89,16 @@ Wrong guesses:
   batches of 2, 12 and 24 ms.
 - **The state cache's misses dominate.** With 500 cards and 0.14 reads per event, the thread was only 10% faster.
 - **A young generation that fits the processor's cache would help.** 16 MiB was no faster than 1 GiB.
+
+## With G1
+
+Figures are samples of one profile each, relative to those of the unchanged JSON parser, at 120,000 events/s on 4 cores of a busy machine. The host's speed varied by 12%
+between these runs, so each is good to a few percent.
+
+| Change | Effect | |
+|---|---|---|
+| Variable-width numbers from one 8-byte word | Not measured alone; the loops had been 6% of a task thread | kept |
+| No reused `ByteReader` or list per record. G1 has a memory fence after a reference store into an old object, which waits for pending stores to cold lines. | Task threads -5%; `ByteReader.reset` fell from 4.6% to 0.8% | kept |
+| Entries are not compressed for storage on loopback. This gains nothing on separate machines. | It had been 3.4% of a worker, and 0.45 us per event in storage | kept |
+| `dontinline` for the growth of buffers, so that their callers are inlined | 8.5 against 8.3 us, side by side | rejected |
+| That, with the JVM's default inlining | 7.9 us, but the compiler took 2.1 instead of 0.7 after 75 s | rejected |
