@@ -44,6 +44,7 @@ public final class FlowController {
     private double recentFinishedBytes;
     private double recentFinishedCount;
     private double recentShareBytes;
+    private double recentBlockedCount;
     private double effectBytesPerInputByte;
 
     /**
@@ -52,9 +53,15 @@ public final class FlowController {
      * @param durationNanos includes the wait for the thread, behind the rounds of other tasks
      * @param effectBytes the writes and output that the round has added, and its large reads
      * @param shareBytes the part of the finished bytes of all flows that this flow could have claimed
+     * @param blockedCount the finished records that had waited behind another of their key
      */
     public record Round(
-            long durationNanos, long finishedCount, long finishedBytes, long effectBytes, long shareBytes) {}
+            long durationNanos,
+            long finishedCount,
+            long finishedBytes,
+            long effectBytes,
+            long shareBytes,
+            long blockedCount) {}
 
     public FlowController(long maxBytes, long epochBytes, DrainBudget drainBudget, int workerCount, long nowNanos) {
         this.maxBytes = maxBytes;
@@ -104,6 +111,7 @@ public final class FlowController {
         recentRoundNanos = weight * recentRoundNanos + round.durationNanos();
         recentFinishedBytes = weight * recentFinishedBytes + round.finishedBytes();
         recentShareBytes = weight * recentShareBytes + round.shareBytes();
+        recentBlockedCount = weight * recentBlockedCount + round.blockedCount();
         recentFinishedCount = weight * recentFinishedCount + round.finishedCount();
         // Large values take effect at once, and are forgotten over one limit's worth of input.
         double roundRatio = (double) round.effectBytes() / round.finishedBytes();
@@ -125,7 +133,7 @@ public final class FlowController {
 
         double queueBytes = queueRecordCount * getMeanRecordBytes();
         if (recentRoundNanos > drainTimeNanos) {
-            queueBytes = Math.min(queueBytes, recentShareBytes * drainBudget.getBudgetNanos() / recentRoundNanos);
+            queueBytes = Math.min(queueBytes, recentShareBytes * computeBudgetNanos() / recentRoundNanos);
         }
         double memoryBytes = Math.min((double) maxBytes, epochBytes / effectBytesPerInputByte);
         boundBytes = (long) Math.max(1, Math.min(memoryBytes, Math.max((double) MIN_QUEUE_BYTES, queueBytes)));
@@ -139,6 +147,15 @@ public final class FlowController {
             growthLimitBytes -= (growthLimitBytes - initialBytes) / GROWTH_DECAY_EPOCH_COUNT;
         }
         peakUnfinishedBytes = 0;
+    }
+
+    /**
+     * The records of a hot key wait for the slowest of their reads, not for the mean, and that key's thread limits the job.
+     * So the budget of a flow that consists of one key triples, which keeps the thread busy.
+     */
+    private double computeBudgetNanos() {
+        double blockedShare = recentBlockedCount / recentFinishedCount;
+        return drainBudget.getBudgetNanos() * (1 + 2 * blockedShare * blockedShare);
     }
 
     private double getMeanRecordBytes() {

@@ -27,6 +27,7 @@ public final class InputFlow {
 
     // Since the last round.
     private long roundFinishedCount;
+    private long roundBlockedCount;
     private long roundFinishedBytes;
     private long roundWrittenBytes;
     private long roundFetchedBytes;
@@ -70,11 +71,12 @@ public final class InputFlow {
     }
 
     /** {@code senderIndex} is negative unless the record came through the exchange. */
-    public void finishRecord(int senderIndex, int serializedBytes, long writtenBytes) {
+    public void finishRecord(int senderIndex, int serializedBytes, long writtenBytes, boolean wasBlocked) {
         long byteCount = PendingBytes.countRecords(1, serializedBytes);
         unfinishedCount--;
         unfinishedBytes -= byteCount;
         roundFinishedCount++;
+        roundBlockedCount += wasBlocked ? 1 : 0;
         roundFinishedBytes += byteCount;
         roundWrittenBytes += writtenBytes;
         largeWrites.addWrite(writtenBytes);
@@ -139,7 +141,8 @@ public final class InputFlow {
                             roundFinishedCount,
                             roundFinishedBytes,
                             effectBytes,
-                            Math.max(roundFinishedBytes, minShareBytes)),
+                            Math.max(roundFinishedBytes, minShareBytes),
+                            roundBlockedCount),
                     nowNanos);
             roundFetchedBytes = 0;
         }
@@ -150,6 +153,7 @@ public final class InputFlow {
         }
 
         roundFinishedCount = 0;
+        roundBlockedCount = 0;
         roundFinishedBytes = 0;
         roundWrittenBytes = 0;
     }

@@ -423,6 +423,7 @@ public final class KeyedExecutor implements TimerExecutor {
         pendingCount--;
         blockedCount -= invocation.isBlocked ? 1 : 0;
         pendingInputBytes -= invocation.byteCount;
-        getFlow(invocation).finishRecord(invocation.senderIndex, invocation.byteCount, effectBytes);
+        getFlow(invocation)
+                .finishRecord(invocation.senderIndex, invocation.byteCount, effectBytes, invocation.isBlocked);
     }
 }

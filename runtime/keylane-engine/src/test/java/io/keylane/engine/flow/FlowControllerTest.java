@@ -11,6 +11,7 @@ class FlowControllerTest {
     private final FlowController flow =
             new FlowController(10 << 20, 16 << 20, new DrainBudget(70 * MILLISECOND, 0), 16, 0);
     private long nowNanos;
+    private boolean isHotKey;
 
     @Test
     void followsRoundTimePerRecord() {
@@ -19,6 +20,15 @@ class FlowControllerTest {
 
         runRounds(1000, 10 * MILLISECOND, 10, 0);
         assertThat(flow.getLimitRecordCount()).as("70 ms at 1 ms per record").isBetween(68L, 72L);
+    }
+
+    @Test
+    void triplesLimitOfHotKey() {
+        isHotKey = true;
+
+        runRounds(1000, 10 * MILLISECOND, 100, 0);
+
+        assertThat(flow.getLimitRecordCount()).as("210 ms at 100 us per record").isBetween(2090L, 2110L);
     }
 
     @Test
@@ -74,7 +84,8 @@ class FlowControllerTest {
                             recordCount,
                             recordCount * RECORD_BYTES,
                             effectBytes,
-                            recordCount * RECORD_BYTES),
+                            recordCount * RECORD_BYTES,
+                            isHotKey ? recordCount : 0),
                     nowNanos);
             flow.updateLimit(0, Long.MAX_VALUE);
         }
