@@ -29,3 +29,19 @@ secret. The checker verified the output of all 510,504 records.
 A node without `admin.token` derives its admin key from `cluster.secret`. That keeps the coordinators' admin API from such a node, but not the
 state: the transport has no roles. Refusing `monitor.token` over plain HTTP would break the scrapers of local clusters, so it is still accepted;
 every admin port offers HTTPS instead, and the manual uses only that.
+
+## One slow storage node
+
+Reads avoid a slow node and quorums do not wait for it, so no figure of the job changes.
+
+| Signal | Verdict |
+|---|---|
+| The node's own fsync time | Misses a slow network and a starved main loop. |
+| The workers' read latency per node | An avoided node gets almost no reads, and a job with a warm cache sends none. |
+| The time until each node acknowledges a segment | Chosen: each node gets each epoch, also without input. |
+
+The leader takes the median over the workers and then over 5 s, so one worker's slow link or one pause names no node. With 20 to 100 ms of injected
+latency, `status` named the node after 3.8 s (58 ms against 5 ms), and was healthy again 3.3 s after the fault. The first simulation test saw no
+samples, because simulated workers had a registry that discards timers.
+
+An outage of Kafka becomes an incident only when it has ended: checkpoints continue during it, so the gap between them would have been 100 ms.

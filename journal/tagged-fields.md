@@ -50,3 +50,17 @@ they belong to libraries that jobs link, which must not depend on Ratis. The sto
 
 There is only one protocol version, so nothing yet selects behavior by the negotiated one. The first release that raises
 it must let the leader wait until all coordinators have it.
+
+## A rolling upgrade between two builds
+
+The second build was a patch of the first, with protocol versions 2 to 3 and these additions:
+
+- a field of `FollowerReport` and one of `StorageDirective`, both always set;
+- a message between coordinators, sent only to peers that had negotiated version 3;
+- a field of each Raft entry, set only while both peers had version 3.
+
+Its `cluster restart` replaced all eight nodes of a cluster with TLS in 66 s, at 1,300 events/s. The checker verified the results of 210,504 records. No
+node logged an unknown member, and all three coordinators then received the new message and the new field. The two leader changes had gaps of 752 and 833 ms.
+
+A coordinator that was then started with the first build exited with "Command has no member with number=4", left its log intact, and rejoined with the second.
+The handshake discards the negotiated version today, so the first release that needs it must pass it on, as the patch did.
