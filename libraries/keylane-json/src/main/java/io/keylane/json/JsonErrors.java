@@ -66,7 +66,9 @@ final class JsonErrors {
                             refusal.getType().getRawClass().getSimpleName(),
                             refusal.getCause() == null
                                     ? "an exception"
-                                    : refusal.getCause().getClass().getName());
+                                    : describeException(
+                                            refusal.getCause(),
+                                            refusal.getType().getRawClass()));
         } else if (exception instanceof InvalidDefinitionException definition) {
             return definition.getOriginalMessage();
         } else if (exception instanceof JsonProcessingException syntax) {
@@ -92,5 +94,15 @@ final class JsonErrors {
         }
         return "the value is not a valid " + type.getSimpleName()
                 + (type.isEnum() ? " " + Arrays.toString(type.getEnumConstants()) : "");
+    }
+
+    /** Names the line in {@code throwingClass} instead of the message, which may quote a value. */
+    private static String describeException(Throwable exception, Class<?> throwingClass) {
+        return exception.getClass().getName()
+                + Arrays.stream(exception.getStackTrace())
+                        .filter(frame -> frame.getClassName().equals(throwingClass.getName()))
+                        .findFirst()
+                        .map(frame -> " at %s:%d".formatted(frame.getFileName(), frame.getLineNumber()))
+                        .orElse("");
     }
 }
