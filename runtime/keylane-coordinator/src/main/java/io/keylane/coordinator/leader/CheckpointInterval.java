@@ -25,11 +25,18 @@ final class CheckpointInterval {
     /** Longer phases indicate an overload or a slow sink, which more checkpoints would make worse. */
     private static final long OVERLOAD_NANOS = Duration.ofMillis(300).toNanos();
 
-    private static final int SAMPLE_COUNT = 300;
+    /** At least 30 s, so that periodic bursts of timers are always among the samples. */
+    private static final int SAMPLE_COUNT = 1000;
+
+    /** Limits the change per checkpoint. The phases grow with the interval, so larger steps oscillate. */
+    private static final long MAX_INCREASE_NANOS = 100_000;
+
+    private static final long MAX_DECREASE_NANOS = 500_000;
 
     private final CoordinatorSettings.Checkpoints settings;
     private final ArrayDeque<Long> recentNanos = new ArrayDeque<>();
     private long intervalNanos;
+    private boolean hasSourceBacklog;
 
     CheckpointInterval(CoordinatorSettings.Checkpoints settings) {
         this.settings = settings;
@@ -37,17 +44,17 @@ final class CheckpointInterval {
     }
 
     long getNanos() {
-        return intervalNanos;
+        // With a backlog, the latency depends on the throughput alone.
+        return hasSourceBacklog ? MAX_NANOS : intervalNanos;
     }
 
     void recordCheckpoint(List<PhaseDuration> phases, boolean hasSourceBacklog) {
         if (!settings.isIntervalAdaptive()) {
             return;
         }
+        this.hasSourceBacklog = hasSourceBacklog;
         if (hasSourceBacklog) {
-            // The latency then depends on the throughput alone.
             recentNanos.clear();
-            intervalNanos = MAX_NANOS;
             return;
         }
         recentNanos.addLast(estimateLatencyNanos(phases));
@@ -56,9 +63,10 @@ final class CheckpointInterval {
         }
         long[] sorted = recentNanos.stream().mapToLong(Long::longValue).sorted().toArray();
         long p99Nanos = sorted[sorted.length * 99 / 100];
-        intervalNanos = sorted[sorted.length / 2] > OVERLOAD_NANOS
+        long targetNanos = sorted[sorted.length / 2] > OVERLOAD_NANOS
                 ? settings.interval().toNanos()
                 : Math.max(MIN_NANOS, MAX_NANOS - EXCESS_FACTOR * Math.max(0, p99Nanos - TAIL_BUDGET_NANOS));
+        intervalNanos += Math.max(-MAX_DECREASE_NANOS, Math.min(MAX_INCREASE_NANOS, targetNanos - intervalNanos));
     }
 
     /** Publication counts twice: the input's path to the worker is not measured, and resembles the output's. */

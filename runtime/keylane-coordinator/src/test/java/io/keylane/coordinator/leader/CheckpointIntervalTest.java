@@ -18,30 +18,32 @@ final class CheckpointIntervalTest {
     @ParameterizedTest
     @CsvSource({"10, 100", "100, 80", "150, 30", "400, 50"})
     void followsRecentPhases(long phaseMillis, long expectedIntervalMillis) {
-        recordCheckpoints(300, 140);
-        recordCheckpoints(300, phaseMillis);
+        recordCheckpoints(2000, 140);
+        recordCheckpoints(2000, phaseMillis);
 
         assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(expectedIntervalMillis);
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 80", "3, 30"})
+    @CsvSource({"9, 80", "10, 30"})
     void shortensIntervalOnceOnePercentOfCheckpointsIsSlow(int slowCount, long expectedIntervalMillis) {
-        recordCheckpoints(300, 100);
+        recordCheckpoints(2000, 100);
         recordCheckpoints(slowCount, 2000);
+        recordCheckpoints(100, 100);
 
         assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(expectedIntervalMillis);
     }
 
     @Test
     void usesLongestIntervalOnlyDuringBacklog() {
-        recordCheckpoints(300, 150);
+        recordCheckpoints(2000, 150);
 
         interval.recordCheckpoint(List.of(), true);
         assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(100);
 
-        recordCheckpoints(1, 100);
-        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(80);
+        // The interval rises from its former value by 0.1 ms per checkpoint.
+        recordCheckpoints(100, 100);
+        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(40);
     }
 
     @Test
