@@ -40,6 +40,9 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
     /** A part of the buffers. It holds the memtables of about a second of writes, while they wait for a flush or a copy. */
     private static final long BURST_BYTES = 48 * MEBIBYTE;
 
+    /** Also the buffers of connections and merges, and the objects of an idle node. */
+    private static final long FIXED_BUFFER_BYTES = BURST_BYTES + 64 * MEBIBYTE;
+
     /** The resident size of the smallest node under load, without any memtable, filter, index or cached entry. */
     public static final long EMPTY_NODE_BYTES = NON_HEAP_BYTES + MIN_YOUNG_BYTES + MIN_BUFFER_BYTES;
 
@@ -65,7 +68,9 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
 
     /** Returns this node's part of a budget for staged segments or responses, which is {@code maxBytes} on a large node. */
     long scaleBufferBudget(long maxBytes) {
-        return maxBytes * (getBufferBytes() / MEBIBYTE) / (MAX_BUFFER_BYTES / MEBIBYTE);
+        return maxBytes
+                * ((getBufferBytes() - FIXED_BUFFER_BYTES) / MEBIBYTE)
+                / ((MAX_BUFFER_BYTES - FIXED_BUFFER_BYTES) / MEBIBYTE);
     }
 
     /** {@code heapBytes} differs from the sum of the generations if the operator has set it. */

@@ -48,6 +48,11 @@ public interface StateStore extends AutoCloseable {
         requestFlush();
     }
 
+    /** Returns whether the data is so large that only the shards with most lookups have filters in memory. Thread-safe. */
+    default boolean isStateOnDevice() {
+        return false;
+    }
+
     /** Returns how this store shares flushes and merges with other replicas, if it can. */
     default Optional<RunExchange> getRunExchange() {
         return Optional.empty();

@@ -96,6 +96,9 @@ final class EntryReader {
 
     void handleResponse(StorageMessage.ReadResponse response, long arrivalNanos) {
         long nowNanos = context.loop().getNanos();
+        if (response.isStateOnDevice()) {
+            selector.markStateOnDevice();
+        }
         ByteReader results = new ByteReader(response.results());
         while (results.getRemainingBytes() > 0 && !isClosed) {
             if (response.status() == StorageMessage.Status.OK) {

@@ -19,6 +19,9 @@ final class HedgePolicy {
     private static final long NO_REQUEST = -1;
     private static final int RETRY_TIMEOUT_FACTOR = 4;
     private static final int TOKENS_PER_HEDGE = 10;
+    /** See {@link ReplicaSelector#isStateOnDevice}. Such a hedge is not refunded. */
+    private static final int TOKENS_PER_EXPENSIVE_HEDGE = 40;
+
     private static final int INITIAL_TOKENS = 32 * TOKENS_PER_HEDGE;
     private static final int MAX_TOKENS = 2048 * TOKENS_PER_HEDGE;
 
@@ -95,9 +98,17 @@ final class HedgePolicy {
         tokenCount = Math.min(MAX_TOKENS, tokenCount + TOKENS_PER_HEDGE);
     }
 
-    /** Returns whether a hedge may be sent. One that leaves an avoided node for a healthy one is free. */
-    boolean admitHedge(NodeHealth previousNode, NodeHealth nextNode) {
-        return settings.isHedgingEnabled() && ((previousNode.isAvoided() && !nextNode.isAvoided()) || takeTokens(0));
+    /** A hedge that leaves an avoided node for a healthy one needs no budget. */
+    boolean isFreeHedge(NodeHealth previousNode, NodeHealth nextNode) {
+        return settings.isHedgingEnabled() && previousNode.isAvoided() && !nextNode.isAvoided();
+    }
+
+    /** If hedges are expensive, half of the budget is for requests that are still open after their first timeout. */
+    boolean admitHedge(boolean isExpensive, int timeoutCount) {
+        return settings.isHedgingEnabled()
+                && (isExpensive
+                        ? takeTokens(TOKENS_PER_EXPENSIVE_HEDGE, timeoutCount == 0 ? MAX_TOKENS / 2 : INITIAL_TOKENS)
+                        : takeTokens(TOKENS_PER_HEDGE, 0));
     }
 
     /** An empty budget is refilled once per {@code maxRetryDelayNanos}, so that retries go on without new requests. */
@@ -106,19 +117,19 @@ final class HedgePolicy {
             refillNanos = nowNanos;
             tokenCount = INITIAL_TOKENS;
         }
-        return takeTokens(0);
+        return takeTokens(TOKENS_PER_HEDGE, 0);
     }
 
     /** Returns whether a hedge may go to a second replica at the same time, which only an unused budget allows. */
     boolean admitSecondHedge() {
-        return takeTokens(MAX_TOKENS / 2);
+        return takeTokens(TOKENS_PER_HEDGE, MAX_TOKENS / 2);
     }
 
-    private boolean takeTokens(int reservedTokenCount) {
-        if (tokenCount < reservedTokenCount + TOKENS_PER_HEDGE) {
+    private boolean takeTokens(int takenCount, int reservedTokenCount) {
+        if (tokenCount < reservedTokenCount + takenCount) {
             return false;
         }
-        tokenCount -= TOKENS_PER_HEDGE;
+        tokenCount -= takenCount;
         return true;
     }
 }

@@ -9,11 +9,20 @@ final class NodeHealth {
     /** Fewer misses than this are explained by the latency tail of a healthy node. */
     private static final int MIN_MISS_COUNT = 3;
 
+    /** Where avoidance is expensive, it needs this many hedge delays without an answer, or probe intervals of mostly misses. */
+    private static final int MIN_SILENT_DELAY_COUNT = 4;
+
+    private static final int MIN_SLOW_INTERVAL_COUNT = 10;
+
     private final String name;
     private final long probeIntervalNanos;
     private int hitCount;
     private int missCount;
     private long decayNanos;
+    private long answerNanos;
+    /** The last time at which most requests were answered in time. */
+    private long healthyNanos;
+
     private boolean isAvoided;
     private boolean isProbed;
     private long nextProbeNanos;
@@ -22,6 +31,9 @@ final class NodeHealth {
         this.name = name;
         this.probeIntervalNanos = probeIntervalNanos;
         this.decayNanos = nowNanos;
+
+        this.answerNanos = nowNanos;
+        this.healthyNanos = nowNanos;
     }
 
     String getName() {
@@ -54,13 +66,23 @@ final class NodeHealth {
             isProbed = false;
             missCount = 0;
         }
+        if (hitCount >= missCount) {
+            healthyNanos = nowNanos;
+        }
     }
 
-    /** Counts a request that was refused, or not answered within the hedge delay. */
-    void recordMiss(long nowNanos, long hedgeDelayNanos) {
+    /** Records any answer to a first transmission. */
+    void recordAnswer(long nowNanos) {
+        answerNanos = nowNanos;
+    }
+
+    /** Counts a request of {@code ageNanos} that was refused, or not answered within the hedge delay. */
+    void recordMiss(long nowNanos, long hedgeDelayNanos, long ageNanos, boolean isAvoidanceExpensive) {
         decayCounts(nowNanos, hedgeDelayNanos);
         missCount++;
-        if (missCount >= MIN_MISS_COUNT && missCount > hitCount) {
+        boolean isPersistent = Math.min(ageNanos, nowNanos - answerNanos) >= MIN_SILENT_DELAY_COUNT * hedgeDelayNanos
+                || nowNanos - healthyNanos >= MIN_SLOW_INTERVAL_COUNT * probeIntervalNanos;
+        if (missCount >= MIN_MISS_COUNT && missCount > hitCount && (isPersistent || !isAvoidanceExpensive)) {
             avoidNode(nowNanos);
         }
     }

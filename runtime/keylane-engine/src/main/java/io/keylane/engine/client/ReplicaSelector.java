@@ -16,6 +16,7 @@ final class ReplicaSelector {
     private final Map<String, Integer> nodeIds = new HashMap<>();
     private Placement placement;
     private int[] placementNodeIds;
+    private boolean isStateOnDevice;
 
     ReplicaSelector(ClientContext context, Placement placement) {
         this.context = context;
@@ -26,6 +27,18 @@ final class ReplicaSelector {
     void updatePlacement(Placement newPlacement) {
         placement = newPlacement;
         placementNodeIds = resolveNodeIds(newPlacement);
+    }
+
+    void markStateOnDevice() {
+        isStateOnDevice = true;
+    }
+
+    /**
+     * Returns whether the other replicas lack filters, and need several device reads per key. Moving many requests to them
+     * would overload them, and so move their own requests too.
+     */
+    boolean isStateOnDevice() {
+        return isStateOnDevice;
     }
 
     NodeHealth getNode(int nodeId) {

@@ -161,8 +161,10 @@ final class RequestTable<T> {
         lastLatencyNanos = nowNanos - slot.startNanos;
         if (requestId == slot.firstRequestId) {
             policy.recordLatency(lastLatencyNanos);
+            NodeHealth node = selector.getNode(slot.firstNodeId);
+            node.recordAnswer(nowNanos);
             if (slot.timeoutCount == 0) {
-                selector.getNode(slot.firstNodeId).recordHit(nowNanos, policy.getHedgeDelayNanos());
+                node.recordHit(nowNanos, policy.getHedgeDelayNanos());
             }
         } else if (slot.hasUsedBudget) {
             policy.refundHedge();
@@ -189,7 +191,7 @@ final class RequestTable<T> {
         if (slot == null || requestId != slot.getLastRequestId()) {
             return;
         }
-        selector.getNode(slot.lastNodeId).recordMiss(nowNanos, policy.getHedgeDelayNanos());
+        recordMiss(slot, nowNanos);
         slot.isUnsent = true;
         if (slot.refusalCount < Placement.REPLICA_COUNT - 1) {
             slot.refusalCount++;
@@ -247,28 +249,39 @@ final class RequestTable<T> {
         NodeHealth previousNode = selector.getNode(slot.lastNodeId);
         if (slot.timeoutCount == 0) {
             timedOutCount++;
-            previousNode.recordMiss(nowNanos, policy.getHedgeDelayNanos());
+        }
+        // Only later timeouts show that a silence lasts.
+        if (slot.timeoutCount == 0 || (slot.transmission == 0 && selector.isStateOnDevice())) {
+            recordMiss(slot, nowNanos);
         }
         if (slot.transmission == 0) {
+
             previousNode.postponeProbe(nowNanos);
         }
         // A retry also visits avoided nodes, because one of them may be the only replica that can answer.
         boolean isRetry = nowNanos - slot.startNanos >= policy.getRetryTimeoutNanos();
         int nodeId = selector.selectNextNode(slot.shard, slot.lastNodeId, !isRetry || slot.transmission == 0);
+        boolean isFree = policy.isFreeHedge(previousNode, selector.getNode(nodeId));
         if (isRetry) {
-            if (slot.isUnsent || policy.admitRetry(nowNanos)) {
+            if (slot.isUnsent || (isFree && selector.isStateOnDevice()) || policy.admitRetry(nowNanos)) {
                 slot.hasUsedBudget |= !slot.isUnsent;
                 resendRequest(slot, nodeId, false);
             }
-        } else if (policy.admitHedge(previousNode, selector.getNode(nodeId))) {
-            slot.hasUsedBudget = true;
+        } else if (isFree || policy.admitHedge(selector.isStateOnDevice(), slot.timeoutCount)) {
+            slot.hasUsedBudget |= !selector.isStateOnDevice();
             resendRequest(slot, nodeId, true);
-            if (slot.transmission == 1 && !previousNode.isAvoided()) {
+            if (slot.transmission == 1 && !previousNode.isAvoided() && !selector.isStateOnDevice()) {
                 sendSecondHedge(slot);
             }
         }
         slot.timeoutCount = Math.min(slot.timeoutCount + 1, QUEUE_COUNT - 1);
         requeueSlot(slot, nowNanos);
+    }
+
+    private void recordMiss(Slot<T> slot, long nowNanos) {
+        selector.getNode(slot.lastNodeId)
+                .recordMiss(
+                        nowNanos, policy.getHedgeDelayNanos(), nowNanos - slot.startNanos, selector.isStateOnDevice());
     }
 
     /** An epoch has so many reads that some are slow on two replicas, and it waits for the slowest. */

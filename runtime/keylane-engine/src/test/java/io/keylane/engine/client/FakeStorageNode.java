@@ -37,6 +37,7 @@ public final class FakeStorageNode implements MessageHandler {
     final List<StorageMessage> requests = new ArrayList<>();
     ToLongFunction<RandomGenerator> latency = REMOTE_LATENCY;
     Status status = Status.OK;
+    boolean isStateOnDevice;
     long readCount;
 
     /** If positive, reads are answered with this cell size, and a scan finds its first key. */
@@ -175,7 +176,9 @@ public final class FakeStorageNode implements MessageHandler {
             if (status == Status.OK) {
                 Entries.writeCell(result, key, 0, key.length, State.NO_EXPIRY);
             }
-            sendLater(senderName, new StorageMessage.ReadResponse(request.client(), status, result.toByteArray()));
+            sendLater(
+                    senderName,
+                    new StorageMessage.ReadResponse(request.client(), status, result.toByteArray(), isStateOnDevice));
         }
     }
 

@@ -97,7 +97,9 @@ final class ReadResponder {
     }
 
     private void sendResults(Recipient recipient, Status status, ByteWriter results) {
-        context.sendMessage(recipient.nodeName, new ReadResponse(recipient.client, status, results.toByteArray()));
+        boolean isStateOnDevice = status == Status.OK && context.getStore().isStateOnDevice();
+        context.sendMessage(
+                recipient.nodeName, new ReadResponse(recipient.client, status, results.toByteArray(), isStateOnDevice));
     }
 
     /** Sends a page of {@code pageBytes} after its own delay. */

@@ -227,6 +227,11 @@ public final class LsmStateStore implements StateStore {
     }
 
     @Override
+    public boolean isStateOnDevice() {
+        return context.bypassesPageCache();
+    }
+
+    @Override
     public Optional<RunExchange> getRunExchange() {
         return Optional.of(runExchange);
     }

@@ -65,13 +65,22 @@ public final class MetadataPlanner {
     }
 
     /**
-     * Until a slice has counts of its own, all keys of a class count as equally likely to be read. A filter is queried in vain for each absent key
+     * Until a slice has counts of its own, its keys count as being read as often as those of the busiest slice of their class.
+     * A filter is queried in vain for each absent key
      * and for each key of an older run. Unless {@code isDeciding}, it only counts the requests.
      */
     private void requestMemory(ShardRuns shard, Predicate<Run> selector, boolean isDeciding) {
+        float[] maxKeyRates = new float[Section.KEY_CLASS_COUNT];
         float[] keyCounts = new float[Section.KEY_CLASS_COUNT];
         for (Run run : shard.runs()) {
-            run.slices.forEach(slice -> keyCounts[slice.keyClass] += slice.estimateKeyCount());
+            for (RunSlice slice : run.slices) {
+                keyCounts[slice.keyClass] += slice.estimateKeyCount();
+                TableCache cache = slice.tableCache;
+                if (cache != null) {
+                    maxKeyRates[slice.keyClass] =
+                            Math.max(maxKeyRates[slice.keyClass], cache.getMinHitRate() / slice.estimateKeyCount());
+                }
+            }
         }
         LookupDemand demand = shard.demand();
         float[] queryCounts = demand.absentCounts.clone();
@@ -85,7 +94,10 @@ public final class MetadataPlanner {
                 TableCache cache = isSelected ? updateTableCache(slice, demand, lookupCount) : slice.tableCache;
                 float hitCount = cache == null || !cachesTables || lookupCount < MIN_LOOKUP_COUNT
                         ? presentCount * keyShare
-                        : lookupCount * cache.estimateHitRate(presentCount * keyShare / lookupCount);
+                        : lookupCount
+                                * cache.estimateHitRate(Math.max(
+                                        presentCount * keyShare / lookupCount,
+                                        Math.min(1, maxKeyRates[slice.keyClass] * slice.estimateKeyCount())));
                 hitCount += shard.assumedLookupCount() * keyShare;
                 if (isSelected) {
                     float queryCount = queryCounts[slice.keyClass]

@@ -30,6 +30,7 @@ final class TableCache {
     private volatile BitSet loadedTables = new BitSet(0);
 
     private float hitCount;
+    private float minHitRate;
     /** The lookups of the shard and key class that the counts cover. */
     private float lookupCount;
 
@@ -66,12 +67,18 @@ final class TableCache {
         }
         hitCount *= factor;
         lookupCount = factor * (lookupCount + (float) (totalLookupCount - lastTotalLookupCount));
+        minHitRate = lookupCount == 0 ? 0 : (hitCount - 2 * (float) Math.sqrt(hitCount)) / lookupCount;
         lastTotalLookupCount = totalLookupCount;
     }
 
     /** Returns the share of the lookups that find their key in the slice. */
     float estimateHitRate(float priorRate) {
         return estimateRate(hitCount, priorRate);
+    }
+
+    /** Returns a hit rate that is two standard deviations below the counted one. */
+    float getMinHitRate() {
+        return minHitRate;
     }
 
     /** {@code priorRate} has the weight of one counted read. */
