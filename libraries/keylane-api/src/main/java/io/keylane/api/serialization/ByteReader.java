@@ -47,20 +47,16 @@ public final class ByteReader {
         return value >= 0 ? value : readVarLongWord();
     }
 
-    /** Decodes the number whose first byte was read, without a loop whose exit would be mispredicted. */
+    /** Decodes the number whose first byte was read. */
     private long readVarLongWord() {
         int start = position - 1;
-        long word = start + Long.BYTES <= array.length ? (long) ByteWriter.WORD_VIEW.get(array, start) : -1;
-        long endBits = ~word & ByteWriter.CONTINUATION_BITS;
-        int end = position + Long.numberOfTrailingZeros(endBits) / Byte.SIZE;
-        if (endBits == 0 || end > limit) {
+        long word = start + Long.BYTES <= array.length ? VarLongs.readWord(array, start) : -1;
+        int length = VarLongs.countBytes(word);
+        if (length > Long.BYTES || length > limit - start) {
             return readVarLongBytes();
         }
-        position = end;
-        word &= endBits ^ (endBits - 1);
-        word = (word & 0x7f007f007f007fL) | ((word & 0x7f007f007f007f00L) >>> 1);
-        word = (word & 0x3fff00003fffL) | ((word & 0x3fff00003fff0000L) >>> 2);
-        return (word & 0xfffffffL) | ((word & 0xfffffff00000000L) >>> 4);
+        position = start + length;
+        return VarLongs.decodeWord(word);
     }
 
     private long readVarLongBytes() {

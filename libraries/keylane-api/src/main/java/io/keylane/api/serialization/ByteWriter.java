@@ -13,8 +13,6 @@ public final class ByteWriter {
     static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    static final VarHandle WORD_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    static final long CONTINUATION_BITS = 0x8080808080808080L;
     private static final int MAX_VAR_LONG_BYTES = 10;
     private static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
 
@@ -56,13 +54,7 @@ public final class ByteWriter {
             writeVarLongBytes(value);
             return;
         }
-        // A loop's exit would be mispredicted for most numbers. This stores 8 bytes, and keeps lastIndex + 1 of them.
-        int lastIndex = (63 - Long.numberOfLeadingZeros(value | 1)) / 7;
-        long word = (value & 0xfffffffL) | ((value & 0xfffffff0000000L) << 4);
-        word = (word & 0x3fff00003fffL) | ((word & 0xfffc0000fffc000L) << 2);
-        word = (word & 0x7f007f007f007fL) | ((word & 0x3f803f803f803f80L) << 1);
-        WORD_VIEW.set(array, size, word | (CONTINUATION_BITS & ~(-1L << (Byte.SIZE * lastIndex))));
-        size += lastIndex + 1;
+        size += VarLongs.writeWord(array, size, value);
     }
 
     /** Changes no byte after the number. */

@@ -2,10 +2,8 @@ package io.keylane.protocol.format;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.VarLongs;
 import io.keylane.api.state.State;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 
 /**
  * Writes the entries of segments, scan pages and read results. {@link EntryCursor} reads them; the methods here that read
@@ -19,9 +17,6 @@ import java.nio.ByteOrder;
  * All numbers are variable-width. A list of entries is their concatenation; of two equal keys, the later one holds.
  */
 public final class Entries {
-    private static final VarHandle LONG_VIEW =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long CONTINUATION_BITS = 0x8080808080808080L;
 
     private Entries() {}
 
@@ -51,7 +46,7 @@ public final class Entries {
         if (keyLength >= 0 && cellOffset < entries.length - Long.BYTES) {
             int header = entries[cellOffset];
             int expiryMask = ((header & 1) - 1) & (-header >> 31);
-            int expiryBytes = countVarLongBytes((long) LONG_VIEW.get(entries, cellOffset + 1)) & expiryMask;
+            int expiryBytes = VarLongs.countBytes(VarLongs.readWord(entries, cellOffset + 1)) & expiryMask;
             int end = cellOffset + 1 + expiryBytes + (header - 1) / 2;
             if ((header | (Long.BYTES - expiryBytes) | (entries.length - end)) >= 0) {
                 return end;
@@ -85,24 +80,15 @@ public final class Entries {
             return State.NO_EXPIRY;
         }
         if (header > 0 && offset < cells.length - Long.BYTES) {
-            long word = (long) LONG_VIEW.get(cells, offset + 1);
-            long stopBits = ~word & CONTINUATION_BITS;
-            if (stopBits != 0) {
-                long bits = word & (stopBits ^ (stopBits - 1));
-                bits = (bits & 0x007f007f007f007fL) | (bits & 0x7f007f007f007f00L) >>> 1;
-                bits = (bits & 0x00003fff00003fffL) | (bits & 0x3fff00003fff0000L) >>> 2;
-                bits = (bits & 0x000000000fffffffL) | (bits & 0x0fffffff00000000L) >>> 4;
+            long word = VarLongs.readWord(cells, offset + 1);
+            if (VarLongs.countBytes(word) <= Long.BYTES) {
+                long bits = VarLongs.decodeWord(word);
                 return (bits >>> 1) ^ -(bits & 1);
             }
         }
         EntryCursor cursor = new EntryCursor();
         cursor.readCell(createReader(cells, offset));
         return cursor.getExpiry();
-    }
-
-    /** Returns the length of the number that starts {@code word}, or 9 if it is longer than the word. */
-    private static int countVarLongBytes(long word) {
-        return (Long.numberOfTrailingZeros(~word & CONTINUATION_BITS) >>> 3) + 1;
     }
 
     private static ByteReader createReader(byte[] bytes, int offset) {
