@@ -116,7 +116,7 @@ At 2fffe0f, 5 of 46,186 failed, all on P5, none with a wrong result. These and f
 | 226005393, 82006300 | Epochs drain one after another, but time out together. All but the last of 16 open epochs were declined, and a declined one is never committed, so a slow job committed once per 16 drains. | While a worker drains, no two consecutive epochs are declined. | `completesEverySecondEpochWhenEachDrainExceedsTimeout` |
 | 226000964, 224000612, 225007728 | The handover of a rebalance timed out and discarded the open epochs. The next attempt ran the same records, and was rebalanced again. | A rebalance has no timeout. | `rebalancesWithoutDiscardingEpochsThatDrainSlowly` |
 | 82002124 | Each scan of a sequence went to a dead replica first. Its misses decayed between two requests, and each request outlasted the probe interval. | Misses decay only after a hit, and a probe that times out starts a new interval. | `avoidsFaultyNodeAtLowRequestRate`, for the first part |
-| 226012988 | An import was placed on a node that had died 150 ms earlier, so the next loss was its second. | An import waits until each live node has reported again. | `placesNoImportOnNodeThatFailedJustBefore` |
+| 226012988 | An import was placed on a node that had died 150 ms earlier, so the next loss was its second. Seed 303012018 later did the same to a new job. | A first placement waits until each live node has reported again. | `placesNoImportOnNodeThatFailedJustBefore` |
 | 82004122 | One epoch admitted 99 records that ran at 1.6 per second. | See [flow control](flow-control.md). | |
 | 82007306, 83008676 | One replica never acknowledged again. | See [run-repair.md](run-repair.md#deleting-log-files). | |
 

@@ -80,7 +80,7 @@ final class AttemptScheduler {
         }
         WorkerRegistration first = registrations.get(0);
         Placement placement = storage.planFirstPlacement(
-                workers.getKeyGroupCount(first, null), first.startPositions(), hasGracePeriodElapsed());
+                workers.getKeyGroupCount(first, null), first.startPositions(), lastEmptyNanos);
         if (placement == null) {
             return null;
         }
@@ -234,10 +234,6 @@ final class AttemptScheduler {
         return admitted.size() >= context.settings.expectedWorkerCount()
                 || admitted.stream().allMatch(session -> context.clock.hasElapsed(session.arrivalNanos, grace))
                 || context.clock.hasElapsed(lastEmptyNanos, grace.multipliedBy(MAX_GRACE_FACTOR));
-    }
-
-    private boolean hasGracePeriodElapsed() {
-        return context.clock.hasElapsed(lastEmptyNanos, context.timeouts.startupGrace());
     }
 
     private static List<WorkerRegistration> getRegistrations(List<WorkerSession> sessions) {

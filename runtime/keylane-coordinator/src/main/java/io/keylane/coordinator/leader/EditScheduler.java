@@ -149,7 +149,7 @@ final class EditScheduler {
     CreateJob planCreation() {
         Editor current = findEditor();
         ImportPlan plan = current == null ? null : current.request.importPlan();
-        if (current == null || plan == null || !storage.haveLiveNodesReportedSince(current.arrivalNanos)) {
+        if (current == null || plan == null ) {
             return null;
         }
         int keyGroupCount =
@@ -157,7 +157,7 @@ final class EditScheduler {
         Placement placement = storage.planFirstPlacement(
                 keyGroupCount,
                 plan.positions(),
-                context.clock.hasElapsed(current.arrivalNanos, context.timeouts.startupGrace()));
+                current.arrivalNanos);
         return placement == null ? null : new CreateJob(plan.instanceId(), placement);
     }
 
