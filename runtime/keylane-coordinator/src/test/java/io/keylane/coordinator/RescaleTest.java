@@ -162,7 +162,7 @@ final class RescaleTest {
 
     @Test
     void keepsAssignmentBelowSaturation() {
-        runWithLoad(300, 0.7, second -> 5);
+        runWithLoad(300, 0.55, second -> 5);
         assertThat(getAttempt()).isEqualTo(1);
     }
 

@@ -149,15 +149,12 @@ final class EditScheduler {
     CreateJob planCreation() {
         Editor current = findEditor();
         ImportPlan plan = current == null ? null : current.request.importPlan();
-        if (current == null || plan == null ) {
+        if (current == null || plan == null) {
             return null;
         }
         int keyGroupCount =
                 plan.keyGroupCount() > 0 ? plan.keyGroupCount() : context.chooseKeyGroupCount(plan.positions());
-        Placement placement = storage.planFirstPlacement(
-                keyGroupCount,
-                plan.positions(),
-                current.arrivalNanos);
+        Placement placement = storage.planFirstPlacement(keyGroupCount, plan.positions(), current.arrivalNanos);
         return placement == null ? null : new CreateJob(plan.instanceId(), placement);
     }
 

@@ -141,9 +141,12 @@ final class StorageRegistry {
     /** Returns the placement of a new job, or null while it must wait for more nodes. {@code requestNanos} is when the wait began. */
     @Nullable
     Placement planFirstPlacement(int keyGroupCount, List<SourcePosition> positions, long requestNanos) {
-// Such a node may have failed before the request.
-if (nodes.values().stream().anyMatch(node -> node.detector.isAlive() && node.detector.getLastMessageNanos() < requestNanos)) { return null; }
-boolean hasGracePeriodElapsed = context.clock.hasElapsed(requestNanos, context.timeouts.startupGrace());
+        // Such a node may have failed before the request.
+        if (nodes.values().stream()
+                .anyMatch(node -> node.detector.isAlive() && node.detector.getLastMessageNanos() < requestNanos)) {
+            return null;
+        }
+        boolean hasGracePeriodElapsed = context.clock.hasElapsed(requestNanos, context.timeouts.startupGrace());
         List<StorageNodeView> views =
                 getViews(null).stream().filter(StorageNodeView::acceptsShards).toList();
         boolean isReady = views.size() >= Placement.REPLICA_COUNT
