@@ -26,6 +26,11 @@ record FragmentClient(boolean hasState, EventLoop loop, StateClient client) impl
     }
 
     @Override
+    public int getMaxReadsInFlight() {
+        return client.getMaxReadsInFlight();
+    }
+
+    @Override
     public void setReadFloor(CheckpointId floor) {
         client.setReadFloor(floor);
     }

@@ -45,6 +45,11 @@ final class RemoteStateClient implements StateClient {
     }
 
     @Override
+    public int getMaxReadsInFlight() {
+        return maxReadsInFlight;
+    }
+
+    @Override
     public void setReadFloor(CheckpointId floor) {
         entryReader.raiseFloor(floor);
     }

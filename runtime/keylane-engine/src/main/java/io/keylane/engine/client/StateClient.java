@@ -35,6 +35,10 @@ public interface StateClient {
 
     void flushReads();
 
+    default int getMaxReadsInFlight() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Adds 1 while a checkpoint or refused input waits for the reads of a task or fragment, and -1 afterwards. */
     default void addWaitingTasks(int count) {}
 

@@ -213,6 +213,11 @@ public final class KeyedExecutor implements TimerExecutor {
         return effects.getFinishedRecordCount();
     }
 
+    /** Returns the number of entries that finished invocations have read from storage. */
+    public long getFinishedReadCount() {
+        return loader.getReleasedFetchCount();
+    }
+
     public long getFiredTimerCount() {
         return effects.getFiredTimerCount();
     }

@@ -49,6 +49,7 @@ final class StateLoader {
     private long scaledAverageCellBytes = INITIAL_CELL_BYTES * CELL_AVERAGE_WEIGHT;
     private long outstandingFetchCount;
     private long fetchedBytes;
+    private long releasedFetchCount;
 
     StateLoader(
             StateCache cache,
@@ -175,6 +176,7 @@ final class StateLoader {
         }
         for (StateRead<?> read = invocation.lastRead; read != null; read = read.previousRead) {
             if (read.status == StateRead.Status.FETCHED) {
+                releasedFetchCount++;
                 fetchedBytes -= READ_OVERHEAD_BYTES + read.cellLength;
                 cache.addCleanEntry(
                         read.hash,
@@ -207,6 +209,10 @@ final class StateLoader {
 
     boolean isRunning(Invocation invocation) {
         return runningInvocation == invocation;
+    }
+
+    long getReleasedFetchCount() {
+        return releasedFetchCount;
     }
 
     long getFetchedBytes() {

@@ -2,6 +2,7 @@ package io.keylane.engine.task;
 
 import io.keylane.engine.flow.FlowController;
 import io.keylane.engine.flow.InputFlow;
+import io.keylane.engine.flow.ReadSlots;
 
 /**
  * Updates the limit of each flow after a round, from the task's queues, and reports limits and finished input to the worker.
@@ -14,9 +15,11 @@ final class InputLimits {
 
     private final InputFlow.CreditConsumer creditConsumer;
     private final long[] reportedLimitBytes;
+    private final ReadSlots readSlots;
 
     InputLimits(TaskComponents parts) {
         this.parts = parts;
+        readSlots = new ReadSlots(parts.client.getMaxReadsInFlight());
 
         creditConsumer = parts.listener::returnInputCredit;
         reportedLimitBytes = new long[parts.flows.getSourceFlowCount()];
@@ -26,9 +29,12 @@ final class InputLimits {
     boolean finishRound(long durationNanos, long addedEpochBytes, long nowNanos) {
         long callLimit = updateCallLimit();
         long finishedBytes = 0;
+        long finishedCount = 0;
         for (int flowIndex = 0; flowIndex < parts.flows.getFlowCount(); flowIndex++) {
             finishedBytes += parts.flows.getFlow(flowIndex).getRoundFinishedBytes();
+            finishedCount += parts.flows.getFlow(flowIndex).getRoundFinishedCount();
         }
+        long readLimit = readSlots.updateRecordLimit(finishedCount, parts.executor.getFinishedReadCount());
         boolean hasHigherLimit = false;
         for (int flowIndex = 0; flowIndex < parts.flows.getFlowCount(); flowIndex++) {
             InputFlow flow = parts.flows.getFlow(flowIndex);
@@ -43,7 +49,7 @@ final class InputLimits {
                     parts.replayMarks.computeRecordLimit(flowIndex),
                     Math.min(
                             parts.keyMonitor.computeRecordLimit(flowIndex),
-                            flow.hasMadeCalls() ? callLimit : Long.MAX_VALUE),
+                            flow.hasMadeCalls() ? Math.min(callLimit, readLimit) : readLimit),
                     nowNanos);
             if (flowIndex < parts.flows.getSourceFlowCount()) {
                 reportChanges(flow);
