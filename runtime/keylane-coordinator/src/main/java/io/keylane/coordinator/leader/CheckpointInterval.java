@@ -33,10 +33,16 @@ final class CheckpointInterval {
 
     private static final long MAX_DECREASE_NANOS = 500_000;
 
+    /** The checkpoints that follow a backlog still carry its last second, and are no samples. */
+    private static final int SETTLING_CHECKPOINT_COUNT = 20;
+    /** With fewer samples than this, the 99th percentile would be a single stall. The interval then also rises as fast as it falls. */
+    private static final int MIN_SAMPLE_COUNT = 300;
+
     private final CoordinatorSettings.Checkpoints settings;
     private final ArrayDeque<Long> recentNanos = new ArrayDeque<>();
     private long intervalNanos;
     private boolean hasSourceBacklog;
+    private int settlingCount;
 
     CheckpointInterval(CoordinatorSettings.Checkpoints settings) {
         this.settings = settings;
@@ -55,6 +61,10 @@ final class CheckpointInterval {
         this.hasSourceBacklog = hasSourceBacklog;
         if (hasSourceBacklog) {
             recentNanos.clear();
+            settlingCount = SETTLING_CHECKPOINT_COUNT;
+            return;
+        } else if (settlingCount > 0) {
+            settlingCount--;
             return;
         }
         recentNanos.addLast(estimateLatencyNanos(phases));
@@ -62,11 +72,12 @@ final class CheckpointInterval {
             recentNanos.removeFirst();
         }
         long[] sorted = recentNanos.stream().mapToLong(Long::longValue).sorted().toArray();
-        long p99Nanos = sorted[sorted.length * 99 / 100];
+        long p99Nanos = sorted[Math.max(0, sorted.length - Math.max(MIN_SAMPLE_COUNT, sorted.length) / 100)];
         long targetNanos = sorted[sorted.length / 2] > OVERLOAD_NANOS
                 ? settings.interval().toNanos()
                 : Math.max(MIN_NANOS, MAX_NANOS - EXCESS_FACTOR * Math.max(0, p99Nanos - TAIL_BUDGET_NANOS));
-        intervalNanos += Math.max(-MAX_DECREASE_NANOS, Math.min(MAX_INCREASE_NANOS, targetNanos - intervalNanos));
+        long maxIncreaseNanos = sorted.length < MIN_SAMPLE_COUNT ? MAX_DECREASE_NANOS : MAX_INCREASE_NANOS;
+        intervalNanos += Math.max(-MAX_DECREASE_NANOS, Math.min(maxIncreaseNanos, targetNanos - intervalNanos));
     }
 
     /** Publication counts twice: the input's path to the worker is not measured, and resembles the output's. */

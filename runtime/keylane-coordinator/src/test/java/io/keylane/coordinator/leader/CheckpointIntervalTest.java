@@ -41,9 +41,10 @@ final class CheckpointIntervalTest {
         interval.recordCheckpoint(List.of(), true);
         assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(100);
 
-        // The interval rises from its former value by 0.1 ms per checkpoint.
-        recordCheckpoints(100, 100);
-        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(40);
+        // After 20 checkpoints, the interval rises from its former value by 0.5 ms per checkpoint.
+        recordCheckpoints(20, 2000);
+        recordCheckpoints(80, 100);
+        assertThat(Duration.ofNanos(interval.getNanos())).hasMillis(70);
     }
 
     @Test
