@@ -23,6 +23,7 @@ final class RescaleTest {
     private final List<ScriptedWorker> workers = new ArrayList<>(cluster.startWorkers());
     private final long[] recordCounts = new long[KEY_GROUP_COUNT];
     private long busyNanos;
+    private boolean hasBetterThreadLayout;
 
     @BeforeEach
     void startJob() {
@@ -173,6 +174,16 @@ final class RescaleTest {
     }
 
     @Test
+    void startsAttemptForBetterThreadLayoutOfSaturatedTask() {
+        hasBetterThreadLayout = true;
+        runWithLoad(40, 1, second -> second / 5 % 4);
+        assertThat(getAttempt()).as("while the busiest task changes").isEqualTo(1);
+
+        runWithLoad(45, 1, second -> -1);
+        assertThat(getAttempt()).isEqualTo(2);
+    }
+
+    @Test
     void keepsAssignmentWhileHotKeyMovesEveryFewSeconds() {
         int[] hotKeyGroups = new Random(1).ints(200, 0, KEY_GROUP_COUNT).toArray();
         runWithLoad(600, 1, second -> hotKeyGroups[second / 4]);
@@ -216,7 +227,8 @@ final class RescaleTest {
                                 worker.assignment.attempt(),
                                 cluster.simulation.getNanos(),
                                 new long[] {busyNanos, busyNanos},
-                                ownedCounts));
+                                ownedCounts,
+                                hasBetterThreadLayout));
     }
 
     private long countKeyGroupsOfOwner(int keyGroup) {

@@ -47,6 +47,7 @@ final class LoadMonitor {
     private final List<Reports> workers = new ArrayList<>();
     private LoadHistory history = LoadHistory.EMPTY;
     private int attemptNumber;
+    private int[] workerIndexesByTask = {};
     private int[] workerIndexesByKeyGroup = {};
     private long periodStartNanos;
     private long[] periodStartOffsets = {};
@@ -112,7 +113,7 @@ final class LoadMonitor {
         saturatedPeriodCount = 0;
         rebalanceCause = null;
         workers.clear();
-        int[] workerIndexesByTask = new int[attempt.getTaskCount()];
+        workerIndexesByTask = new int[attempt.getTaskCount()];
         for (AssignedWorker worker : attempt.workers()) {
             Arrays.stream(worker.tasks()).forEach(task -> workerIndexesByTask[task] = workers.size());
             workers.add(new Reports());
@@ -170,13 +171,21 @@ final class LoadMonitor {
         }
         if (saturatedPeriodCount >= settings.periodCount()
                 && attemptPeriodCount >= backoffPeriodCount
-                && history.isBetter(
-                        history.planLayout(layout.keyGroupOwners().length, history.positions(), layout.taskCount()),
-                        layout)) {
+                && (hasBetterThreadLayout(busiestTask, layout)
+                        || history.isBetter(
+                                history.planLayout(
+                                        layout.keyGroupOwners().length, history.positions(), layout.taskCount()),
+                                layout))) {
             rebalanceCause =
                     "task %d was busy for %.0f%% of the time".formatted(busiestTask, 100 * utilizations[busiestTask]);
             doublingCount = Math.min(doublingCount + 1, MAX_BACKOFF_DOUBLING_COUNT);
         }
+    }
+
+    private boolean hasBetterThreadLayout(int task, TaskLayout layout) {
+        return history.profiles().stream().allMatch(profile -> profile.findBusiestTask(layout) == task)
+                && Objects.requireNonNull(workers.get(workerIndexesByTask[task]).latest)
+                        .hasBetterThreadLayout();
     }
 
     private void checkLengths(LoadReport report, int workerIndex, Attempt attempt) {

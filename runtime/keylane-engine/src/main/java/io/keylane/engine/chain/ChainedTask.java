@@ -115,6 +115,11 @@ final class ChainedTask implements TaskInput {
     }
 
     @Override
+    public long getTotalLoad() {
+        return fragments.stream().mapToLong(Task::getTotalLoad).sum();
+    }
+
+    @Override
     public List<KeyReport> getKeyReports() {
         return fragments.stream()
                 .flatMap(fragment -> fragment.getKeyReports().stream())

@@ -121,6 +121,11 @@ public final class Task implements TaskInput, ExchangeReceiver {
     }
 
     @Override
+    public long getTotalLoad() {
+        return parts.sources.getRecordCount() / 2 + parts.executor.getFinishedRecordCount();
+    }
+
+    @Override
     public List<KeyReport> getKeyReports() {
         return parts.keyMonitor.getReports();
     }

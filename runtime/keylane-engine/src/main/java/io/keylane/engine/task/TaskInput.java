@@ -22,6 +22,9 @@ public interface TaskInput {
     /** Returns the keyed records that one key group has received. Any thread may call it; the value may be slightly old. */
     long getRecordCount(int keyGroup);
 
+    /** Returns the work so far in keyed records, of which reading a source record is a half. Any thread may call it. */
+    long getTotalLoad();
+
     /** Returns the slowest and the hottest keys of the last second. Any thread may call it. */
     List<KeyReport> getKeyReports();
 

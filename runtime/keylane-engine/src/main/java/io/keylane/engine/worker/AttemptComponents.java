@@ -57,13 +57,14 @@ final class AttemptComponents {
         WorkerSettings settings = context.settings();
         int exchangeCount = TaskFactory.countExchanges(context.job().graphs().get(0));
         int taskCount = assignment.workers().get(workerIndex).tasks().length;
+        context.threads().startAttempt();
         groups = IntStream.range(0, context.taskLoops().size())
                 .mapToObj(threadIndex -> new TaskGroup(
-                        context, assignment, threadIndex, context.countThreadTasks(threadIndex, taskCount)))
+                        context, assignment, threadIndex, context.threads().countThreadTasks(threadIndex, taskCount)))
                 .toList();
         for (int taskIndex : assignment.workers().get(workerIndex).tasks()) {
             int localIndex = tasks.size();
-            TaskGroup group = groups.get(context.getThreadIndex(localIndex));
+            TaskGroup group = groups.get(context.threads().getThreadIndex(localIndex));
             List<TaskEventRelay> listeners = IntStream.range(0, exchangeCount)
                     .mapToObj(exchangeIndex -> relays.createRelay(group, localIndex, exchangeIndex))
                     .toList();

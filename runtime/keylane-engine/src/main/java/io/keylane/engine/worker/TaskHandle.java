@@ -98,6 +98,11 @@ final class TaskHandle {
         return target == null ? List.of() : target.getKeyReports();
     }
 
+    long getTotalLoad() {
+        TaskInput target = running;
+        return target == null ? 0 : target.getTotalLoad();
+    }
+
     long getRecordCount(int keyGroup) {
         TaskInput target = running;
         return target == null ? 0 : target.getRecordCount(keyGroup);

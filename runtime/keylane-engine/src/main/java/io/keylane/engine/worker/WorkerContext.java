@@ -8,7 +8,6 @@ import io.keylane.protocol.runtime.Environment;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param destination null for a job without sinks
  * @param taskLoops one per task thread
- * @param caches one per task slot
+ * @param caches one per task slot. Slot i runs the worker's task i with graph i of {@code job}
  */
 record WorkerContext(
         Environment environment,
         PreparedJob job,
         @Nullable Destination destination,
         List<TimedLoop> taskLoops,
+        ThreadLayout threads,
         EffectBudget effectBudget,
         ReplayMarks replayMarks,
 
@@ -44,23 +44,12 @@ record WorkerContext(
                 job,
                 destination,
                 taskLoops,
+                new ThreadLayout(job.graphs().size(), taskLoops.size()),
                 effectBudget,
                 new ReplayMarks(),
                 settings,
                 registry,
                 Stream.generate(RetainedCaches::new).limit(job.graphs().size()).toList());
-    }
-
-    /** Slot i runs the worker's task i with graph i of {@code job}. */
-    int getThreadIndex(int slotIndex) {
-        return slotIndex % taskLoops.size();
-    }
-
-    /** Returns how many of the first {@code taskCount} slots run on one thread. */
-    int countThreadTasks(int threadIndex, int taskCount) {
-        return (int) IntStream.range(0, taskCount)
-                .filter(slotIndex -> getThreadIndex(slotIndex) == threadIndex)
-                .count();
     }
 
     boolean isWarmUp() {

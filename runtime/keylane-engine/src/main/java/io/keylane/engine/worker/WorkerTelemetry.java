@@ -55,9 +55,10 @@ final class WorkerTelemetry {
     private void sendLoadReport() {
         Attempt attempt = currentAttempt.get();
         if (attempt != null) {
+            context.threads().updatePlan(attempt.reporter.getTaskLoads());
             long[] busyNanos = IntStream.range(0, context.job().graphs().size())
                     .mapToLong(slot -> context.taskLoops()
-                            .get(context.getThreadIndex(slot))
+                            .get(context.threads().getThreadIndex(slot))
                             .getBusyNanos())
                     .toArray();
             link.sendToLeader(new ControlMessage.LoadReport(
@@ -66,7 +67,8 @@ final class WorkerTelemetry {
                     attempt.getNumber(),
                     context.environment().getMainLoop().getNanos(),
                     busyNanos,
-                    attempt.reporter.getRecordCounts()));
+                    attempt.reporter.getRecordCounts(),
+                    context.threads().hasBetterPlan()));
         }
     }
 

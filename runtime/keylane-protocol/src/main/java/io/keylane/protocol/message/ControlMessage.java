@@ -95,8 +95,16 @@ public sealed interface ControlMessage extends Message {
      * @param nanos the worker's monotonic clock
      * @param busyNanos the time in which the thread of each task was running, in task order
      * @param recordCounts the keyed records of each of the worker's key groups, in key group order
+     * @param hasBetterThreadLayout whether a new attempt would relieve the worker's busiest thread
      */
-    record LoadReport(String jobName, long incarnation, int attempt, long nanos, long[] busyNanos, long[] recordCounts)
+    record LoadReport(
+            String jobName,
+            long incarnation,
+            int attempt,
+            long nanos,
+            long[] busyNanos,
+            long[] recordCounts,
+            boolean hasBetterThreadLayout)
             implements ControlMessage {}
 
     /**
