@@ -225,12 +225,14 @@ record SpeedDiagnosis(
     }
 
     private boolean isBehind() {
-        Measurements figures = status.measurements();
-        return figures.sourceLag() < 0 ? isBusy() : hasSourceBacklog(figures);
+        return hasSourceBacklog(status.measurements());
     }
 
+    /** A source that reports no lag, such as a file, has a backlog while it keeps a task busy. */
     static boolean hasSourceBacklog(Measurements figures) {
-        return figures.sourceLag() > Math.max(MIN_LAG, MAX_LAG_SECONDS * figures.recordsPerSecond());
+        return figures.sourceLag() < 0
+                ? figures.busyFraction() >= MAX_BUSY_FRACTION
+                : figures.sourceLag() > Math.max(MIN_LAG, MAX_LAG_SECONDS * figures.recordsPerSecond());
     }
 
     private static String describeKey(KeyStatus key) {

@@ -227,4 +227,14 @@ class DiagnosisTest {
         assertThat(formatKey.apply("card-123456", false)).isEqualTo("****");
         assertThat(formatKey.apply("a\nb", true)).isEqualTo("a?b");
     }
+
+    @Test
+    void infersBacklogFromBusyTaskOnlyIfSourceReportsNoLag() {
+        assertThat(SpeedDiagnosis.hasSourceBacklog(new Measurements(1000, -1, 0, 0, 0, 0, 0, 0.9)))
+                .isTrue();
+        assertThat(SpeedDiagnosis.hasSourceBacklog(new Measurements(1000, -1, 0, 0, 0, 0, 0, 0.5)))
+                .isFalse();
+        assertThat(SpeedDiagnosis.hasSourceBacklog(new Measurements(1000, 0, 0, 0, 0, 0, 0, 0.9)))
+                .isFalse();
+    }
 }
