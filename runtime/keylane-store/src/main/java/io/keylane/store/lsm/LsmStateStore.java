@@ -118,7 +118,8 @@ public final class LsmStateStore implements StateStore {
             threads.startTask("compaction-" + index, new MergeTask(context, compactor));
         }
         MetadataLoads loads = new MetadataLoads(context);
-        for (int index = 0; index < MetadataLoads.TASK_COUNT; index++) {
+        // A load waits for the device about half of the time.
+        for (int index = 0; index < 2 * context.getSizes().mergeThreadCount(); index++) {
             threads.startTask("load-" + index, loads.createTask(index));
         }
         threads.startTask("memory", new MemoryBalancer(context, loads));

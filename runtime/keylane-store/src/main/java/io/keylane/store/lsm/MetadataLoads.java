@@ -16,7 +16,6 @@ import java.util.function.Consumer;
  * task at a time changes the metadata of a run. The {@link StoreLock} guards the collections.
  */
 final class MetadataLoads {
-    static final int TASK_COUNT = 4;
 
     /** A step holds a read epoch, and delays the metadata of new runs. */
     private static final long STEP_DATA_BYTES = 256 << 20;

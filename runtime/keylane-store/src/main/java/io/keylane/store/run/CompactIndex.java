@@ -18,15 +18,17 @@ import io.keylane.store.memory.PagedBytes;
 record CompactIndex(PagedBytes records, int[] offsets) {
     /** Appends the records of a table with {@code sparseIndex}. */
     static void writeRecords(byte[] sparseIndex, ByteWriter writer) {
-        byte[] previous = Keys.EMPTY;
+        ByteWriter[] separators = {new ByteWriter(64), new ByteWriter(64)};
         for (int block = 1; block < SparseIndex.getPartCount(sparseIndex); block++) {
-            byte[] separator = SparseIndex.copySeparator(sparseIndex, block);
-            int sharedLength = Keys.getCommonPrefixLength(previous, 0, previous.length, separator, 0, separator.length);
+            ByteWriter separator = separators[block & 1];
+            ByteWriter previous = separators[~block & 1];
+            SparseIndex.copySeparator(sparseIndex, block, separator);
+            int sharedLength = Keys.getCommonPrefixLength(
+                    previous.getArray(), 0, previous.getSize(), separator.getArray(), 0, separator.getSize());
             writer.writeVarLong((long) SparseIndex.getPartOffset(sparseIndex, block)
                     - SparseIndex.getPartOffset(sparseIndex, block - 1));
             writer.writeVarLong(sharedLength);
-            writer.writeSizedBytes(separator, sharedLength, separator.length - sharedLength);
-            previous = separator;
+            writer.writeSizedBytes(separator.getArray(), sharedLength, separator.getSize() - sharedLength);
         }
     }
 

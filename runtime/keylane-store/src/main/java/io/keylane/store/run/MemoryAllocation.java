@@ -51,6 +51,6 @@ final class MemoryAllocation {
     }
 
     private static int toRank(float readsPerByte) {
-        return Float.floatToRawIntBits(readsPerByte) >>> RANK_SHIFT;
+        return readsPerByte > 0 ? Float.floatToRawIntBits(readsPerByte) >>> RANK_SHIFT : 0;
     }
 }

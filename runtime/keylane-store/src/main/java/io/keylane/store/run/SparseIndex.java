@@ -53,15 +53,15 @@ final class SparseIndex {
         return Keys.readWord(key, offset + getPrefixLength(index), offset + length);
     }
 
-    static byte[] copySeparator(byte[] index, int part) {
+    /** Replaces the contents of {@code separator}. */
+    static void copySeparator(byte[] index, int part, ByteWriter separator) {
         long word = getWord(index, getWordsOffset(index), part);
         int tailOffset = getTailOffset(index, part);
-        ByteWriter separator = new ByteWriter(64);
+        separator.truncate(0);
         separator.writeBytes(index, HEADER_BYTES, getPrefixLength(index));
         separator.writeLong(word);
         separator.truncate(getPrefixLength(index) + Math.min(Keys.WORD_KEY_BYTES, (byte) word));
         separator.writeBytes(index, tailOffset, getTailOffset(index, part + 1) - tailOffset);
-        return separator.toByteArray();
     }
 
     static int findPart(byte[] index, byte[] key, int offset, int length) {

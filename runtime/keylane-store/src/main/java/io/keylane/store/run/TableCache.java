@@ -66,7 +66,8 @@ final class TableCache {
             readCounts[number] *= factor;
         }
         hitCount *= factor;
-        lookupCount = factor * (lookupCount + (float) (totalLookupCount - lastTotalLookupCount));
+        // The total starts again when an import passes the run to a new shard.
+        lookupCount = factor * (lookupCount + (float) Math.max(0, totalLookupCount - lastTotalLookupCount));
         minHitRate = lookupCount == 0 ? 0 : (hitCount - 2 * (float) Math.sqrt(hitCount)) / lookupCount;
         lastTotalLookupCount = totalLookupCount;
     }
