@@ -64,3 +64,8 @@ node logged an unknown member, and all three coordinators then received the new 
 
 A coordinator that was then started with the first build exited with "Command has no member with number=4", left its log intact, and rejoined with the second.
 The handshake discards the negotiated version today, so the first release that needs it must pass it on, as the patch did.
+
+## Reads without tags
+
+"Tags cost nothing per event" was wrong for reads: a response has a few dozen cells, and the reflective codec is cold each time. Beside the first release on the same
+cores, at 70,000 events/s, it took 4% of a storage node's samples. The two read messages now have a positional form; `MessageCodecTest` fails if it omits a component.

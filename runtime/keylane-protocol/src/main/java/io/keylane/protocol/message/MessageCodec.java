@@ -17,19 +17,29 @@ public final class MessageCodec {
     public static void loadTypes() {}
 
     public static void writeMessage(Message message, ByteWriter writer) {
-        CODEC.writeValue(message, writer);
+        if (message instanceof StorageMessage.ReadRequest request) {
+            ReadMessageCodec.writeRequest(request, writer);
+        } else if (message instanceof StorageMessage.ReadResponse response) {
+            ReadMessageCodec.writeResponse(response, writer);
+        } else {
+            CODEC.writeValue(message, writer);
+        }
     }
 
     /** See {@link TaggedCodec#readValue}. */
     public static Message readMessage(ByteReader reader) {
-        return CODEC.readValue(reader);
+        return ReadMessageCodec.startsWithReadMessage(reader)
+                ? ReadMessageCodec.readMessage(reader)
+                : CODEC.readValue(reader);
     }
 
     public static byte[] encodeMessage(Message message) {
-        return CODEC.toBytes(message);
+        ByteWriter writer = new ByteWriter();
+        writeMessage(message, writer);
+        return writer.toByteArray();
     }
 
     public static Message decodeMessage(byte[] bytes) {
-        return CODEC.fromBytes(bytes);
+        return readMessage(new ByteReader(bytes));
     }
 }
