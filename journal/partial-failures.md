@@ -95,5 +95,6 @@ The state of these runs is too small to show what retained caches gain.
 ## Open risks
 
 - A path that drops only large packets was tested only in the simulation.
-- Time that a hypervisor steals is seen only as timer lateness.
+- Time that a hypervisor steals is seen only as timer lateness. At full size, the reader of the hot partition lost 1.0 to 1.9 of its 4 cores for 5 minutes, which is
+  above the threshold of 40% anyway. It was not excluded, and the job fell 100 s behind. A higher threshold was not tried: stolen time cannot be injected to test it.
 - Workers that are killed more than 30 ms apart can cost one attempt each.
