@@ -55,7 +55,7 @@ public final class StorageNode implements MessageHandler {
     private static final int CORRUPTION_COUNT_BEFORE_QUARANTINE = 2;
     private static final long DISK_USAGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private record RecoveredDisk(List<JobReplica> jobs, CoordinatorBackups backups) {}
+    private record RecoveredDisk(List<JobReplica> jobs, CoordinatorBackups backups, DiskUsage usage) {}
 
     private final Environment environment;
     private final List<NodeEndpoint> coordinators;
@@ -195,7 +195,8 @@ public final class StorageNode implements MessageHandler {
                     LOGGER.info("Opened the store and the logs of {} jobs", jobs.size());
                     storeFailure = "";
                     corruptionCount = 0;
-                    service = new StorageService(newContext, scheduler, jobs);
+                    diskUsage = recovered.usage();
+service = new StorageService(newContext, scheduler, jobs, () -> diskUsage);
                     sendReport();
                 });
     }
@@ -214,7 +215,7 @@ public final class StorageNode implements MessageHandler {
                 storeProvider.quarantineStore();
             }
             newContext.openStore(storeProvider);
-            return new RecoveredDisk(JobRecovery.recoverJobs(newContext), new CoordinatorBackups(newContext));
+            return new RecoveredDisk(JobRecovery.recoverJobs(newContext), new CoordinatorBackups(newContext), storeProvider.measureDiskUsage());
         } catch (IOException exception) {
             throw new UncheckedIOException("Cannot open the data directory: " + exception, exception);
         }

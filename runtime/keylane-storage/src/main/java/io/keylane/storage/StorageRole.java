@@ -66,12 +66,12 @@ public final class StorageRole implements NodeRole {
     public static final Setting<Long> SCRUB_RATE = new Setting<>(
             "storage.scrub-rate",
             "8MiB",
-            "Bytes per second that this node reads to verify checksums and compare replicas.",
+            "The most bytes per second that this node reads to verify checksums and compare replicas.",
             SettingParsers.createByteSizeParser("64KiB", "64GiB"));
     public static final Setting<Duration> SCRUB_INTERVAL = new Setting<>(
             "storage.scrub-interval",
-            "10min",
-            "The shortest time between the starts of two scrub passes.",
+            "1h",
+            "The shortest time between the starts of two scrub passes. A pass that needs less is spread over it.",
             SettingParsers.createDurationParser("1s", "30d"));
     public static final Setting<Boolean> COPY_RUNS = new Setting<>(
             "storage.copy-runs",

@@ -1,5 +1,7 @@
 package io.keylane.storage;
 
+import java.util.function.Supplier;
+import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
@@ -46,13 +48,13 @@ final class StorageService {
     private long directiveTerm = Long.MIN_VALUE;
     private long directiveSequenceNumber;
 
-    StorageService(StorageContext context, ResponseScheduler scheduler, List<JobReplica> recoveredJobs) {
+    StorageService(StorageContext context, ResponseScheduler scheduler, List<JobReplica> recoveredJobs, Supplier<DiskUsage> usageSupplier) {
         this.context = context;
         this.scheduler = scheduler;
 
         this.throttles = new NodeThrottles(context);
         this.sharing = context.getStore().getRunExchange().map(exchange -> new RunSharing(context, exchange));
-        this.scrubber = new Scrubber(context, () -> jobs.values().stream()
+        this.scrubber = new Scrubber(context, usageSupplier, () -> jobs.values().stream()
                 .map(job -> new Scrubber.Job(job.replica, job.control))
                 .toList());
         recoveredJobs.forEach(job -> jobs.put(job.getJobId(), new HostedJob(context, job, scheduler, throttles)));

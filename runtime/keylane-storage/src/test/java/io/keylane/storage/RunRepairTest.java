@@ -104,7 +104,7 @@ final class RunRepairTest {
     @Test
     void repairsSourceThatHasSentDamagedPart() {
         loadState(10);
-        // The next scrub pass is ten minutes after the first.
+        // The next scrub pass is an hour after the first.
         cluster.runFor(40_000);
         var sourceDisk = cluster.disks.get("a").getStoreDisk();
         for (long address = 0; address < sourceDisk.getDataBytes(); address += 16 << 10) {

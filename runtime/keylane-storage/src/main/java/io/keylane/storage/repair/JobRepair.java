@@ -38,6 +38,7 @@ public final class JobRepair {
     private final StorageContext context;
     private final JobReplica job;
     private final JobControl control;
+private final SegmentStager stager;
     private final List<ShardRepair> repairs = new ArrayList<>();
     private final PeerReplicas peers;
     private final LogClient logClient;
@@ -45,6 +46,9 @@ public final class JobRepair {
     private final SnapshotClient snapshotClient;
     private final SnapshotServer snapshotServer;
     private final BackupServer backupServer;
+
+/** Whether the last round of repairs found nothing to do. */
+private boolean isIdle;
 
     public JobRepair(
             StorageContext context,
@@ -56,6 +60,7 @@ public final class JobRepair {
         this.context = context;
         this.job = job;
         this.control = control;
+this.stager = stager;
         this.peers = new PeerReplicas(context, job, control, trimmer);
         this.logClient = new LogClient(context, job, control, stager, repairs);
         this.logServer = new LogServer(context, job);
@@ -139,10 +144,14 @@ public final class JobRepair {
         while (repairs.size() < job.getShards().size()) {
             repairs.add(new ShardRepair(job.getShards().get(repairs.size())));
         }
-        job.applyDeferredSegments();
         peers.sendReportsIfDue();
-        logClient.repairShards();
-        snapshotClient.repairShards();
+boolean isCurrent = !stager.hasOrphans() && control.areAllShardsCurrent(context.getSettings().repair().delayNanos());
+if (!isCurrent || !isIdle) {
+job.applyDeferredSegments();
+logClient.repairShards();
+snapshotClient.repairShards();
+isIdle = isCurrent && snapshotClient.isIdle() && repairs.stream().allMatch(ShardRepair::isIdle);
+}
     }
 
     /** Called periodically, also for a deleted job. */

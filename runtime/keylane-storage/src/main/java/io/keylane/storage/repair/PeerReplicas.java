@@ -1,9 +1,11 @@
 package io.keylane.storage.repair;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ReplicaReport;
-import io.keylane.protocol.message.ReplicaReport.ReplicaStatus;
+import java.util.Arrays;
 import io.keylane.storage.replica.JobControl;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.LogTrimmer;
@@ -52,7 +54,12 @@ final class PeerReplicas {
     private final long intervalNanos;
     private final List<Map<String, Replica>> replicasByShard = new ArrayList<>();
     private final Map<Integer, String> learnersByShard = new HashMap<>();
+private final Map<String, IntList> shardsByPeer = new TreeMap<>();
     private long nextReportNanos;
+
+/** No shard needs a merge barrier before this time, unless a report says otherwise. */
+private long nextBarrierNanos;
+
     private @Nullable CheckpointId restoredCheckpoint;
 
     PeerReplicas(StorageContext context, JobReplica job, JobControl control, LogTrimmer trimmer) {
@@ -62,11 +69,13 @@ final class PeerReplicas {
         this.control = control;
         this.intervalNanos = context.getSettings().repair().lagNanos() / 2;
         this.nextReportNanos = context.getNanos();
+this.nextBarrierNanos = context.getNanos();
     }
 
     /** Follows {@link JobControl#handlePlacement}. */
     void updatePlacement(Placement placement) {
         learnersByShard.clear();
+shardsByPeer.clear();
         placement
                 .moves()
                 .forEach(move -> learnersByShard.put(
@@ -78,6 +87,7 @@ final class PeerReplicas {
             Map<String, Replica> replicas = getReplicas(shard);
             replicas.keySet().retainAll(shard.getPeers());
             shard.getPeers().forEach(peer -> replicas.computeIfAbsent(peer, name -> createReplica(shard)));
+shard.getPeers().forEach(peer -> shardsByPeer.computeIfAbsent(peer, name -> new IntArrayList()).add(shard.getIndex()));
         }
     }
 
@@ -100,20 +110,12 @@ final class PeerReplicas {
         nextReportNanos = context.getNanos() + intervalNanos;
         long flushEpoch = trimmer.getRequestedFlushEpoch();
         BitSet laggingShards = control.findLaggingShards();
-        Map<String, List<ReplicaStatus>> statusesByPeer = new TreeMap<>();
-        for (ShardReplica shard : job.getShards()) {
-            for (String peer : shard.getPeers()) {
-                statusesByPeer
-                        .computeIfAbsent(peer, name -> new ArrayList<>())
-                        .add(new ReplicaStatus(
-                                shard.getIndex(),
-                                getDurableEpoch(shard),
-                                !laggingShards.get(shard.getIndex()),
-                                Math.min(flushEpoch, shard.getApplied().epoch())));
-            }
-        }
-        statusesByPeer.forEach(
-                (peer, statuses) -> context.sendMessage(peer, new ReplicaReport(job.getJobId(), statuses)));
+        long[] durableEpochs = job.getShards().stream().mapToLong(shard -> shard.isOwned() ? getDurableEpoch(shard) : 0).toArray();
+shardsByPeer.forEach((peer, shards) -> context.sendMessage(peer, new ReplicaReport(
+job.getJobId(), shards.toIntArray(),
+shards.intStream().mapToLong(shard -> durableEpochs[shard]).toArray(),
+shards.intStream().filter(laggingShards::get).toArray(),
+flushEpoch == 0 ? new long[0] : shards.intStream().mapToLong(shard -> Math.min(flushEpoch, job.getShards().get(shard).getApplied().epoch())).toArray())));
     }
 
     private long getDurableEpoch(ShardReplica shard) {
@@ -130,21 +132,24 @@ final class PeerReplicas {
 
     void handleReport(String peer, ReplicaReport report) {
         List<Long> flushedShards = new ArrayList<>();
-        for (ReplicaStatus status : report.replicas()) {
-            ShardReplica shard = job.findShard(status.shard());
+long nowNanos = context.getNanos();
+        for (int index = 0; index < Math.min(report.shards().length, report.durableEpochs().length); index++) {
+ShardReplica shard = job.findShard(report.shards()[index]);
+long durableEpoch = report.durableEpochs()[index];
             Replica replica = shard == null ? null : getReplicas(shard).get(peer);
             if (shard != null && replica != null) {
-                replica.reportNanos = context.getNanos();
-                replica.isCurrent = status.isCurrent();
-                replica.isAhead = status.durableEpoch() > shard.getCommitted().epoch();
-                replica.commonEpoch = replica.isAhead ? replica.commonEpoch : status.durableEpoch();
-                replica.durableEpoch = status.isCurrent() ? status.durableEpoch() : 0;
-                long peerEpoch = replica.durableEpoch;
+                replica.reportNanos = nowNanos;
+replica.isCurrent = Arrays.binarySearch(report.laggingShards(), shard.getIndex()) < 0;
+replica.isAhead = durableEpoch > shard.getCommitted().epoch();
+                replica.commonEpoch = replica.isAhead ? replica.commonEpoch : durableEpoch;
+                replica.durableEpoch = replica.isCurrent ? durableEpoch : 0;
+                nextBarrierNanos = (replica.isAhead || !replica.isCurrent) ? nowNanos : nextBarrierNanos;
+long peerEpoch = replica.durableEpoch;
                 for (Replica other : getReplicas(shard).values()) {
                     peerEpoch = Math.min(peerEpoch, other.durableEpoch);
                 }
                 shard.setPeerDurableEpoch(peerEpoch);
-                if (status.requestedFlushEpoch() > 0 && status.requestedFlushEpoch() > getDurableEpoch(shard)) {
+                if (index < report.requestedFlushEpochs().length && report.requestedFlushEpochs()[index] > getDurableEpoch(shard)) {
                     flushedShards.add(shard.getStoreShard());
                 }
             }
@@ -177,13 +182,19 @@ final class PeerReplicas {
     /** Adds the last common epoch of each shard whose replicas differ, by its number in the store. */
     void collectMergeBarriers(Map<Long, Long> epochsByShard) {
         long nowNanos = context.getNanos();
-        for (ShardReplica shard : job.getShards()) {
-            for (Replica replica : getReplicas(shard).values()) {
-                if ((replica.isAhead || !isCurrent(replica, nowNanos))
-                        && nowNanos - replica.reportNanos < MAX_BARRIER_NANOS) {
-                    epochsByShard.merge(shard.getStoreShard(), replica.commonEpoch, Math::min);
-                }
-            }
-        }
+if (nowNanos - nextBarrierNanos < 0) {
+return;
+}
+long absenceNanos = MAX_MISSED_REPORT_COUNT * intervalNanos;
+long delayNanos = absenceNanos;
+for (ShardReplica shard : job.getShards()) { for (Replica replica : getReplicas(shard).values()) {
+long ageNanos = nowNanos - replica.reportNanos;
+if (!replica.isAhead && isCurrent(replica, nowNanos)) {
+delayNanos = Math.min(delayNanos, absenceNanos - ageNanos);
+} else if (ageNanos < MAX_BARRIER_NANOS) {
+epochsByShard.merge(shard.getStoreShard(), replica.commonEpoch, Math::min);
+delayNanos = 0;
+} } }
+nextBarrierNanos = nowNanos + delayNanos;
     }
 }

@@ -60,7 +60,12 @@ final class ShardRepair {
                                 && logFailureCount >= shard.getPeers().size()));
     }
 
-    void recordSnapshotOffer(String peer) {
+    /** Returns whether no earlier repair has left any state. */
+boolean isIdle() {
+return !isInLogTransfer && !isBackingOff && !hasRemainingSegments && !hasSnapshotOffer && logFailureCount == 0;
+}
+
+void recordSnapshotOffer(String peer) {
         if (shard.getState() == ShardReplica.State.LIVE) {
             hasSnapshotOffer = true;
             snapshotPeerIndex = shard.getPeers().indexOf(peer);

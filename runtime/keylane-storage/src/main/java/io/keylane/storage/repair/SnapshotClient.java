@@ -103,7 +103,11 @@ final class SnapshotClient {
         advanceCopies();
     }
 
-    private void discardObsoleteImports() {
+    boolean isIdle() {
+return activeShards.isEmpty() && recoveredImports.isEmpty();
+}
+
+private void discardObsoleteImports() {
         for (int index : recoveredImports.stream().toArray()) {
             ShardReplica shard = job.findShard(index);
             if (shard == null || !shard.isOwned() || job.isServing(shard)) {

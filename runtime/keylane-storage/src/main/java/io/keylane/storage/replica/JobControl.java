@@ -1,5 +1,6 @@
 package io.keylane.storage.replica;
 
+import org.jspecify.annotations.Nullable;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.Placement.ShardMove;
@@ -21,7 +22,11 @@ public final class JobControl {
     private final JobReplica job;
     private final ArrayDeque<CommitSample> commitSamples = new ArrayDeque<>();
 
-    private boolean hasPlacement;
+    /** At {@code nanos}, all owned shards were serving, and had committed {@code lowestCommit}. */
+private record ServingCheck(long nanos, long generation, CheckpointId lowestCommit) {}
+
+private @Nullable ServingCheck lastCheck;
+private boolean hasPlacement;
     private boolean hasDirective;
     private StorageJobDirective latestDirective;
 
@@ -60,6 +65,7 @@ public final class JobControl {
             return false;
         }
         hasPlacement = true;
+lastCheck = null;
 
         job.raisePlacementVersion(placement.version());
         job.logState();
@@ -150,12 +156,42 @@ public final class JobControl {
                 .equals(job.getProgress().getHighestCommit());
     }
 
+    /**
+     * Returns whether all owned shards are serving, and lack no commit that has been known for {@code ageNanos}. A
+     * visit of all shards misses the CPU caches, so its result is reused for up to two repair delays.
+     */
+    public boolean areAllShardsCurrent(long ageNanos) {
+        CheckpointId overdueCommit = findCommitOlderThan(ageNanos);
+        if (lastCheck == null
+                || lastCheck.generation != job.getGeneration()
+                || overdueCommit.isAfter(lastCheck.lowestCommit)
+                || context.getNanos() - lastCheck.nanos >= 2 * context.getSettings().repair().delayNanos()) {
+            lastCheck = checkShards();
+        }
+        return lastCheck != null && !overdueCommit.isAfter(lastCheck.lowestCommit);
+    }
+
+    private @Nullable ServingCheck checkShards() {
+        CheckpointId lowestCommit = job.getProgress().getHighestCommit();
+        for (ShardReplica shard : job.getShards()) {
+            if (shard.isOwned() && !job.isServing(shard)) {
+                return null;
+            } else if (shard.isOwned() && lowestCommit.isAfter(shard.getCommitted())) {
+                lowestCommit = shard.getCommitted();
+            }
+        }
+        return new ServingCheck(context.getNanos(), job.getGeneration(), lowestCommit);
+    }
+
     /** Returns the owned shards that do not acknowledge live segments. */
     public BitSet findLaggingShards() {
         CheckpointId overdueCommit =
                 findCommitOlderThan(context.getSettings().repair().lagNanos());
         boolean hasFailed = !job.getLog().getFailure().isEmpty();
         BitSet laggingShards = new BitSet();
+if (!hasFailed && areAllShardsCurrent(context.getSettings().repair().lagNanos())) {
+return laggingShards;
+}
         for (ShardReplica shard : job.getShards()) {
             laggingShards.set(
                     shard.getIndex(),

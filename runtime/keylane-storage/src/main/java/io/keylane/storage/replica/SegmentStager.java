@@ -127,7 +127,11 @@ public final class SegmentStager {
         List.copyOf(orphansByParent.keySet()).forEach(parent -> retryOrphans(parent, isOverloaded));
     }
 
-    /** Drops expired orphans, and returns the shards whose orphans have waited longer than the repair delay or were evicted since the last call. */
+    public boolean hasOrphans() {
+return !orphansByParent.isEmpty() || !evictedShards.isEmpty();
+}
+
+/** Drops expired orphans, and returns the shards whose orphans have waited longer than the repair delay or were evicted since the last call. */
     public BitSet findStalledShards() {
         long nowNanos = context.getNanos();
         long lifetimeNanos =

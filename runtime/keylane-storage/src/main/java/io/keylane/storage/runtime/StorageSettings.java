@@ -25,7 +25,7 @@ public record StorageSettings(
             new Staging(128L << 20, 64L << 20, 256L << 20, SECONDS.toNanos(1)),
             new Reads(MILLISECONDS.toNanos(2), MILLISECONDS.toNanos(50), 16, 64L << 20, 1 << 20),
             new Repair(MILLISECONDS.toNanos(100), MILLISECONDS.toNanos(500), SECONDS.toNanos(1), 4 << 20, 128L << 20),
-            new Scrub(SECONDS.toNanos(600), 8L << 20),
+            new Scrub(SECONDS.toNanos(3600), 8L << 20),
             true);
 
     /**

@@ -106,10 +106,12 @@ final class DigestServer {
     }
 
     private final StorageContext context;
+private final ScrubPacer pacer;
     private final Map<SessionKey, Session> sessions = new LinkedHashMap<>();
     private boolean isStepPending;
 
-    DigestServer(StorageContext context) {
+    DigestServer(StorageContext context, ScrubPacer pacer) {
+this.pacer = pacer;
         this.context = context;
     }
 
@@ -200,11 +202,11 @@ final class DigestServer {
             session.digest = digest;
             session.closeSnapshot();
         }
-        session.readBytes += byteCount.orElse(0);
-        double readBytes = (double) byteCount.orElse(0);
-        context.getMetrics().scrubbedBytes.increment(readBytes);
+        long readBytes = byteCount.orElse(0);
+session.readBytes += readBytes;
+        context.getMetrics().scrubbedBytes.increment((double) readBytes);
         context.schedule(
-                (long) (readBytes * 1e9 / (double) context.getSettings().scrub().bytesPerSecond()), () -> {
+                pacer.computeDelayNanos(readBytes), () -> {
                     isStepPending = false;
                     startStep();
                 });

@@ -1,5 +1,6 @@
 package io.keylane.storage.scrub;
 
+import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
@@ -76,12 +77,12 @@ public final class Scrubber {
     private long nextPassNanos;
     private long lastPassEndMillis;
 
-    public Scrubber(StorageContext context, Supplier<List<Job>> jobSupplier) {
+    public Scrubber(StorageContext context, Supplier<DiskUsage> usageSupplier, Supplier<List<Job>> jobSupplier) {
         this.context = context;
         this.jobSupplier = jobSupplier;
         this.nodeName = context.getEnvironment().getEndpoint().name();
         this.random = context.getEnvironment().createRandom();
-        this.server = new DigestServer(context);
+        this.server = new DigestServer(context, new ScrubPacer(context.getSettings().scrub(), usageSupplier));
         this.nextPassNanos = context.getNanos()
                 + Math.min(MAX_START_DELAY_NANOS, context.getSettings().scrub().intervalNanos());
         context.schedule(POLL_INTERVAL_NANOS, this::pollPeriodically);
