@@ -33,6 +33,10 @@ repaired five. For the other three, that node produced the runs, and both peers 
 | Merge locally whenever the inputs differ | The outputs then differ too, so one local flush would end all sharing of that data. |
 | **Compare the entries whenever the inputs differ** | Kept. It reads but does not write, and afterwards the runs are identical again. |
 
+A tombstone that only one side has needs a lookup in the older runs. The first version made all of them, 16,384 keys to a read epoch. On a node
+without memory for filters, an epoch then stayed open for seconds, which is the likely cause of heaps that flushed memtables exhausted.
+Only the first four lookups that pass a filter are made now, so a wrong tombstone can still spread.
+
 **Small shards.** One shard per poll of 500 ms limited a pass, whatever the rate. The chaos case `flipped_bits` exceeded its four
 minutes with 1,024 shards, and was wrongly cut to 96; it has the default count again. A shorter poll would not do, because each
 comparison also waits for an epoch 200 ms ahead. So a batch of shards shares that wait. At first its size doubled while batches took at most 4 s.

@@ -196,7 +196,7 @@ public final class StorageNode implements MessageHandler {
                     storeFailure = "";
                     corruptionCount = 0;
                     diskUsage = recovered.usage();
-service = new StorageService(newContext, scheduler, jobs, () -> diskUsage);
+                    service = new StorageService(newContext, scheduler, jobs, () -> diskUsage);
                     sendReport();
                 });
     }
@@ -215,7 +215,10 @@ service = new StorageService(newContext, scheduler, jobs, () -> diskUsage);
                 storeProvider.quarantineStore();
             }
             newContext.openStore(storeProvider);
-            return new RecoveredDisk(JobRecovery.recoverJobs(newContext), new CoordinatorBackups(newContext), storeProvider.measureDiskUsage());
+            return new RecoveredDisk(
+                    JobRecovery.recoverJobs(newContext),
+                    new CoordinatorBackups(newContext),
+                    storeProvider.measureDiskUsage());
         } catch (IOException exception) {
             throw new UncheckedIOException("Cannot open the data directory: " + exception, exception);
         }

@@ -1,6 +1,5 @@
 package io.keylane.storage;
 
-import java.util.function.Supplier;
 import io.keylane.protocol.DiskUsage;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.StorageDirective;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Routes messages to the jobs of an open store. Thread ownership: the main loop. */
 final class StorageService {
@@ -48,7 +48,11 @@ final class StorageService {
     private long directiveTerm = Long.MIN_VALUE;
     private long directiveSequenceNumber;
 
-    StorageService(StorageContext context, ResponseScheduler scheduler, List<JobReplica> recoveredJobs, Supplier<DiskUsage> usageSupplier) {
+    StorageService(
+            StorageContext context,
+            ResponseScheduler scheduler,
+            List<JobReplica> recoveredJobs,
+            Supplier<DiskUsage> usageSupplier) {
         this.context = context;
         this.scheduler = scheduler;
 

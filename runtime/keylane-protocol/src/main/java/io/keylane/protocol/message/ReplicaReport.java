@@ -8,5 +8,6 @@ package io.keylane.protocol.message;
  * @param requestedFlushEpochs empty unless the sender's disk is full; then it can trim its log once its peers have runs
  *     through each shard's epoch
  */
-public record ReplicaReport(int jobId, int[] shards, long[] durableEpochs, int[] laggingShards, long[] requestedFlushEpochs)
+public record ReplicaReport(
+        int jobId, int[] shards, long[] durableEpochs, int[] laggingShards, long[] requestedFlushEpochs)
         implements Message {}

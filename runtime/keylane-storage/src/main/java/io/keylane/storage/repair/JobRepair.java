@@ -38,7 +38,7 @@ public final class JobRepair {
     private final StorageContext context;
     private final JobReplica job;
     private final JobControl control;
-private final SegmentStager stager;
+    private final SegmentStager stager;
     private final List<ShardRepair> repairs = new ArrayList<>();
     private final PeerReplicas peers;
     private final LogClient logClient;
@@ -47,8 +47,8 @@ private final SegmentStager stager;
     private final SnapshotServer snapshotServer;
     private final BackupServer backupServer;
 
-/** Whether the last round of repairs found nothing to do. */
-private boolean isIdle;
+    /** Whether the last round of repairs found nothing to do. */
+    private boolean isIdle;
 
     public JobRepair(
             StorageContext context,
@@ -60,7 +60,7 @@ private boolean isIdle;
         this.context = context;
         this.job = job;
         this.control = control;
-this.stager = stager;
+        this.stager = stager;
         this.peers = new PeerReplicas(context, job, control, trimmer);
         this.logClient = new LogClient(context, job, control, stager, repairs);
         this.logServer = new LogServer(context, job);
@@ -145,13 +145,14 @@ this.stager = stager;
             repairs.add(new ShardRepair(job.getShards().get(repairs.size())));
         }
         peers.sendReportsIfDue();
-boolean isCurrent = !stager.hasOrphans() && control.areAllShardsCurrent(context.getSettings().repair().delayNanos());
-if (!isCurrent || !isIdle) {
-job.applyDeferredSegments();
-logClient.repairShards();
-snapshotClient.repairShards();
-isIdle = isCurrent && snapshotClient.isIdle() && repairs.stream().allMatch(ShardRepair::isIdle);
-}
+        boolean isCurrent = !stager.hasOrphans()
+                && control.areAllShardsCurrent(context.getSettings().repair().delayNanos());
+        if (!isCurrent || !isIdle) {
+            job.applyDeferredSegments();
+            logClient.repairShards();
+            snapshotClient.repairShards();
+            isIdle = isCurrent && snapshotClient.isIdle() && repairs.stream().allMatch(ShardRepair::isIdle);
+        }
     }
 
     /** Called periodically, also for a deleted job. */

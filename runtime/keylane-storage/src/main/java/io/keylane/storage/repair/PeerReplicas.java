@@ -1,17 +1,17 @@
 package io.keylane.storage.repair;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.message.ReplicaReport;
-import java.util.Arrays;
 import io.keylane.storage.replica.JobControl;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.LogTrimmer;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -54,11 +54,11 @@ final class PeerReplicas {
     private final long intervalNanos;
     private final List<Map<String, Replica>> replicasByShard = new ArrayList<>();
     private final Map<Integer, String> learnersByShard = new HashMap<>();
-private final Map<String, IntList> shardsByPeer = new TreeMap<>();
+    private final Map<String, IntList> shardsByPeer = new TreeMap<>();
     private long nextReportNanos;
 
-/** No shard needs a merge barrier before this time, unless a report says otherwise. */
-private long nextBarrierNanos;
+    /** No shard needs a merge barrier before this time, unless a report says otherwise. */
+    private long nextBarrierNanos;
 
     private @Nullable CheckpointId restoredCheckpoint;
 
@@ -69,13 +69,13 @@ private long nextBarrierNanos;
         this.control = control;
         this.intervalNanos = context.getSettings().repair().lagNanos() / 2;
         this.nextReportNanos = context.getNanos();
-this.nextBarrierNanos = context.getNanos();
+        this.nextBarrierNanos = context.getNanos();
     }
 
     /** Follows {@link JobControl#handlePlacement}. */
     void updatePlacement(Placement placement) {
         learnersByShard.clear();
-shardsByPeer.clear();
+        shardsByPeer.clear();
         placement
                 .moves()
                 .forEach(move -> learnersByShard.put(
@@ -87,7 +87,9 @@ shardsByPeer.clear();
             Map<String, Replica> replicas = getReplicas(shard);
             replicas.keySet().retainAll(shard.getPeers());
             shard.getPeers().forEach(peer -> replicas.computeIfAbsent(peer, name -> createReplica(shard)));
-shard.getPeers().forEach(peer -> shardsByPeer.computeIfAbsent(peer, name -> new IntArrayList()).add(shard.getIndex()));
+            shard.getPeers().forEach(peer -> shardsByPeer
+                    .computeIfAbsent(peer, name -> new IntArrayList())
+                    .add(shard.getIndex()));
         }
     }
 
@@ -110,12 +112,28 @@ shard.getPeers().forEach(peer -> shardsByPeer.computeIfAbsent(peer, name -> new 
         nextReportNanos = context.getNanos() + intervalNanos;
         long flushEpoch = trimmer.getRequestedFlushEpoch();
         BitSet laggingShards = control.findLaggingShards();
-        long[] durableEpochs = job.getShards().stream().mapToLong(shard -> shard.isOwned() ? getDurableEpoch(shard) : 0).toArray();
-shardsByPeer.forEach((peer, shards) -> context.sendMessage(peer, new ReplicaReport(
-job.getJobId(), shards.toIntArray(),
-shards.intStream().mapToLong(shard -> durableEpochs[shard]).toArray(),
-shards.intStream().filter(laggingShards::get).toArray(),
-flushEpoch == 0 ? new long[0] : shards.intStream().mapToLong(shard -> Math.min(flushEpoch, job.getShards().get(shard).getApplied().epoch())).toArray())));
+        long[] durableEpochs = job.getShards().stream()
+                .mapToLong(shard -> shard.isOwned() ? getDurableEpoch(shard) : 0)
+                .toArray();
+        shardsByPeer.forEach((peer, shards) -> context.sendMessage(
+                peer,
+                new ReplicaReport(
+                        job.getJobId(),
+                        shards.toIntArray(),
+                        shards.intStream()
+                                .mapToLong(shard -> durableEpochs[shard])
+                                .toArray(),
+                        shards.intStream().filter(laggingShards::get).toArray(),
+                        flushEpoch == 0
+                                ? new long[0]
+                                : shards.intStream()
+                                        .mapToLong(shard -> Math.min(
+                                                flushEpoch,
+                                                job.getShards()
+                                                        .get(shard)
+                                                        .getApplied()
+                                                        .epoch()))
+                                        .toArray())));
     }
 
     private long getDurableEpoch(ShardReplica shard) {
@@ -132,24 +150,25 @@ flushEpoch == 0 ? new long[0] : shards.intStream().mapToLong(shard -> Math.min(f
 
     void handleReport(String peer, ReplicaReport report) {
         List<Long> flushedShards = new ArrayList<>();
-long nowNanos = context.getNanos();
+        long nowNanos = context.getNanos();
         for (int index = 0; index < Math.min(report.shards().length, report.durableEpochs().length); index++) {
-ShardReplica shard = job.findShard(report.shards()[index]);
-long durableEpoch = report.durableEpochs()[index];
+            ShardReplica shard = job.findShard(report.shards()[index]);
+            long durableEpoch = report.durableEpochs()[index];
             Replica replica = shard == null ? null : getReplicas(shard).get(peer);
             if (shard != null && replica != null) {
                 replica.reportNanos = nowNanos;
-replica.isCurrent = Arrays.binarySearch(report.laggingShards(), shard.getIndex()) < 0;
-replica.isAhead = durableEpoch > shard.getCommitted().epoch();
+                replica.isCurrent = Arrays.binarySearch(report.laggingShards(), shard.getIndex()) < 0;
+                replica.isAhead = durableEpoch > shard.getCommitted().epoch();
                 replica.commonEpoch = replica.isAhead ? replica.commonEpoch : durableEpoch;
                 replica.durableEpoch = replica.isCurrent ? durableEpoch : 0;
                 nextBarrierNanos = (replica.isAhead || !replica.isCurrent) ? nowNanos : nextBarrierNanos;
-long peerEpoch = replica.durableEpoch;
+                long peerEpoch = replica.durableEpoch;
                 for (Replica other : getReplicas(shard).values()) {
                     peerEpoch = Math.min(peerEpoch, other.durableEpoch);
                 }
                 shard.setPeerDurableEpoch(peerEpoch);
-                if (index < report.requestedFlushEpochs().length && report.requestedFlushEpochs()[index] > getDurableEpoch(shard)) {
+                if (index < report.requestedFlushEpochs().length
+                        && report.requestedFlushEpochs()[index] > getDurableEpoch(shard)) {
                     flushedShards.add(shard.getStoreShard());
                 }
             }
@@ -182,19 +201,22 @@ long peerEpoch = replica.durableEpoch;
     /** Adds the last common epoch of each shard whose replicas differ, by its number in the store. */
     void collectMergeBarriers(Map<Long, Long> epochsByShard) {
         long nowNanos = context.getNanos();
-if (nowNanos - nextBarrierNanos < 0) {
-return;
-}
-long absenceNanos = MAX_MISSED_REPORT_COUNT * intervalNanos;
-long delayNanos = absenceNanos;
-for (ShardReplica shard : job.getShards()) { for (Replica replica : getReplicas(shard).values()) {
-long ageNanos = nowNanos - replica.reportNanos;
-if (!replica.isAhead && isCurrent(replica, nowNanos)) {
-delayNanos = Math.min(delayNanos, absenceNanos - ageNanos);
-} else if (ageNanos < MAX_BARRIER_NANOS) {
-epochsByShard.merge(shard.getStoreShard(), replica.commonEpoch, Math::min);
-delayNanos = 0;
-} } }
-nextBarrierNanos = nowNanos + delayNanos;
+        if (nowNanos - nextBarrierNanos < 0) {
+            return;
+        }
+        long absenceNanos = MAX_MISSED_REPORT_COUNT * intervalNanos;
+        long delayNanos = absenceNanos;
+        for (ShardReplica shard : job.getShards()) {
+            for (Replica replica : getReplicas(shard).values()) {
+                long ageNanos = nowNanos - replica.reportNanos;
+                if (!replica.isAhead && isCurrent(replica, nowNanos)) {
+                    delayNanos = Math.min(delayNanos, absenceNanos - ageNanos);
+                } else if (ageNanos < MAX_BARRIER_NANOS) {
+                    epochsByShard.merge(shard.getStoreShard(), replica.commonEpoch, Math::min);
+                    delayNanos = 0;
+                }
+            }
+        }
+        nextBarrierNanos = nowNanos + delayNanos;
     }
 }

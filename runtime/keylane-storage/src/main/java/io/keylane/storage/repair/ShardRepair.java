@@ -61,11 +61,11 @@ final class ShardRepair {
     }
 
     /** Returns whether no earlier repair has left any state. */
-boolean isIdle() {
-return !isInLogTransfer && !isBackingOff && !hasRemainingSegments && !hasSnapshotOffer && logFailureCount == 0;
-}
+    boolean isIdle() {
+        return !isInLogTransfer && !isBackingOff && !hasRemainingSegments && !hasSnapshotOffer && logFailureCount == 0;
+    }
 
-void recordSnapshotOffer(String peer) {
+    void recordSnapshotOffer(String peer) {
         if (shard.getState() == ShardReplica.State.LIVE) {
             hasSnapshotOffer = true;
             snapshotPeerIndex = shard.getPeers().indexOf(peer);

@@ -104,10 +104,10 @@ final class SnapshotClient {
     }
 
     boolean isIdle() {
-return activeShards.isEmpty() && recoveredImports.isEmpty();
-}
+        return activeShards.isEmpty() && recoveredImports.isEmpty();
+    }
 
-private void discardObsoleteImports() {
+    private void discardObsoleteImports() {
         for (int index : recoveredImports.stream().toArray()) {
             ShardReplica shard = job.findShard(index);
             if (shard == null || !shard.isOwned() || job.isServing(shard)) {

@@ -1,6 +1,5 @@
 package io.keylane.storage.replica;
 
-import org.jspecify.annotations.Nullable;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.Placement.ShardMove;
@@ -13,6 +12,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Follows the coordinator's placements and directives for one job, and reports. Thread ownership: the main loop. */
 public final class JobControl {
@@ -23,10 +23,10 @@ public final class JobControl {
     private final ArrayDeque<CommitSample> commitSamples = new ArrayDeque<>();
 
     /** At {@code nanos}, all owned shards were serving, and had committed {@code lowestCommit}. */
-private record ServingCheck(long nanos, long generation, CheckpointId lowestCommit) {}
+    private record ServingCheck(long nanos, long generation, CheckpointId lowestCommit) {}
 
-private @Nullable ServingCheck lastCheck;
-private boolean hasPlacement;
+    private @Nullable ServingCheck lastCheck;
+    private boolean hasPlacement;
     private boolean hasDirective;
     private StorageJobDirective latestDirective;
 
@@ -65,7 +65,7 @@ private boolean hasPlacement;
             return false;
         }
         hasPlacement = true;
-lastCheck = null;
+        lastCheck = null;
 
         job.raisePlacementVersion(placement.version());
         job.logState();
@@ -165,7 +165,8 @@ lastCheck = null;
         if (lastCheck == null
                 || lastCheck.generation != job.getGeneration()
                 || overdueCommit.isAfter(lastCheck.lowestCommit)
-                || context.getNanos() - lastCheck.nanos >= 2 * context.getSettings().repair().delayNanos()) {
+                || context.getNanos() - lastCheck.nanos
+                        >= 2 * context.getSettings().repair().delayNanos()) {
             lastCheck = checkShards();
         }
         return lastCheck != null && !overdueCommit.isAfter(lastCheck.lowestCommit);
@@ -189,9 +190,9 @@ lastCheck = null;
                 findCommitOlderThan(context.getSettings().repair().lagNanos());
         boolean hasFailed = !job.getLog().getFailure().isEmpty();
         BitSet laggingShards = new BitSet();
-if (!hasFailed && areAllShardsCurrent(context.getSettings().repair().lagNanos())) {
-return laggingShards;
-}
+        if (!hasFailed && areAllShardsCurrent(context.getSettings().repair().lagNanos())) {
+            return laggingShards;
+        }
         for (ShardReplica shard : job.getShards()) {
             laggingShards.set(
                     shard.getIndex(),

@@ -128,10 +128,10 @@ public final class SegmentStager {
     }
 
     public boolean hasOrphans() {
-return !orphansByParent.isEmpty() || !evictedShards.isEmpty();
-}
+        return !orphansByParent.isEmpty() || !evictedShards.isEmpty();
+    }
 
-/** Drops expired orphans, and returns the shards whose orphans have waited longer than the repair delay or were evicted since the last call. */
+    /** Drops expired orphans, and returns the shards whose orphans have waited longer than the repair delay or were evicted since the last call. */
     public BitSet findStalledShards() {
         long nowNanos = context.getNanos();
         long lifetimeNanos =

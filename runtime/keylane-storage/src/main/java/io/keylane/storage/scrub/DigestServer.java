@@ -106,12 +106,12 @@ final class DigestServer {
     }
 
     private final StorageContext context;
-private final ScrubPacer pacer;
+    private final ScrubPacer pacer;
     private final Map<SessionKey, Session> sessions = new LinkedHashMap<>();
     private boolean isStepPending;
 
     DigestServer(StorageContext context, ScrubPacer pacer) {
-this.pacer = pacer;
+        this.pacer = pacer;
         this.context = context;
     }
 
@@ -203,12 +203,11 @@ this.pacer = pacer;
             session.closeSnapshot();
         }
         long readBytes = byteCount.orElse(0);
-session.readBytes += readBytes;
+        session.readBytes += readBytes;
         context.getMetrics().scrubbedBytes.increment((double) readBytes);
-        context.schedule(
-                pacer.computeDelayNanos(readBytes), () -> {
-                    isStepPending = false;
-                    startStep();
-                });
+        context.schedule(pacer.computeDelayNanos(readBytes), () -> {
+            isStepPending = false;
+            startStep();
+        });
     }
 }

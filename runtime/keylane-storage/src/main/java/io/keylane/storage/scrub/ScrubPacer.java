@@ -35,6 +35,7 @@ final class ScrubPacer {
             return (long) minDelayNanos;
         }
         double passFraction = (double) byteCount / Math.max(1, READS_PER_PASS * usage.usedBytes());
-        return (long) Math.max(minDelayNanos, Math.min(MAX_SLOWDOWN_FACTOR * minDelayNanos, passFraction * settings.intervalNanos()));
+        return (long) Math.max(
+                minDelayNanos, Math.min(MAX_SLOWDOWN_FACTOR * minDelayNanos, passFraction * settings.intervalNanos()));
     }
 }

@@ -82,7 +82,8 @@ public final class Scrubber {
         this.jobSupplier = jobSupplier;
         this.nodeName = context.getEnvironment().getEndpoint().name();
         this.random = context.getEnvironment().createRandom();
-        this.server = new DigestServer(context, new ScrubPacer(context.getSettings().scrub(), usageSupplier));
+        this.server =
+                new DigestServer(context, new ScrubPacer(context.getSettings().scrub(), usageSupplier));
         this.nextPassNanos = context.getNanos()
                 + Math.min(MAX_START_DELAY_NANOS, context.getSettings().scrub().intervalNanos());
         context.schedule(POLL_INTERVAL_NANOS, this::pollPeriodically);

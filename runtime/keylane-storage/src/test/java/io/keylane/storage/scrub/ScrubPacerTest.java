@@ -12,7 +12,8 @@ final class ScrubPacerTest {
     @ParameterizedTest(name = "usedBytes={0}")
     @CsvSource({"1000000, 1", "12500, 4", "100, 32"})
     void readsFirstPassAtFullRateAndSpreadsLaterOnesOverInterval(long usedBytes, long expectedSeconds) {
-        var pacer = new ScrubPacer(new StorageSettings.Scrub(SECONDS.toNanos(100), 1000), () -> new DiskUsage(usedBytes, 0));
+        var pacer = new ScrubPacer(
+                new StorageSettings.Scrub(SECONDS.toNanos(100), 1000), () -> new DiskUsage(usedBytes, 0));
 
         assertThat(pacer.computeDelayNanos(2 * usedBytes)).isEqualTo(2 * usedBytes * 1_000_000);
         assertThat(pacer.computeDelayNanos(1000)).isEqualTo(SECONDS.toNanos(expectedSeconds));

@@ -21,11 +21,15 @@ final class RunComparison {
         DIFFERENT
     }
 
+    /** Without filters in memory, each dropped tombstone would cost a device read per older run. Later ones are trusted. */
+    private static final int MAX_LOOKUP_COUNT = 4;
+
     private final KeyHasher hasher;
     private final CursorMerger localEntries;
     private final CursorMerger copiedEntries;
     private @Nullable SortedCursor nextLocal;
     private @Nullable SortedCursor nextCopied;
+    private int lookupCount;
 
     /** The caller keeps all runs allocated until the last step. */
     RunComparison(KeyHasher hasher, List<Run> localRuns, Run copiedRun) {
@@ -79,12 +83,16 @@ final class RunComparison {
     }
 
     private boolean hasLiveValue(List<Run> runs, SortedCursor entry, long watermark) {
+        if (lookupCount == MAX_LOOKUP_COUNT) {
+            return false;
+        }
         byte[] key = Arrays.copyOfRange(
                 entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyOffset() + entry.getKeyLength());
         long hash = hasher.hashKey(key, 0, key.length);
         Run[] candidates = runs.stream()
                 .filter(run -> run.mayContainKey(key, 0, key.length, hash))
                 .toArray(Run[]::new);
+        lookupCount += candidates.length > 0 ? 1 : 0;
         SortedCursor found = new CursorMerger(RunCursor.openCursors(candidates, key, key)).findNext();
         return found != null && compareKeys(found, entry) == 0 && isLive(found, watermark);
     }

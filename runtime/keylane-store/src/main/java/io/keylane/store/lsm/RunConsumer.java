@@ -224,7 +224,11 @@ final class RunConsumer {
         if (unconfirmed == null) {
             return;
         }
-        RunComparison.Result result = compareNextKeys(transfer, unconfirmed);
+        RunComparison.Result result = RunComparison.Result.UNFINISHED;
+        // Each step has its own read epoch, because an open one keeps flushed memtables in memory.
+        for (int count = 0; count < COMPARISON_STEP_COUNT && result == RunComparison.Result.UNFINISHED; count++) {
+            result = compareNextKeys(transfer, unconfirmed);
+        }
         if (result != RunComparison.Result.UNFINISHED) {
             finishTransfer(transfer, unconfirmed.run, result == RunComparison.Result.EQUAL);
         }
@@ -249,9 +253,7 @@ final class RunConsumer {
                 unconfirmed.comparison = new RunComparison(context.hasher(), unconfirmed.localRuns, unconfirmed.run);
             }
             RunComparison.Result result = unconfirmed.comparison.compareNextKeys(
-                    COMPARISON_STEP_COUNT * context.getSizes().stepEntryCount(),
-                    olderRuns,
-                    shard.reclaimedExpiry.get());
+                    context.getSizes().stepEntryCount(), olderRuns, shard.reclaimedExpiry.get());
             if (result == RunComparison.Result.DIFFERENT) {
                 LOG.warn("Refused another replica's run of shard={}: its entries differ from the local ones", shard.id);
             }
