@@ -2,9 +2,11 @@ package io.keylane.store.lsm;
 
 import io.keylane.store.BackgroundTask;
 import io.keylane.store.lsm.FlushQueue.SealedMemtable;
+import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.Run;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Writes sealed memtables as runs, each shard's in order. The {@link StoreLock} guards the fields. */
@@ -21,6 +23,7 @@ final class Flusher {
     private final Committer committer;
 
     private final Counter flushedBytes;
+    private final AtomicLong recyclingBytes = new AtomicLong();
     private int runningFlushCount;
     private boolean isCommitRequested;
 
@@ -122,8 +125,19 @@ final class Flusher {
         requestCommitIfFlushed();
     }
 
-    /** Follows {@link #installRun}, without the lock. */
+    /**
+     * Follows {@link #installRun}, without the lock. While one read lasts for seconds, memtables are left to the garbage
+     * collector, because no budget counts those that wait for its end.
+     */
     void recycleMemtable(SealedMemtable sealed) {
-        context.readEpochs().runAfterCurrentReads(sealed.memtable()::recycleMemory);
+        Memtable memtable = sealed.memtable();
+        long memoryBytes = memtable.getMemoryBytes();
+        if (recyclingBytes.get() < context.budget().getMaxShardMemtableBytes()) {
+            recyclingBytes.addAndGet(memoryBytes);
+            context.readEpochs().runAfterCurrentReads(() -> {
+                memtable.recycleMemory();
+                recyclingBytes.addAndGet(-memoryBytes);
+            });
+        }
     }
 }

@@ -103,8 +103,10 @@ record MemoryBudget(long totalBytes, long offHeapBytes, long burstBytes, StoreSi
         // Large runs get larger tables and a smaller key sample, because both stay on the heap.
         int sampleShift =
                 Long.SIZE - Long.numberOfLeadingZeros((inputBytes << MAX_SAMPLE_SHIFT) / 2 / sizes.largeMergeBytes());
+        int limitedBlockBytes = (int) Math.max(sizes.minBlockBytes(), Math.min(MAX_BLOCK_BYTES, blockBytes));
         return new RunLayout(
-                (int) Math.max(sizes.minBlockBytes(), Math.min(MAX_BLOCK_BYTES, blockBytes)),
+                limitedBlockBytes,
+                bypassesPageCache(storeDataBytes) ? sizes.tableBytes() / 8 : limitedBlockBytes,
                 sizes.tableBytes() * (isCompact && inputBytes >= sizes.largeMergeBytes() ? 4 : 1),
                 sizes.sectionKeyCount(),
                 getMaxNewFilterBytes(),

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** Writes one run from entries with ascending keys. It does not sync. Not thread-safe. */
 public final class RunWriter {
 
-    /** Smaller states of a run share a table, because each table costs a write, a read and half a page. */
-    private static final int MAX_TABLE_SIZE_RATIO = 8;
-
     private final DataFile file;
     private final IndexCache indexes;
     private final RunLayout layout;
@@ -78,7 +75,7 @@ public final class RunWriter {
         int sharedLength = Keys.getCommonPrefixLength(previousKey, 0, previousKeyLength, key, offset, length);
         int size = buffer.getSize();
         // A table also ends where the first key byte changes, which keeps the common prefix of its index long.
-        boolean isTableFull = size >= layout.tableBytes() / (sharedLength == 0 ? MAX_TABLE_SIZE_RATIO : 1);
+        boolean isTableFull = size >= (sharedLength == 0 ? layout.minTableBytes() : layout.tableBytes());
         sections.addKey(key, offset, length, sharedLength, tables.size() + (isTableFull ? 1 : 0));
         sections.addHash(hash, cellLength);
         if (size == 0 || isTableFull || size - blockStart + cellLength > layout.blockBytes()) {
