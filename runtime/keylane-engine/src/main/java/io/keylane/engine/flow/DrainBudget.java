@@ -13,6 +13,7 @@ public final class DrainBudget {
     private static final double MIN_FACTOR = 0.7;
     private static final double MAX_FACTOR = 1.5;
     private static final double ADAPTATION_TIME_FACTOR = 6;
+    private static final long OVERDUE_FACTOR = 20;
 
     /** The estimate of the shortest alignment approaches a longer one over this many epochs. */
     private static final int ALIGNMENT_EPOCH_COUNT = 32;
@@ -23,6 +24,7 @@ public final class DrainBudget {
     private double factor = 1;
     private long alignmentNanos;
     private long lastDrainNanos;
+    private boolean wasLastDrainOverdue;
 
     public DrainBudget(long targetNanos, long nowNanos) {
         this.targetNanos = targetNanos;
@@ -38,6 +40,11 @@ public final class DrainBudget {
         return factor * targetNanos + Math.min(targetNanos, alignmentNanos);
     }
 
+    /** Returns whether the last epoch, or one that is draining, has taken many times the target. */
+    boolean isOverdue(long nowNanos) {
+        return wasLastDrainOverdue || isOldestEpochOverdue(nowNanos);
+    }
+
     /** Each epoch is triggered, aligned and drained, in this order. */
     public void recordTrigger(long nowNanos) {
         triggerTimes.addLast(nowNanos);
@@ -51,10 +58,15 @@ public final class DrainBudget {
     }
 
     public void recordDrain(long nowNanos) {
+        wasLastDrainOverdue = isOldestEpochOverdue(nowNanos);
         long drainNanos = Math.max(targetNanos / 2, nowNanos - barrierTimes.removeFirst());
         double weight = Math.min(1, (nowNanos - lastDrainNanos) / (ADAPTATION_TIME_FACTOR * targetNanos));
         lastDrainNanos = nowNanos;
         factor *= Math.pow((double) targetNanos / drainNanos, weight);
         factor = Math.max(MIN_FACTOR, Math.min(MAX_FACTOR, factor));
+    }
+
+    private boolean isOldestEpochOverdue(long nowNanos) {
+        return !barrierTimes.isEmpty() && nowNanos - barrierTimes.getFirst() > OVERDUE_FACTOR * targetNanos;
     }
 }

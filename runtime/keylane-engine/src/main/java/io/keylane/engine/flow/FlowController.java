@@ -119,7 +119,9 @@ public final class FlowController {
                 (double) round.effectBytes() / epochBytes,
                 (double) round.finishedBytes() / (round.finishedBytes() + limitBytes));
         effectBytesPerInputByte += Math.min(1, roundWeight) * (roundRatio - effectBytesPerInputByte);
-        growthLimitBytes += round.finishedBytes();
+        // More input overcomes a long round trip, but only lengthens the queue of a key.
+        long growthCount = round.finishedCount() - (drainBudget.isOverdue(nowNanos) ? round.blockedCount() : 0);
+        growthLimitBytes += round.finishedBytes() * growthCount / round.finishedCount();
     }
 
     /** Lowers the growth limit to {@code recordCount} records, from which it then grows again. */

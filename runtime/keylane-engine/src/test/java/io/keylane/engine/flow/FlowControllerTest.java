@@ -8,8 +8,8 @@ class FlowControllerTest {
     private static final long MILLISECOND = 1_000_000;
     private static final long RECORD_BYTES = PendingBytes.TYPICAL_RECORD_BYTES;
 
-    private final FlowController flow =
-            new FlowController(10 << 20, 16 << 20, new DrainBudget(70 * MILLISECOND, 0), 16, 0);
+    private final DrainBudget drainBudget = new DrainBudget(70 * MILLISECOND, 0);
+    private final FlowController flow = new FlowController(10 << 20, 16 << 20, drainBudget, 16, 0);
     private long nowNanos;
     private boolean isHotKey;
 
@@ -29,6 +29,21 @@ class FlowControllerTest {
         runRounds(1000, 10 * MILLISECOND, 100, 0);
 
         assertThat(flow.getLimitRecordCount()).as("210 ms at 100 us per record").isBetween(2090L, 2110L);
+    }
+
+    @Test
+    void growsOnlyForUnblockedRecordsWhileEpochIsOverdue() {
+        drainBudget.recordTrigger(0);
+        drainBudget.recordAlignment(0);
+        nowNanos = 2000 * MILLISECOND;
+
+        isHotKey = true;
+        runRounds(10, 0, 10, 0);
+        assertThat(flow.getLimitRecordCount()).isBetween(32L, 33L);
+
+        isHotKey = false;
+        runRounds(10, 0, 10, 0);
+        assertThat(flow.getLimitRecordCount()).isBetween(132L, 133L);
     }
 
     @Test
