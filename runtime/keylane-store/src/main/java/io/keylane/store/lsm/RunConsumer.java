@@ -36,6 +36,9 @@ final class RunConsumer {
     /** A comparison advances by this many merge steps at once, because it does so only with each request. */
     private static final int COMPARISON_STEP_COUNT = 16;
 
+    /** Or for this long, because the same thread answers the peers' requests. */
+    private static final long MAX_COMPARISON_NANOS = Duration.ofMillis(3).toNanos();
+
     private record Transfer(Shard shard, RunSpan span, long runId, RunCopy copy, boolean needsComparison) {
         /** The caller holds the lock. */
         boolean replacesMemtable() {
@@ -225,9 +228,13 @@ final class RunConsumer {
             return;
         }
         RunComparison.Result result = RunComparison.Result.UNFINISHED;
+        long startNanos = context.runtime().getNanos();
         // Each step has its own read epoch, because an open one keeps flushed memtables in memory.
         for (int count = 0; count < COMPARISON_STEP_COUNT && result == RunComparison.Result.UNFINISHED; count++) {
             result = compareNextKeys(transfer, unconfirmed);
+            if (context.runtime().getNanos() - startNanos > MAX_COMPARISON_NANOS) {
+                break;
+            }
         }
         if (result != RunComparison.Result.UNFINISHED) {
             finishTransfer(transfer, unconfirmed.run, result == RunComparison.Result.EQUAL);
