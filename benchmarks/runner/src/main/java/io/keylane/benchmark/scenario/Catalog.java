@@ -11,7 +11,7 @@ import java.util.List;
 public final class Catalog {
     private static final long HEADLINE_RATE = 300_000;
     private static final double FAULT_SHARE_OF_PEAK = 0.7;
-    private static final long SCALE_MODEL_RATE = 200_000;
+    private static final long SCALE_MODEL_RATE = 100_000;
     private static final int SCALE_MODEL_LIVE_BYTES_PER_EVENT = 42;
     private static final int FAVORITES_LIVE_BYTES_PER_EVENT = 31;
     private static final long HOUR_MS = 3_600_000;
@@ -242,7 +242,7 @@ public final class Catalog {
                 .setWorkload("scale-model")
                 .setRate(SCALE_MODEL_RATE)
                 .setSeconds(90)
-                .setPreloadRate(2 * SCALE_MODEL_RATE)
+                .setPreloadRate(250_000)
                 .limitStateMemory(memoryShare, SCALE_MODEL_LIVE_BYTES_PER_EVENT);
     }
 

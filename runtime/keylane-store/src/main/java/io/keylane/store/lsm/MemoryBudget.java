@@ -17,7 +17,7 @@ record MemoryBudget(long totalBytes, long offHeapBytes, long burstBytes, StoreSi
 
     private static final int MAX_BLOCK_BYTES = 16 << 10;
     private static final int INDEX_BYTES_PER_BLOCK = 20;
-    private static final int COMPACT_INDEX_BYTES_PER_BLOCK = 7;
+    private static final int COMPACT_INDEX_BYTES_PER_BLOCK = 10;
     private static final double COMPACT_INDEX_FRACTION = 0.07;
     private static final int MAX_SAMPLE_SHIFT = 5;
     private static final int DATA_BYTES_PER_COMPACT_METADATA_BYTE = 48;
@@ -93,7 +93,9 @@ record MemoryBudget(long totalBytes, long offHeapBytes, long burstBytes, StoreSi
         double blockBytes;
         if (isCompact) {
             double indexBytes = RESIDENT_INDEX_FRACTION * storeDataBytes * COMPACT_INDEX_BYTES_PER_BLOCK;
-            blockBytes = Math.max(2.0 * sizes.minBlockBytes(), indexBytes / (COMPACT_INDEX_FRACTION * offHeapBytes));
+            // A large run stays while the store grows.
+            double minBytes = (inputBytes >= sizes.largeMergeBytes() / 16 ? 4.0 : 2.0) * sizes.minBlockBytes();
+            blockBytes = Math.max(minBytes, indexBytes / (COMPACT_INDEX_FRACTION * offHeapBytes));
         } else {
             double heapDataBytes = Math.min((double) storeDataBytes, getMaxHeapDataBytes());
             double requiredBytes = RESIDENT_INDEX_FRACTION * heapDataBytes * INDEX_BYTES_PER_BLOCK / getMaxIndexBytes();
