@@ -102,7 +102,7 @@ final class EpisodePlanner {
             case TERMINATION -> selectNode(Role.WORKER, leaderName);
             case DECOMMISSION ->
                 hasSpareStorageNode() && !isStorageShrinking ? selectNode(Role.STORAGE, leaderName) : List.of();
-            case BROKER_RESTART, BROKER_PAUSE, BROKER_DEPOSITION -> List.of(BROKER);
+            case BROKER_RESTART, BROKER_PAUSE, BROKER_DEPOSITION, KAFKA_CRASH -> List.of(BROKER);
             case KAFKA_DELAY -> List.of(Zones.ISOLABLE_ZONE);
             case RESCALE, SAVEPOINT -> List.of(Fault.JOB);
             case UPGRADE ->
