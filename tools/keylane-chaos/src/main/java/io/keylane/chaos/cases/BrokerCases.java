@@ -70,12 +70,15 @@ final class BrokerCases {
         kafka.startFault(brokerId, fault);
         kafka.waitForFailover(brokerId);
         long failoverMillis = trial.getElapsedMillis() - startMillis;
-        Polling.sleepFor(Duration.ofSeconds(10));
+        kafka.waitForMarkers();
+long markerMillis = trial.getElapsedMillis() - startMillis - failoverMillis;
+trial.logEvent("Kafka had new leaders after %d ms, and ended its transactions %d ms later".formatted(failoverMillis, markerMillis));
+Polling.sleepFor(Duration.ofSeconds(10));
         if (fault == KafkaUnderTest.BrokerFault.DEPOSED) {
             // It serves until the failover, which therefore adds nothing to the gap.
-            requireGapAfterFailover(trial, 0);
+            requireGapAfterFailover(trial, markerMillis);
         } else {
-            requireGapAfterFailover(trial, failoverMillis);
+            requireGapAfterFailover(trial, failoverMillis + markerMillis);
             trial.requireFinding(List.of(), Finding.Cause.OUTPUT_DELAYED, Finding.Cause.CONNECTOR_UNREACHABLE);
         }
     }

@@ -94,7 +94,11 @@ final class Trial {
         return context.recovery().waitForAllWorkers() != null;
     }
 
-    void pollStatus() {
+    void logEvent(String event) {
+context.log().logEvent(event);
+}
+
+void pollStatus() {
         try {
             getStatus().findings().forEach(finding -> reportedNodes
                     .computeIfAbsent(finding.cause(), cause -> new ConcurrentSkipListSet<>())
