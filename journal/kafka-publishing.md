@@ -29,7 +29,7 @@ kept half a second longer and read again at a takeover, and that losing the prog
 repair is itself fenced or times out, it aborts committed records. Aborting and publishing the partition's part again is
 idempotent, and reuses the counts that sequences need anyway. Only streams of 0.1.0, whose outbox may be gone, are committed.
 
-**One request per broker instead of five.** A publication usually has one batch per partition. On a backlog, `acks=1` removes the wait
+**One request per broker, unless batches are full.** A publication usually has one batch per partition. On a backlog, `acks=1` removes the wait
 for replication, which was the larger part. At first, a publication also waited for the slowest broker of the previous one; at full size
 that phase had a p50 of 52 ms. Now each broker continues by itself. Sending everything with `acks=1` and confirming it with the progress
 record would avoid the wait too, but the worker would no longer know when output is visible.
@@ -117,6 +117,41 @@ as the first timestamp of an added partition, and each producer switches up to `
 
 A few moved records reach old partitions just before the first reaches an added one. The key's hash identifies them, and they count as behind the switch.
 A reader's progress is published only after the next checkpoint's acknowledgment, because the exchange does not order two senders within an epoch.
+
+## Gaps after a broker fault
+
+| Observation | Cause | Evidence |
+|---|---|---|
+| "Without transactions", output resumed 3.4 to 4.1 s after the failover, and publication once took 2 to 7 s after a start | Those runs did use transactions. The chaos job builds two equal `KafkaCluster` objects, and the engine published through the last, which knew only its own topic. The log still said "without transactions". Equal destinations are now merged. | A trace of the publisher showed it waiting for markers. With cold, overloaded brokers, each of a transaction's five requests took up to 1.5 s. |
+| With transactions, up to 4 s after the failover | The coordinator has one request per broker in flight, and sends a marker to the new leader only after `request.timeout.ms`. Until then the open transaction hides all later records, so another transactional id would not help. | `TransactionMarkerChannelManager`. The same setting limits a follower's fetch, so a much lower value is not recommended. |
+| 25 s after a zone cut at full size | Kafka accepted no progress record for 23 s. The zone had the active controller, and after the failover 15 partitions had one in-sync replica for 12 s more. | 11,041 `NotEnoughReplicasException` for the progress topic in the brokers' logs. They do not show why the second replica was out. |
+
+The progress topic has one partition, so its outage stops each takeover.
+
+## One partition
+
+The wrong guess was the fetch. On separate machines, at 110,000 to 150,000 events/s, the fetcher was idle and the hot card's task thread was the limit. The publisher
+would have been the next one: it was 74% busy, of which 56 points were the wait for its only request.
+
+`PublishBenchmark` on a backlog, with three brokers on four busy cores. This kernel lacks netem, so a TCP relay gave each connection, also between brokers, a round trip of
+4 ms and 55 MB/s. Records have 62 bytes after LZ4. Runs alternated.
+
+| 1,000 records/s | One request of up to 4 MiB | Five of 512 KiB |
+|---|---|---|
+| Sequences | 411, 423 | 450, 467, 462 |
+| The same with `replica.fetch.max.bytes` of 8 MiB | 398, 406 | 493, 511 |
+| Sequences with zstd | | 620 |
+| Transactions | 192 | 285 |
+| p50 in ms at 120,000 records/s | 23.5, 22.1, 20.5 | 64.5, 23.2, 20.1 |
+
+The 64.5 ms did not recur, and has no known cause. The remaining limit fits replication: a follower fetches 1 MiB per partition and round trip.
+Small batches are not pipelined, because behind a slow broker they could no longer merge. At first a transaction's second batch did not wait for its first, and a broker
+that was still ending the previous transaction refused both.
+
+**LZ4 stays the default.** On generated records in the format of scores, in batches of 200, it gives 74 bytes for 0.24 us, and zstd at level 1 with a reused context 39 bytes for
+0.42 us. Workers send about 420 bytes per event to other nodes, so neither reaches the target of 400, and CPU time is the main figure.
+
+A merge had reverted `fetch.max.wait.ms` from 8 to 20, while the manual said 8. All measurements since then had 20.
 
 ## Open risks
 

@@ -154,7 +154,7 @@ the import. Neither compared the live consumer's record.
 | Without transactions, output resumed 4.1 and 4.8 s after a paused broker's failover, and 3.4 s after a deposed one's, instead of 2 s. Only the first figure is from an idle machine. | **Open**, cause unknown |
 | Bursts of large values caused no restart, but a gap of 12 s on the overloaded machine. | **Open**; not measured on an idle one |
 | `status` does not name a storage node with ten times the latency. | **Open** |
-| Publication took 2 to 7 s for two minutes after a start, while checkpoints took under 400 ms. | **Open**. The overloaded brokers may be the cause; they were not measured alone. |
+| Publication took 2 to 7 s for two minutes after a start, while checkpoints took under 400 ms. | The job used transactions by mistake; see [kafka-publishing.md](kafka-publishing.md#gaps-after-a-broker-fault). |
 
 These runs did not find the lost Kafka output and the stale cache read that a [review](code-review.md) found at the same time, nor the
 missing entries with a TTL that the simulation found. They include no power loss, erasure or second machine.
