@@ -123,7 +123,7 @@ A reader's progress is published only after the next checkpoint's acknowledgment
 | Observation | Cause | Evidence |
 |---|---|---|
 | "Without transactions", output resumed 3.4 to 4.1 s after the failover, and publication once took 2 to 7 s after a start | Those runs did use transactions. The chaos job builds two equal `KafkaCluster` objects, and the engine published through the last, which knew only its own topic. The log still said "without transactions". Equal destinations are now merged. | A trace of the publisher showed it waiting for markers. With cold, overloaded brokers, each of a transaction's five requests took up to 1.5 s. |
-| With transactions, up to 4 s after the failover | The coordinator has one request per broker in flight, and sends a marker to the new leader only after `request.timeout.ms`. Until then the open transaction hides all later records, so another transactional id would not help. | `TransactionMarkerChannelManager`. The same setting limits a follower's fetch, so a much lower value is not recommended. |
+| With transactions, or in a takeover, up to 4 s after the failover | The coordinator has one request per broker in flight, and sends a marker to the new leader only after `request.timeout.ms`. Until then the open transaction hides all later records, so another transactional id would not help. | `TransactionMarkerChannelManager`. Fencing ended 12 s after the fault, at the third timeout of 4 s. The recommended value is now 1.5 s; the same setting limits a follower's fetch, which may wait 0.5 s. |
 | 25 s after a zone cut at full size | Kafka accepted no progress record for 23 s. The zone had the active controller, and after the failover 15 partitions had one in-sync replica for 12 s more. | 11,041 `NotEnoughReplicasException` for the progress topic in the brokers' logs. They do not show why the second replica was out. |
 
 The progress topic has one partition, so its outage stops each takeover.

@@ -55,7 +55,7 @@ record BrokerCluster(List<String> addresses) {
         properties.put("replica.socket.receive.buffer.bytes", "-1");
         properties.put("log.retention.check.interval.ms", "10000");
         // A transaction marker for a broker that hangs is sent to the new leader only after this time.
-        properties.put("request.timeout.ms", "4000");
+        properties.put("request.timeout.ms", "1500");
     }
 
     /** Each member derives the same id, so that none has to be distributed. */

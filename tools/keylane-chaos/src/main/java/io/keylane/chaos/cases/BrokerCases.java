@@ -71,9 +71,10 @@ final class BrokerCases {
         kafka.waitForFailover(brokerId);
         long failoverMillis = trial.getElapsedMillis() - startMillis;
         kafka.waitForMarkers();
-long markerMillis = trial.getElapsedMillis() - startMillis - failoverMillis;
-trial.logEvent("Kafka had new leaders after %d ms, and ended its transactions %d ms later".formatted(failoverMillis, markerMillis));
-Polling.sleepFor(Duration.ofSeconds(10));
+        long markerMillis = trial.getElapsedMillis() - startMillis - failoverMillis;
+        trial.logEvent("Kafka had new leaders after %d ms, and ended its transactions %d ms later"
+                .formatted(failoverMillis, markerMillis));
+        Polling.sleepFor(Duration.ofSeconds(10));
         if (fault == KafkaUnderTest.BrokerFault.DEPOSED) {
             // It serves until the failover, which therefore adds nothing to the gap.
             requireGapAfterFailover(trial, markerMillis);

@@ -95,10 +95,10 @@ final class Trial {
     }
 
     void logEvent(String event) {
-context.log().logEvent(event);
-}
+        context.log().logEvent(event);
+    }
 
-void pollStatus() {
+    void pollStatus() {
         try {
             getStatus().findings().forEach(finding -> reportedNodes
                     .computeIfAbsent(finding.cause(), cause -> new ConcurrentSkipListSet<>())

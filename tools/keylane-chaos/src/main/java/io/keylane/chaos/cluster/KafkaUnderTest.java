@@ -1,6 +1,5 @@
 package io.keylane.chaos.cluster;
 
-import java.util.concurrent.ExecutionException;
 import fraudchecker.broker.RelayedListener;
 import fraudchecker.broker.ReplicatedKafka;
 import fraudchecker.kafka.Clients;
@@ -13,17 +12,17 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.TransactionState;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-
 /** A Kafka of three brokers, with the primitive faults. */
 public final class KafkaUnderTest implements AutoCloseable {
     public static final int PORT_COUNT = 10;
-private static final long MARKER_POLL_MILLIS = 20;
+    private static final long MARKER_POLL_MILLIS = 20;
 
     /** How a broker fails. */
     public enum BrokerFault {
@@ -125,22 +124,26 @@ private static final long MARKER_POLL_MILLIS = 20;
     }
 
     /**
- * If output is published in transactions, returns once Kafka has written the markers that are pending now. A coordinator sends
- * them to the new leader only when its request to the hung one has timed out.
- */
-public void waitForMarkers() throws ExecutionException, InterruptedException {
- long startMillis = System.currentTimeMillis();
- if (usesTransactions) {
-  try (Admin admin = Clients.createAdmin(topics)) {
-   var options = new ListTransactionsOptions().filterStates(List.of(TransactionState.PREPARE_COMMIT, TransactionState.PREPARE_ABORT));
-   while (!admin.listTransactions(options.filterOnDuration(System.currentTimeMillis() - startMillis)).all().get().isEmpty()) {
-    Thread.sleep(MARKER_POLL_MILLIS);
-   }
-  }
- }
-}
+     * If output is published in transactions, returns once Kafka has written the markers that are pending now. A coordinator sends
+     * them to the new leader only when its request to the hung one has timed out.
+     */
+    public void waitForMarkers() throws ExecutionException, InterruptedException {
+        long startMillis = System.currentTimeMillis();
+        if (usesTransactions) {
+            try (Admin admin = Clients.createAdmin(topics)) {
+                var options = new ListTransactionsOptions()
+                        .filterStates(List.of(TransactionState.PREPARE_COMMIT, TransactionState.PREPARE_ABORT));
+                while (!admin.listTransactions(options.filterOnDuration(System.currentTimeMillis() - startMillis))
+                        .all()
+                        .get()
+                        .isEmpty()) {
+                    Thread.sleep(MARKER_POLL_MILLIS);
+                }
+            }
+        }
+    }
 
-/** Returns when all brokers are active again. */
+    /** Returns when all brokers are active again. */
     public void endFault(int brokerId, BrokerFault fault) throws IOException, InterruptedException {
         switch (fault) {
             case KILLED -> kafka.startNode(brokerId);

@@ -78,8 +78,11 @@ public final class FaultInjector {
             case BROKER_RESTART -> failBroker(fault, KafkaUnderTest.BrokerFault.KILLED);
             case BROKER_PAUSE -> failBroker(fault, KafkaUnderTest.BrokerFault.PAUSED);
             case BROKER_DEPOSITION -> failBroker(fault, KafkaUnderTest.BrokerFault.DEPOSED);
-            case KAFKA_CRASH -> Action.runConcurrently(ReplicatedKafka.BROKER_IDS.stream().<Action>map(brokerId -> () -> failBroker(brokerId, fault, KafkaUnderTest.BrokerFault.KILLED)).toList());
-case KAFKA_DELAY -> {
+            case KAFKA_CRASH ->
+                Action.runConcurrently(ReplicatedKafka.BROKER_IDS.stream()
+                        .<Action>map(brokerId -> () -> failBroker(brokerId, fault, KafkaUnderTest.BrokerFault.KILLED))
+                        .toList());
+            case KAFKA_DELAY -> {
                 system.getKafka().setIsolated(true);
                 Polling.sleepFor(fault.duration());
                 system.getKafka().setIsolated(false);
@@ -126,10 +129,10 @@ case KAFKA_DELAY -> {
 
     private void failBroker(Fault fault, KafkaUnderTest.BrokerFault brokerFault) throws Exception {
         int brokerId = ReplicatedKafka.BROKER_IDS.get(Math.floorMod(fault.seed(), ReplicatedKafka.BROKER_IDS.size()));
-failBroker(brokerId, fault, brokerFault);
-}
+        failBroker(brokerId, fault, brokerFault);
+    }
 
-private void failBroker(int brokerId, Fault fault, KafkaUnderTest.BrokerFault brokerFault) throws Exception {
+    private void failBroker(int brokerId, Fault fault, KafkaUnderTest.BrokerFault brokerFault) throws Exception {
         system.getKafka().startFault(brokerId, brokerFault);
         if (brokerFault == KafkaUnderTest.BrokerFault.DEPOSED) {
             system.getKafka().waitForFailover(brokerId);

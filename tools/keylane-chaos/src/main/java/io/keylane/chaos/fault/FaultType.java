@@ -24,8 +24,8 @@ public enum FaultType {
     BROKER_PAUSE,
     /** A broker loses only its controller. The duration counts from the failover. */
     BROKER_DEPOSITION,
-/** All brokers are killed. Kafka may omit transaction markers while they start again. */
-KAFKA_CRASH,
+    /** All brokers are killed. Kafka may omit transaction markers while they start again. */
+    KAFKA_CRASH,
     /** The requests of one zone's workers reach Kafka only after the duration, even if their sender has ended. */
     KAFKA_DELAY,
     /** A worker is added, and removed after the duration. */
