@@ -5,6 +5,7 @@ import io.keylane.protocol.message.Message;
 import io.keylane.protocol.message.MessageCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -24,21 +25,24 @@ final class Frames {
     /** Encoding and decoding buffers up to this size are reused. */
     static final int MAX_RETAINED_BYTES = 8 << 20;
 
+    /** A frame up to this size is in an array, because its connection copies it into a shared write. */
+    private static final int MAX_HEAP_FRAME_BYTES = 4 << 10;
+
     private static final byte[] EMPTY_HEADER = new byte[HEADER_BYTES];
     private static final ThreadLocal<ByteWriter> WRITER = ThreadLocal.withInitial(ByteWriter::new);
 
     private Frames() {}
 
     static ByteBuf encodeMessage(Message message) {
-        ByteWriter writer = beginFrame();
+        ByteWriter writer = resetWriter();
         MessageCodec.writeMessage(message, writer);
-        return finishFrame(writer);
+        return takeFrame(writer);
     }
 
     static ByteBuf encodePayload(byte[] payload) {
-        ByteWriter writer = beginFrame();
+        ByteWriter writer = resetWriter();
         writer.writeBytes(payload);
-        return finishFrame(writer);
+        return takeFrame(writer);
     }
 
     static int computeChecksum(byte[] bytes, int offset, int length) {
@@ -47,27 +51,46 @@ final class Frames {
         return (int) checksum.getValue();
     }
 
-    private static ByteWriter beginFrame() {
+    private static ByteWriter resetWriter() {
         ByteWriter writer = WRITER.get();
         writer.truncate(0);
-        writer.writeBytes(EMPTY_HEADER);
+        beginFrame(writer);
         return writer;
     }
 
-    private static ByteBuf finishFrame(ByteWriter writer) {
-        byte[] frame = writer.getArray();
-        if (frame.length > MAX_RETAINED_BYTES) {
+    private static ByteBuf takeFrame(ByteWriter writer) {
+        if (writer.getArray().length > MAX_RETAINED_BYTES) {
             WRITER.remove();
         }
-        int payloadLength = writer.getSize() - HEADER_BYTES;
+        endFrame(writer, 0);
+        return writer.getSize() <= MAX_HEAP_FRAME_BYTES
+                ? Unpooled.wrappedBuffer(writer.toByteArray())
+                : copyToDirectBuffer(writer);
+    }
+
+    /** Reserves a header, and returns the argument of {@link #endFrame}. */
+    static int beginFrame(ByteWriter writer) {
+        writer.writeBytes(EMPTY_HEADER);
+        return writer.getSize() - HEADER_BYTES;
+    }
+
+    /** Fills in the header at {@code start}, for all bytes behind it. */
+    static void endFrame(ByteWriter writer, int start) {
+        byte[] frame = writer.getArray();
+        int payloadLength = writer.getSize() - start - HEADER_BYTES;
         if (payloadLength > MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException(
                     "Message of length=%d bytes exceeds the limit of %d".formatted(payloadLength, MAX_MESSAGE_BYTES));
         }
-        ByteBuffer.wrap(frame)
+        ByteBuffer.wrap(frame, start, HEADER_BYTES)
                 .putInt(payloadLength)
-                .putInt(computeChecksum(frame, HEADER_BYTES, payloadLength))
-                .putInt(computeChecksum(frame, 0, CHECKED_HEADER_BYTES));
-        return ByteBufAllocator.DEFAULT.directBuffer(writer.getSize()).writeBytes(frame, 0, writer.getSize());
+                .putInt(computeChecksum(frame, start + HEADER_BYTES, payloadLength))
+                .putInt(computeChecksum(frame, start, CHECKED_HEADER_BYTES));
+    }
+
+    static ByteBuf copyToDirectBuffer(ByteWriter writer) {
+        return ByteBufAllocator.DEFAULT
+                .directBuffer(writer.getSize())
+                .writeBytes(writer.getArray(), 0, writer.getSize());
     }
 }

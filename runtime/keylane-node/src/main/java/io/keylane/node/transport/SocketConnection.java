@@ -1,6 +1,7 @@
 package io.keylane.node.transport;
 
 import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.node.loop.SocketLoop;
 import io.keylane.node.security.CertificateScope;
@@ -16,7 +17,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
-import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which channelInactive reports.
 final class SocketConnection extends ChannelInboundHandlerAdapter implements Connection {
     private static final int PACKET_HEADER_BYTES = 2 * Long.BYTES;
+
+    private static final int MAX_OUTPUT_BYTES = 64 << 10;
 
     /** Why a connection ended. A timeout is no evidence that the peer's process has ended. */
     record Closure(String reason, boolean isTimeout) {}
@@ -52,6 +54,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private final Handshake handshake;
     private final Listener listener;
     private final FrameDecoder decoder = new FrameDecoder();
+    /** The headers and small messages since the last write to {@code channel}. */
+    private final ByteWriter output = new ByteWriter();
+
     private CertificateScope peerScope = CertificateScope.UNRESTRICTED;
     private Handshake.@Nullable Result result;
     private @Nullable ConnectionListener packetListener;
@@ -78,18 +83,19 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     public void writePacket(long sequenceNumber, long acknowledgedNumber, @Nullable Payload payload) {
         isOutputCut = isOutputCut || listener.getFaults().dropTo().contains(getPeerName());
         if (!isOutputCut) {
-            ByteBuffer header = ByteBuffer.allocate(PACKET_HEADER_BYTES)
-                    .putLong(sequenceNumber)
-                    .putLong(acknowledgedNumber);
-            channel.write(Frames.encodePayload(header.array()));
+            int start = Frames.beginFrame(output);
+            output.writeLong(sequenceNumber);
+            output.writeLong(acknowledgedNumber);
+            Frames.endFrame(output, start);
             if (payload instanceof EncodedMessage message) {
-                channel.write(message.frame().retainedSlice());
+                writeMessage(message.frame());
             }
         }
     }
 
     @Override
     public void flush() {
+        writeOutput();
         channel.flush();
     }
 
@@ -230,6 +236,23 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
                     .formatted(peerScope.roles(), message.getClass().getSimpleName(), Role.getSenders(message)));
         }
         return message;
+    }
+
+    private void writeMessage(ByteBuf frame) {
+        if (frame.hasArray() && output.getSize() < MAX_OUTPUT_BYTES) {
+            output.writeBytes(frame.array(), frame.arrayOffset(), frame.readableBytes());
+        } else {
+            writeOutput();
+            channel.write(frame.retainedSlice());
+        }
+    }
+
+    private void writeOutput() {
+        if (output.getSize() > 0) {
+            ByteBuf buffer = Frames.copyToDirectBuffer(output);
+            output.truncate(0);
+            channel.write(buffer);
+        }
     }
 
     private boolean checkInputCut() {

@@ -17,11 +17,7 @@ public final class MessageCodec {
     public static void loadTypes() {}
 
     public static void writeMessage(Message message, ByteWriter writer) {
-        if (message instanceof StorageMessage.ReadRequest request) {
-            ReadMessageCodec.writeRequest(request, writer);
-        } else if (message instanceof StorageMessage.ReadResponse response) {
-            ReadMessageCodec.writeResponse(response, writer);
-        } else {
+        if (!ReadMessageCodec.tryWriteMessage(message, writer)) {
             CODEC.writeValue(message, writer);
         }
     }

@@ -7,51 +7,94 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.StorageMessage.Client;
 import io.keylane.protocol.message.StorageMessage.ReadRequest;
 import io.keylane.protocol.message.StorageMessage.ReadResponse;
+import io.keylane.protocol.message.StorageMessage.ScanRequest;
+import io.keylane.protocol.message.StorageMessage.ScanResponse;
 import io.keylane.protocol.message.StorageMessage.Status;
 import java.util.List;
 
 /**
- * The untagged forms of the two messages that are nearly all packets. A changed form needs a new first byte. The bytes below 8 are
+ * The untagged forms of reads and scans, which are nearly all messages. A changed form needs a new first byte. The bytes below 8 are
  * free, because no tagged field has the number 0.
  *
  * <pre>
  * request:  1, client, floor's attempt and epoch, length, reads
  * response: 2, client, status * 2 + isStateOnDevice, length, results
+ * scan:     3, client, request id, shard, floor, isPinned, sized fromKey and toKey, maxEntryCount
+ * page:     4, client, request id, status * 2 + isLast, length, entries
  * </pre>
  */
 final class ReadMessageCodec {
     private static final int REQUEST = 1;
     private static final int RESPONSE = 2;
+    private static final int SCAN_REQUEST = 3;
+    private static final int SCAN_RESPONSE = 4;
     private static final List<Status> STATUSES = List.of(Status.values());
 
     private ReadMessageCodec() {}
 
-    static void writeRequest(ReadRequest request, ByteWriter writer) {
-        writeHeader(REQUEST, request.client(), writer);
-        writer.writeSignedVarLong(request.floor().attempt());
-        writer.writeSignedVarLong(request.floor().epoch());
-        writer.writeSizedBytes(request.reads(), 0, request.reads().length);
-    }
-
-    static void writeResponse(ReadResponse response, ByteWriter writer) {
-        writeHeader(RESPONSE, response.client(), writer);
-        writer.writeVarLong(2L * STATUSES.indexOf(response.status()) + (response.isStateOnDevice() ? 1 : 0));
-        writer.writeSizedBytes(response.results(), 0, response.results().length);
+    /** Returns false, and writes nothing, if {@code message} has no untagged form. */
+    static boolean tryWriteMessage(Message message, ByteWriter writer) {
+        if (message instanceof ReadRequest request) {
+            writeHeader(REQUEST, request.client(), writer);
+            writeFloor(request.floor(), writer);
+            writeArray(request.reads(), writer);
+        } else if (message instanceof ReadResponse response) {
+            writeHeader(RESPONSE, response.client(), writer);
+            writeFlags(response.status(), response.isStateOnDevice(), writer);
+            writeArray(response.results(), writer);
+        } else if (message instanceof ScanRequest scan) {
+            writeHeader(SCAN_REQUEST, scan.client(), writer);
+            writer.writeVarLong(scan.requestId());
+            writer.writeSignedVarLong(scan.shard());
+            writeFloor(scan.floor(), writer);
+            writer.writeByte(scan.isPinned() ? 1 : 0);
+            writeArray(scan.fromKey(), writer);
+            writeArray(scan.toKey(), writer);
+            writer.writeSignedVarLong(scan.maxEntryCount());
+        } else if (message instanceof ScanResponse page) {
+            writeHeader(SCAN_RESPONSE, page.client(), writer);
+            writer.writeVarLong(page.requestId());
+            writeFlags(page.status(), page.isLast(), writer);
+            writeArray(page.entries(), writer);
+        } else {
+            return false;
+        }
+        return true;
     }
 
     static boolean startsWithReadMessage(ByteReader reader) {
         int type = reader.getRemainingBytes() == 0 ? 0 : reader.getArray()[reader.getPosition()];
-        return type == REQUEST || type == RESPONSE;
+        return type >= REQUEST && type <= SCAN_RESPONSE;
     }
 
     /** Requires {@link #startsWithReadMessage}, and reads all remaining bytes. */
     static Message readMessage(ByteReader reader) {
-        boolean isRequest = reader.readByte() == REQUEST;
+        int type = reader.readByte();
         Client client = new Client(readInt(reader), readInt(reader), readInt(reader));
-        Message message = isRequest
-                ? new ReadRequest(
-                        client, new CheckpointId(readInt(reader), reader.readSignedVarLong()), reader.readSizedBytes())
-                : readResponse(client, reader);
+        Message message =
+                switch (type) {
+                    case REQUEST -> new ReadRequest(client, readFloor(reader), reader.readSizedBytes());
+                    case RESPONSE -> {
+                        int flags = reader.readVarInt();
+                        yield new ReadResponse(client, getStatus(flags), reader.readSizedBytes(), flags % 2 == 1);
+                    }
+                    case SCAN_REQUEST ->
+                        new ScanRequest(
+                                client,
+                                reader.readVarLong(),
+                                readInt(reader),
+                                readFloor(reader),
+                                reader.readByte() != 0,
+                                reader.readSizedBytes(),
+                                reader.readSizedBytes(),
+                                readInt(reader));
+                    default -> {
+                        long requestId = reader.readVarLong();
+                        int flags = reader.readVarInt();
+                        yield new ScanResponse(
+                                client, requestId, getStatus(flags), reader.readSizedBytes(), flags % 2 == 1);
+                    }
+                };
         if (reader.getRemainingBytes() > 0) {
             throw new MalformedBytesException(
                     "Found remainingBytes=%d after a read message, expected 0".formatted(reader.getRemainingBytes()));
@@ -59,12 +102,28 @@ final class ReadMessageCodec {
         return message;
     }
 
-    private static ReadResponse readResponse(Client client, ByteReader reader) {
-        int flags = reader.readVarInt();
+    private static Status getStatus(int flags) {
         if (flags / 2 >= STATUSES.size()) {
             throw new MalformedBytesException("A read response has the unknown status=" + flags / 2);
         }
-        return new ReadResponse(client, STATUSES.get(flags / 2), reader.readSizedBytes(), flags % 2 == 1);
+        return STATUSES.get(flags / 2);
+    }
+
+    private static void writeFlags(Status status, boolean flag, ByteWriter writer) {
+        writer.writeVarLong(2L * STATUSES.indexOf(status) + (flag ? 1 : 0));
+    }
+
+    private static void writeFloor(CheckpointId floor, ByteWriter writer) {
+        writer.writeSignedVarLong(floor.attempt());
+        writer.writeSignedVarLong(floor.epoch());
+    }
+
+    private static CheckpointId readFloor(ByteReader reader) {
+        return new CheckpointId(readInt(reader), reader.readSignedVarLong());
+    }
+
+    private static void writeArray(byte[] bytes, ByteWriter writer) {
+        writer.writeSizedBytes(bytes, 0, bytes.length);
     }
 
     private static void writeHeader(int type, Client client, ByteWriter writer) {
