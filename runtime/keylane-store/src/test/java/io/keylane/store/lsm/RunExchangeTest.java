@@ -106,7 +106,9 @@ class RunExchangeTest {
 
         for (int round = 0; round < 15; round++) {
             applyAndSeal(100);
-            waitUntil(() -> consumer.fetchRuns(producer, Integer.MAX_VALUE));
+            // A paced merge, or one that is being compared, has no query.
+            waitUntil(() -> consumer.fetchRuns(producer, Integer.MAX_VALUE)
+                    && consumer.getExchange().listWaitingShards().length == 0);
         }
 
         assertThat(producer.getMeter("compacted.bytes")).isPositive();
