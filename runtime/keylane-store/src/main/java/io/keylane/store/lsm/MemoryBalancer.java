@@ -19,6 +19,7 @@ import java.util.List;
 final class MemoryBalancer implements BackgroundTask {
     private static final int SYNC_INTERVALS_PER_PLAN = 4;
 
+    private static final int SURGE_CHECKS_PER_SYNC_INTERVAL = 5;
     /** A plan visits every run. This keeps it below about 1% of a core. */
     private static final long PLAN_INTERVAL_NANOS_PER_RUN = 300_000;
 
@@ -42,6 +43,7 @@ final class MemoryBalancer implements BackgroundTask {
     private final MetadataLoader loader;
     private final MetadataLoads loads;
     private volatile long planNanos = NOW;
+    private volatile long surgeCheckNanos = NEVER;
     private double cacheFraction = 0.2;
 
     /** In samples, and decayed together with the demand. */
@@ -58,7 +60,7 @@ final class MemoryBalancer implements BackgroundTask {
 
     @Override
     public long getDueNanos() {
-        return context.shardsWithNewRuns().isEmpty() ? planNanos : NOW;
+        return context.shardsWithNewRuns().isEmpty() ? Math.min(planNanos, surgeCheckNanos) : NOW;
     }
 
     @Override
@@ -68,14 +70,39 @@ final class MemoryBalancer implements BackgroundTask {
             changedShards = List.copyOf(context.shardsWithNewRuns());
             context.shardsWithNewRuns().clear();
         }
-        if (context.runtime().getNanos() >= planNanos) {
-            planMemory();
+        long nowNanos = context.runtime().getNanos();
+        if (nowNanos >= Math.min(planNanos, surgeCheckNanos)) {
+            boolean isOnDevice = context.bypassesPageCache();
+            surgeCheckNanos = isOnDevice
+                    ? nowNanos + context.getSizes().syncIntervalNanos() / SURGE_CHECKS_PER_SYNC_INTERVAL
+                    : NEVER;
+            if ((isOnDevice && followSurges()) || nowNanos >= planNanos) {
+                planMemory();
+            }
         }
         for (Shard shard : changedShards) {
             planner.planNewRuns(describeShard(shard)).stream()
                     .filter(MetadataLoader::needsLoad)
                     .forEach(run -> loads.addUrgentLoad(new Load(shard, run)));
         }
+    }
+
+    /** Returns whether the demand of any shard has surged. */
+    private boolean followSurges() {
+        List<Shard> shards = context.shards().listShards();
+        long totalCount =
+                shards.stream().mapToLong(shard -> shard.demand.getTotalCount()).sum();
+        float lookupCount = sumDemand(shards);
+        boolean hasSurge = false;
+        for (Shard shard : shards) {
+            hasSurge |= shard.demand.followSurge(totalCount, lookupCount);
+        }
+        return hasSurge;
+    }
+
+    private static float sumDemand(List<Shard> shards) {
+        return (float)
+                shards.stream().mapToDouble(shard -> shard.demand.sumCounts()).sum();
     }
 
     private void planMemory() {
@@ -127,8 +154,7 @@ final class MemoryBalancer implements BackgroundTask {
 
     /** Lets new samples displace old ones, moves the cache's share by as much, and returns the number of samples. */
     private float updateDemand(List<Shard> shards) {
-        float lookupCount = (float)
-                shards.stream().mapToDouble(shard -> shard.demand.sumCounts()).sum();
+        float lookupCount = sumDemand(shards);
         float factor = Math.min(1, Math.max(MIN_SAMPLE_COUNT, SAMPLE_COUNT_PER_SHARD * shards.size()) / lookupCount);
         shards.forEach(shard -> shard.demand.scaleCounts(factor));
         long cacheBytes;

@@ -1,5 +1,7 @@
 package io.keylane.store.run;
 
+import java.util.Arrays;
+
 /**
  * Sampled counts of the lookups that reach the runs of one shard, by key class. They outlast merges, and decay with the
  * store's lookups instead of with time, so they mean the same at any rate. They are hints, so races are harmless.
@@ -11,6 +13,9 @@ public final class LookupDemand {
     /** Dropping a tombstone saves about an eighth of what avoiding a block read does. */
     private static final int MERGE_QUERY_SAMPLING_MASK = 127;
 
+    private static final int SURGE_WINDOW_LOOKUP_COUNT = 16 * SAMPLING_INTERVAL;
+    private static final float MIN_SURGE_FACTOR = 4;
+
     final float[] absentCounts = new float[Section.KEY_CLASS_COUNT];
     final float[] presentCounts = new float[Section.KEY_CLASS_COUNT];
 
@@ -19,6 +24,10 @@ public final class LookupDemand {
     final long[] totalCounts = new long[Section.KEY_CLASS_COUNT];
 
     private int lookupsUntilSample;
+    /** The lookups of the shard and of the store at the start of the window of {@link #followSurge}. */
+    private long windowStartCount;
+
+    private long storeWindowStartCount;
 
     /** Returns whether the next lookup is sampled. */
     boolean drawSample() {
@@ -40,6 +49,32 @@ public final class LookupDemand {
         if ((hash & MERGE_QUERY_SAMPLING_MASK) == 0) {
             mergeCounts[Section.getKeyClass(key, offset, length)]++;
         }
+    }
+
+    public long getTotalCount() {
+        return Arrays.stream(totalCounts).sum();
+    }
+
+    /**
+     * Raises the counts at once if the shard's share of the latest lookups is far above its share of the counts, as after
+     * the failure of another replica. Returns whether it has.
+     *
+     * @param storeTotalCount the sum of {@link #getTotalCount} over all shards
+     * @param storeCount the sum of {@link #sumCounts} over all shards
+     */
+    public boolean followSurge(long storeTotalCount, float storeCount) {
+        long windowCount = getTotalCount() - windowStartCount;
+        if (windowCount < SURGE_WINDOW_LOOKUP_COUNT) {
+            return false;
+        }
+        float share = (float) windowCount / (float) Math.max(windowCount, storeTotalCount - storeWindowStartCount);
+        windowStartCount += windowCount;
+        storeWindowStartCount = storeTotalCount;
+        float factor = share * storeCount / Math.max(1, sumCounts());
+        if (factor >= MIN_SURGE_FACTOR) {
+            scaleCounts(factor);
+        }
+        return factor >= MIN_SURGE_FACTOR;
     }
 
     public void scaleCounts(float factor) {

@@ -21,6 +21,7 @@ import io.keylane.store.testing.SimulatedStoreDisk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -183,10 +184,7 @@ class LsmLookupTest {
 
     @Test
     void cachesUnreadKeysOfFrequentRangeAndFollowsItsChange() {
-        ManualRuntime runtime = new ManualRuntime();
-        meters = new SimpleMeterRegistry();
-        store = LsmStateStore.open(
-                new SimulatedStoreDisk(), new StoreMemory(256 << 10, 1 << 20), 1, StoreSizes.DEFAULT, runtime, meters);
+        ManualRuntime runtime = openManualStore(new StoreMemory(256 << 10, 1 << 20));
         List<String> keys = createKeys("\1", 20_000).stream().sorted().toList();
         // The values are too large for the entry cache, which would otherwise take the repeated reads.
         Segment segment = new Segment();
@@ -201,8 +199,7 @@ class LsmLookupTest {
                 for (int repeat = 0; repeat < 40; repeat++) {
                     readValues(0, range.subList(offset, offset + 60), Integer.MAX_VALUE);
                 }
-                long endNanos = runtime.getNanos() + 2_000_000_000;
-                runtime.runUntil(() -> runtime.getNanos() >= endNanos);
+                runtime.runFor(Duration.ofSeconds(2));
             }
 
             List<String> unreadKeys = range.subList(300, 400);
@@ -215,6 +212,36 @@ class LsmLookupTest {
         store.deleteShard(0);
         assertThat(meters.get("keylane.store.off.heap.bytes").gauge().value())
                 .isEqualTo(meters.get("keylane.store.entry.cache.bytes").gauge().value());
+    }
+
+    @Test
+    void loadsFiltersWithinQuarterOfSecondWhenReadsMoveToAnotherShard() {
+        ManualRuntime runtime = openManualStore(new StoreMemory(256 << 10, 96 << 10));
+        List<String> keys = createKeys("\1", 60_000);
+        Segment segment = new Segment();
+        keys.forEach(key -> segment.put(key, " ".repeat(60)));
+        IntStream.range(0, 2).forEach(shard -> store.applySegment(shard, createPosition(1), segment.encode()));
+        runtime.runUntil(store.purgeShards(List.of(0L, 1L))::isDone);
+        List<String> absentKeys = keys.stream().map(key -> key + "-").toList();
+        for (int second = 0; second < 5; second++) {
+            readValues(0, absentKeys, Integer.MAX_VALUE);
+            runtime.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(countDiskReads(1, absentKeys.subList(0, 500))).isGreaterThan(400);
+        for (int step = 0; step < 2; step++) {
+            readValues(1, absentKeys.subList(0, 500), Integer.MAX_VALUE);
+            runtime.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(countDiskReads(1, absentKeys)).isLessThan(0.1 * keys.size());
+    }
+
+    private ManualRuntime openManualStore(StoreMemory memory) {
+        ManualRuntime runtime = new ManualRuntime();
+        meters = new SimpleMeterRegistry();
+        store = LsmStateStore.open(new SimulatedStoreDisk(), memory, 1, StoreSizes.DEFAULT, runtime, meters);
+        return runtime;
     }
 
     @Test
@@ -238,10 +265,7 @@ class LsmLookupTest {
 
     @Test
     void givesFilterMemoryToShardWithOneLookupPerSecond() {
-        ManualRuntime runtime = new ManualRuntime();
-        meters = new SimpleMeterRegistry();
-        store = LsmStateStore.open(
-                new SimulatedStoreDisk(), new StoreMemory(256 << 10, 0), 1, StoreSizes.DEFAULT, runtime, meters);
+        ManualRuntime runtime = openManualStore(new StoreMemory(256 << 10, 0));
         // One whole filter takes more than the quarter of the heap budget that idle filters may have.
         List<String> keys = createKeys("\1", 50_000);
         Segment segment = new Segment();
@@ -251,8 +275,7 @@ class LsmLookupTest {
 
         for (String key : absentKeys.subList(0, 1000)) {
             readValues(2, List.of(key), Integer.MAX_VALUE);
-            long endNanos = runtime.getNanos() + 1_000_000_000;
-            runtime.runUntil(() -> runtime.getNanos() >= endNanos);
+            runtime.runFor(Duration.ofSeconds(1));
         }
 
         assertThat(countDiskReads(2, absentKeys)).isLessThan(0.01 * keys.size());

@@ -2,6 +2,7 @@ package io.keylane.store.lsm;
 
 import io.keylane.store.BackgroundTask;
 import io.keylane.store.StoreRuntime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -46,5 +47,10 @@ final class ManualRuntime implements StoreRuntime, StoreRuntime.Scheduler {
     @Override
     public Optional<StoreRuntime.Scheduler> getScheduler() {
         return Optional.of(this);
+    }
+
+    void runFor(Duration duration) {
+        long endNanos = nowNanos + duration.toNanos();
+        runUntil(() -> nowNanos >= endNanos);
     }
 }
