@@ -33,3 +33,5 @@ Raft's: 295 directives to workers, 200 reports from them, 60 other reports, 94 d
 `CoordinatorBenchmark` at that size, with 1,000 partitions, used 50 ms of CPU time per checkpoint over all three coordinators, on a busy machine. A stopped job used nearly as much, so
 heartbeats dominate. The profile was flat, with socket reads and writes on top, except at the start of an attempt: each report that crossed an assignment made the leader encode it
 again, which took 430 ms against 70 ms for the broadcasts. An assignment is now repeated only after 400 ms.
+
+On separate machines, with 980 real tasks at 1 million events/s, the three coordinators used 0.90 cores.

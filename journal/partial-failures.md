@@ -35,6 +35,8 @@ good. A connection must now also deliver the first message that it replays. The 
 Followers count the nodes that they hear, and the leader transfers to one that hears more. Stepping down was the
 alternative; it needs an election timeout, and the same node can win again. A returning zone once reached a follower half a second before the leader,
 which moved the leadership for nothing. The short confirmation now applies only after the leader has lost a node, or has just been elected.
+At full size, two half-connected storage nodes moved it twice in 2 s. A coordinator now keeps its doubling delay while it follows; without that, a simulated
+node that each leader loses caused 61 changes in 90 s.
 
 ## Readmission
 

@@ -44,6 +44,9 @@ final class LeadershipMonitor {
     /** A transfer that fails blocks commits for an election timeout, so this delay doubles with each. */
     private static final int FIRST_RETRY_TICKS = 10;
 
+    /** A follower keeps its delay for this long, because an unstable node can make the leadership circulate. */
+    private static final int RETRY_RESET_TICKS = 300;
+
     private record Follower(int reachableNodeCount, long tick) {}
 
     private final Environment environment;
@@ -122,7 +125,7 @@ final class LeadershipMonitor {
         } else {
             confirmedTickCount = 0;
             followerHealth.resetTimeouts(tick);
-            retryDelayTicks = FIRST_RETRY_TICKS;
+            retryDelayTicks = tick - retryTick > RETRY_RESET_TICKS ? FIRST_RETRY_TICKS : retryDelayTicks;
             var report = new FollowerReport(reachableNodeCount, listReachableNodes());
             log.getPeerNames().forEach(name -> environment.getTransport().sendMessage(name, report));
         }

@@ -119,6 +119,20 @@ class PartialFailureScenarioTest extends Scenario {
     }
 
     @Test
+    void backsOffWhileEachLeaderLosesStorageNode() {
+        for (int second = 0; second < 90; second++) {
+            cluster.getNetwork().healPartitions();
+            cutLinks(cluster.getLog().getLeaderName(), List.of("storage-0"), Direction.BOTH);
+            cluster.getSimulation().runFor(Duration.ofSeconds(1));
+            cluster.waitUntil(() -> cluster.findLeader().isPresent(), "a coordinator leads");
+        }
+
+        assertThat(listIncidents())
+                .filteredOn(incident -> incident.cause() == Cause.LEADER_CHANGED)
+                .hasSizeBetween(3, 21);
+    }
+
+    @Test
     void excludesNobodyWhileQuorumRemainsOrAllWorkersAreCutOff() {
         int attempt = getAttempt();
         cutLinks("worker-1", List.of("storage-0"), Direction.BOTH);
