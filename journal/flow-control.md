@@ -44,25 +44,71 @@ written and later read. No process ran out of memory.
 
 The first, third and last rows were repeated with 24 MiB of pending records: 18, 16 and 44 s, with the same attempts.
 
+## One flow per source
+
+With one limit per task, the fast records of one source earned the limit that a burst of another then used, and that burst throttled both.
+Now each source has its own limit, windows and credit, and the timers have a limit too. `keylane chaos`, default size, one run each:
+
+| Longest gap in the scores | One limit | Per source |
+|---|---|---|
+| `slow_key_backlog` | 8.8 s | 2.9 s, no declined checkpoint |
+| `large_values` | 12 s, on an overloaded machine | 5.5 s, no new attempt |
+
+Three more causes had to go:
+
+- **Growth with time.** To start on slow storage, the limit doubled every 35 ms up to 256 records while none finished. A cold worker thus
+  admitted 206 records before it ran one, 44 of them for the slow key: a gap of 5.2 s in three runs of three. Stopping at four blocked
+  records did not help, since they were still waiting for a barrier. Now only finished records raise the limit. That costs five more round trips at a start.
+- **The queue in front of the disks.** Each task could have 64 MiB uncommitted, and then paused all its sources. Now the source that wrote them pauses at 8 MiB.
+  That caps values of 4 KiB or more at about 55 MB/s per task, by estimate, with checkpoints of 150 ms. Alone, it left the gap at 5.6 s.
+- **The initial limit.** Eight records per task are 1.2 GB for 12 tasks. An idle source now shrinks to one record, and any finished record restores the initial limit, so a
+  recovery ramps as before. With bursts of 36 to 3,000 values and three workers, that cut the gap from 5.1 to 1.4 s.
+
 ## What backpressure cannot do
 
-After many small records, the limit admits a whole burst before one of its records has run, and all of them precede the next
-barrier. Their writes would have to be spilled, to disk or as partial segments; neither was built. `EffectBudget` instead ends
-that attempt once, and the next one admits a few records per task until it has passed that input: about 850 records/s for 13 to 28 s in the last
-row. A burst of large reads needs no restart, but its checkpoint waits for all of its bytes.
+If *one* source turns from cheap to expensive records at full speed, its limit admits the whole burst before one of them has run, and all of them precede the next barrier.
 
-A slow key still slows all sources, because checkpoints are aligned. One that appears in a job at full speed also gets its share of
-one whole limit before it is detected: in `keylane chaos --cases slow_key_backlog`, no checkpoint completed for about 7 s at the onset,
-and then each took 1.5 to 3 s. A limit per key at arrival would prevent that, at a cost for every record; it was not built. The task's other sources
-are throttled too, so their scores had gaps of 9 to 16 s.
+| Option | Verdict |
+|---|---|
+| Admit only what would fit if each record wrote 16 MiB | A few records per task; F2 needs 10,000. |
+| Carry the records that have not run into the next epoch | A checkpoint would no longer equal the input up to its offsets (P2). |
+| Spill the epoch's writes | Not built. It saves the heap, but the checkpoint still waits for 1.9 GB on three replicas, and a slow key's queue for minutes. |
+| A limit per key at the source | Not built. It costs every record, and misses large values and a hot key that turns slow. |
+| Roll back, and replay a few records per task until as many have passed | The first design: 850 records/s for 13 to 28 s. It covered only writes. |
+| Roll back, and lower the limit with the distance to the offsets of the expensive records | Chosen. It also covers reads and slow keys. In simulated time, a slow key after 40,000 fast records leaves no 4 s without a checkpoint. It was not timed on real processes. |
 
-In a chained job, a later stage that runs only a few records a second can need more than the checkpoint timeout for one epoch. Four
-seeds of a long simulation sweep then exceeded their limit for progress.
+A key that is slow by CPU time causes no rollback, because a starved worker looks the same.
+
+## The queue on a backlog
+
+Held records had been allowed a second limit, for the alignment of large clusters. On a backlog most records wait for some barrier, so that doubled the queue and
+added no reads in flight. `DrainBudget` adds only the *shortest* recent alignment, and adapts the rest to the measured drain. 8 tasks on an idle machine, one run each:
+
+| Case | Build | Events/s | Median reads in flight | Checkpoint p50 / p99, ms | Watermark p99, at most, ms |
+|---|---|---|---|---|---|
+| `in-flight/remote` | Before | 125,000 | 56 | p99 201 | 3,000 |
+| | Cache pinning fixed, timers first, second limit also for senders | 219,000 | 24,450 | 216 / 360 | 400 |
+| | `DrainBudget` | 272,000 | 24,400 | 165 / 292 | 300 |
+| `in-flight/fixed-50ms` | Before | 573,000 | 9,600 | 243 / 381 | 1,000 |
+| | As in the second row | 545,000 | 7,800 | 306 / 526 | 350 |
+| | The same with a drain time of 50 ms | 631,000 | 8,300 | 242 / 371 | 350 |
+| `in-flight/wide-50ms` | `DrainBudget` | 184,000 | 32,768 | 232 / 339 | 300 |
+
+The median of 56 was no flow control at all. A hit copied an entry forward only if its page was older than half of the cache *budget*. When the index and the
+timers took the other half, no page was, so hits kept the oldest page pinned and the task paused until the next checkpoint.
+
+In `wide-50ms`, records waited for up to three round trips for one of the 32,768 read slots. `ReadSlots` makes that one more queue of the controller.
+
+## Chained jobs
+
+Their epochs grew without a bound behind a slow later operator, for two reasons. A chained task charged its credit in serialized bytes and was granted pending bytes.
+And a few slow keys that never reached the bound of `SlowKeys` still doubled the limit per epoch; blocked records now earn no growth while an epoch is overdue.
 
 ## Wrong guesses
 
 - An initial limit of 8 records starved a job on storage with a latency of 1 s, and one of 128 put the slow key's checkpoints more
-  than 4 s apart. The limit starts at 8, and grows to 256 with time only while few records finish and no queue is slow.
+  than 4 s apart. Growth with time was the wrong compromise; the test that "starved" assumed that a stop reads all input.
+- I first gave the timers' flow the bound of its own recent rate. With rounds of 30 ms it shrank to 35 timers, and a burst took 5 s. Timers now may claim the whole thread.
 - I scaled a slow key's bound by its share of the task's input. In `keylane chaos`, a second source diluted that share while the key's own
   source was paused, so one free position admitted 124 records and eight checkpoints were declined. The factor is now capped near the bound.
 - Compressing the exchange was not tried: by estimate its records are about a tenth of the 400 bytes that workers send per event.

@@ -70,3 +70,28 @@ each, with 2 workers of 10 tasks, 83,000 events/s, TLS and checkpoints every 35 
 
 The last design cut the task threads' switches by a third and gained nothing. Hedges, their late originals and timers' reads still put a packet
 on most connections at most polls.
+
+### Headroom
+
+A profile of that thread is flat. With its own partition, 4 to 4.7 us per event: reading and parsing 25%, callbacks 32% (a third of it the score's encoding), applying
+writes 8%, and 10% in the walks that prefetch pending records. On a VM it needs 3.3 to 4.7 us *without* the reading.
+
+| Change | Result, one run each |
+|---|---|
+| Credit by each reader's recent share, a second limit for held records, and compression on the main loop from 384 KiB; measured with other changes to the thread | A backlog on VMs: 110,000 to 150,000, then 170,000 to 225,000 events/s |
+| Rebalancing moves the partition's reader to another task | One machine: about 195,000, then 220,000 events/s. Serialization takes back half of the parsing. |
+| Up to three times the limit if most records are blocked | At 100,000 events/s on a slow VM, the partition had been 1 s behind with 8,000 records pending and the exchange backpressured. |
+| A thread of its own, in the attempt that rebalancing starts | Not measured alone. The other nine tasks of that worker used about one thread in all. |
+
+Not built, by their share of the profile:
+
+- Parsing on a helper thread, forked and joined within a round: at most 17%, less the cache misses on the parsed objects. It needs a further instance of the job's functions.
+- Moving the reader or the task between threads without a new attempt. It would save the 30 s and the short gap of rebalancing, but no CPU time.
+- Keeping the decoded profile while the queue runs: 3%. Passing objects between the tasks of one worker: 4%.
+
+## The fixed cost of a task
+
+With 50 tasks per worker, sampling hot keys into a hash table took 6% of the task threads, Zstandard's tables for outboxes of 1.5 KB 8%, and rounds that only a credit or a
+completed checkpoint had started a few percent. Samples are now counted once per report, small outboxes use LZ4, and those rounds start only if something waits.
+Together: 24.9 to 21.0 us per event in the task threads (3 workers on a busy machine). The row with 10 workers then took 38.7 us, at a p99 of 202 ms; of that, tasks 19.3,
+main loops 9.7 and the compiler 3.5.

@@ -121,7 +121,8 @@ public final class FlowController {
         effectBytesPerInputByte += Math.min(1, roundWeight) * (roundRatio - effectBytesPerInputByte);
         // More input overcomes a long round trip, but only lengthens the queue of a key.
         long growthCount = round.finishedCount() - (drainBudget.isOverdue(nowNanos) ? round.blockedCount() : 0);
-        growthLimitBytes += round.finishedBytes() * growthCount / round.finishedCount();
+        growthLimitBytes =
+                Math.max(initialBytes, growthLimitBytes + round.finishedBytes() * growthCount / round.finishedCount());
     }
 
     /** Lowers the growth limit to {@code recordCount} records, from which it then grows again. */
@@ -143,10 +144,14 @@ public final class FlowController {
         limitBytes = Math.min(boundBytes, growthLimitBytes);
     }
 
-    /** Input arrives once per epoch at least, so usage is judged per epoch and not per unit of time. */
-    public void finishEpoch() {
+    /**
+     * Input arrives once per epoch at least, so usage is judged per epoch and not per unit of time. An idle flow shrinks to one
+     * record, unless {@code isChained}, where the round trip that measures this record takes a whole epoch.
+     */
+    public void finishEpoch(boolean isChained) {
+        long minBytes = isChained ? initialBytes : PendingBytes.RECORD_OVERHEAD_BYTES;
         if (peakUnfinishedBytes < growthLimitBytes / MIN_USAGE_DIVISOR) {
-            growthLimitBytes -= (growthLimitBytes - initialBytes) / GROWTH_DECAY_EPOCH_COUNT;
+            growthLimitBytes = Math.max(minBytes, growthLimitBytes - growthLimitBytes / GROWTH_DECAY_EPOCH_COUNT);
         }
         peakUnfinishedBytes = 0;
     }

@@ -55,6 +55,7 @@ public final class InputWindows {
     }
 
     private long computeWindowBytes(int senderIndex) {
-        return Math.max(limitBytes / receivedBytes.length, (long) (limitBytes * shares.computeShare(senderIndex, 0)));
+        return Math.max(Math.max(1, limitBytes / receivedBytes.length), (long)
+                (limitBytes * shares.computeShare(senderIndex, 0)));
     }
 }

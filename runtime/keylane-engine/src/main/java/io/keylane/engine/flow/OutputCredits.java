@@ -86,8 +86,10 @@ public final class OutputCredits {
     private long computeTotalCredit() {
         double totalBytes = Double.MAX_VALUE;
         for (int task = 0; task < grants.length; task++) {
-            totalBytes = Math.min(
-                    totalBytes, getFreeBytes(task) / shares.computeShare(task, FlowController.MIN_WINDOW_BYTES));
+            long freeBytes = getFreeBytes(task);
+            // However small its window is, a task without recent records then lets the sources double their volume.
+            long assumedBytes = Math.max(1, Math.min(freeBytes, FlowController.MIN_WINDOW_BYTES));
+            totalBytes = Math.min(totalBytes, freeBytes / shares.computeShare(task, assumedBytes));
         }
         return (long) totalBytes;
     }

@@ -2,6 +2,7 @@ package io.keylane.engine.keyed;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -74,11 +75,15 @@ final class KeyQueue {
         return (flowMask & (1L << flowIndex)) != 0;
     }
 
-    List<Invocation> listBlockedRecords(int maxCount) {
+    /** Returns the first blocked records of each partition. */
+    List<Invocation> listBlockedRecords(int maxCountPerPartition) {
         List<Invocation> records = new ArrayList<>();
-        for (Invocation record = firstRecord; record != null && records.size() < maxCount; record = record.nextRecord) {
-            records.add(record);
-        }
+        Map<Integer, Integer> countsByPartition = new HashMap<>();
+        forEachBlockedRecord(record -> {
+            if (countsByPartition.merge(record.partition, 1, Integer::sum) <= maxCountPerPartition) {
+                records.add(record);
+            }
+        });
         return records;
     }
 

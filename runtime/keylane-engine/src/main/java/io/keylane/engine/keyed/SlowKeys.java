@@ -36,7 +36,7 @@ final class SlowKeys {
 
     private static final long OVERLOAD_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-    private static final int MAX_REPORTED_RECORD_COUNT = 256;
+    private static final int MAX_REPORTED_RECORDS_PER_PARTITION = 32;
 
     /** If fewer reads take that long, storage is slow, and so would be a rollback. */
     private static final int MIN_OVERLOAD_READ_COUNT = 256;
@@ -145,7 +145,8 @@ final class SlowKeys {
         }
         if (previous.waitCount() + 1 >= MIN_WAIT_COUNT
                 && clock.getAsLong() - previous.startNanos() >= MIN_OVERLOAD_NANOS) {
-            listener.handleOverloadedKey(queue.listBlockedRecords(MAX_REPORTED_RECORD_COUNT), (long) drainNanos);
+            listener.handleOverloadedKey(
+                    queue.listBlockedRecords(MAX_REPORTED_RECORDS_PER_PARTITION), (long) drainNanos);
         }
         return new Overload(previous.startNanos(), previous.waitCount() + 1);
     }

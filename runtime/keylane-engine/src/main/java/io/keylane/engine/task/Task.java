@@ -189,7 +189,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
         parts.epochs.closeEpoch(epoch);
         // Timers come in rare bursts, which have a deadline. So their limit does not shrink while it is unused.
         for (int flowIndex = 0; flowIndex < parts.flows.getSourceFlowCount(); flowIndex++) {
-            parts.flows.getFlow(flowIndex).getController().finishEpoch();
+            parts.flows.getFlow(flowIndex).getController().finishEpoch(parts.isChained);
         }
         parts.timerAdmission.beginEpoch();
         parts.executor.releaseHeldRecords();

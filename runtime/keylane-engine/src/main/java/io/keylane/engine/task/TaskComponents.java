@@ -48,6 +48,7 @@ final class TaskComponents {
     final int attempt;
     final boolean isLastFragment;
     final List<Operation.Process<?, ?, ?>> operators;
+    final boolean isChained;
     final boolean isSourceFragment;
     final TaskLimits limits;
     final EventLoop loop;
@@ -92,6 +93,7 @@ final class TaskComponents {
         loop = context.loop();
         client = context.client();
         listener = context.listener();
+        isChained = fragment != null;
         isSourceFragment = fragment != null && fragment.getIndex() == 0;
         int keyedDepth = fragment == null ? 1 : fragment.getIndex();
         isLastFragment = graph.getKeyedOperators(keyedDepth + 1).isEmpty();

@@ -47,6 +47,18 @@ class FlowControllerTest {
     }
 
     @Test
+    void admitsOneRecordOfIdleFlowUntilThatHasFinished() {
+        for (int epoch = 0; epoch < 200; epoch++) {
+            flow.finishEpoch(false);
+        }
+        flow.updateLimit(0, Long.MAX_VALUE);
+        assertThat(flow.getLimitRecordCount()).isEqualTo(1);
+
+        runRounds(1, 0, 1, 0);
+        assertThat(flow.getLimitRecordCount()).isEqualTo(32);
+    }
+
+    @Test
     void keepsInitialLimitWhileNoRecordFinishes() {
         runRounds(1000, 10 * MILLISECOND, 0, 0);
 
@@ -67,13 +79,13 @@ class FlowControllerTest {
         long limitBytes = flow.getLimitBytes();
         for (int epoch = 0; epoch < 200; epoch++) {
             flow.updateLimit(limitBytes, Long.MAX_VALUE);
-            flow.finishEpoch();
+            flow.finishEpoch(false);
         }
         assertThat(flow.getLimitBytes()).isEqualTo(limitBytes);
 
         for (int epoch = 0; epoch < 200; epoch++) {
             flow.updateLimit(0, Long.MAX_VALUE);
-            flow.finishEpoch();
+            flow.finishEpoch(false);
         }
         assertThat(flow.getLimitRecordCount()).isLessThan(100);
     }
