@@ -15,12 +15,14 @@ import java.util.List;
 /** Input that is large, slow or invalid. */
 final class RecordCases {
     private static final long MAX_GAP_MILLIS = 5000;
+    private static final int MAX_VALUE_BYTES = 16 << 20;
     private static final String SLOW_KEY = "slow";
 
     private RecordCases() {}
 
     static void sendLargeValues(Trial trial) {
         sendBurst(trial, 160, Probe.Operation.WRITE, 12 << 20);
+        sendBurst(trial, 16, Probe.Operation.WRITE, MAX_VALUE_BYTES);
         sendBurst(trial, 160, Probe.Operation.READ, 0);
         sendBurst(trial, 450, Probe.Operation.WRITE, 4 << 20);
         sendBurst(trial, 5000, Probe.Operation.WRITE, 75_000);
