@@ -10,6 +10,7 @@ import io.keylane.protocol.message.MessageCodec;
 import io.keylane.storage.runtime.Disk;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -62,12 +63,12 @@ final class BackupFiles {
         return backups;
     }
 
-    /** {@code backup} is the result of {@code change}. The caller passes all changes of a job, in order. */
-    void saveChange(BackupMessage change, Backup backup) {
+    /** {@code backup} is the result of {@code changes}, of which only the first may be a {@link Backup}. The caller passes all changes of a job, in order. */
+    void saveChanges(List<BackupMessage> changes, Backup backup) {
         int jobId = backup.position().jobId();
         try {
-            if (appendableJobIds.remove(jobId) && change instanceof BackupEntry) {
-                disk.appendAndSync(getCurrentName(jobId), encodeRecord(change));
+            if (appendableJobIds.remove(jobId) && changes.get(0) instanceof BackupEntry) {
+                disk.appendAndSync(getCurrentName(jobId), encodeRecords(changes));
             } else {
                 replaceFile(jobId, backup);
             }
@@ -96,7 +97,7 @@ final class BackupFiles {
     private void replaceFile(int jobId, Backup backup) throws IOException {
         String name = getAlternateName(jobId);
         disk.deleteFile(name);
-        disk.appendAndSync(name, encodeRecord(backup));
+        disk.appendAndSync(name, encodeRecords(List.of(backup)));
         disk.syncDirectory();
         fileNames.put(jobId, name);
         disk.deleteFile(getAlternateName(jobId));
@@ -126,11 +127,13 @@ final class BackupFiles {
         return backup;
     }
 
-    private static byte[] encodeRecord(BackupMessage message) {
-        byte[] bytes = MessageCodec.encodeMessage(message);
+    private static byte[] encodeRecords(List<BackupMessage> messages) {
         ByteWriter writer = new ByteWriter();
-        writer.writeSizedBytes(bytes, 0, bytes.length);
-        writer.writeInt(computeChecksum(bytes));
+        for (BackupMessage message : messages) {
+            byte[] bytes = MessageCodec.encodeMessage(message);
+            writer.writeSizedBytes(bytes, 0, bytes.length);
+            writer.writeInt(computeChecksum(bytes));
+        }
         return writer.toByteArray();
     }
 
