@@ -32,6 +32,9 @@ final class LockedClient {
         } catch (RuntimeException exception) {
             failure.set(exception);
             throw exception;
+        } catch (Error error) {
+            failure.set(new IllegalStateException("An earlier call of this stream has failed", error));
+            throw error;
         } finally {
             lock.unlock();
         }
