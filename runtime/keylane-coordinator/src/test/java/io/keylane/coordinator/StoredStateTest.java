@@ -15,6 +15,7 @@ import io.keylane.protocol.message.EditMessage.EditRequest;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
 import io.keylane.protocol.runtime.Transport;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,7 +93,7 @@ final class StoredStateTest {
     void startsNoJobOnEmptyStateWhileItsImportIsUnfinished() {
         Transport tool = cluster.simulation.startNode("tool").getTransport();
         tool.setHandler((senderName, message) -> {});
-        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, false, null);
+        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, false, null, Map.of());
         tool.sendMessage(cluster.log.getLeaderName(), new EditRequest("imported", 1, plan, 0, 0, null, null));
         cluster.runForMillis(100);
         ScriptedWorker worker = cluster.startWorker("worker-2");
@@ -115,7 +116,7 @@ final class StoredStateTest {
         cluster.runForMillis(10);
         Transport tool = cluster.simulation.startNode("tool").getTransport();
         tool.setHandler((senderName, message) -> {});
-        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, false, null);
+        var plan = new ImportPlan("instance", 4, List.of(), StateCatalog.EMPTY, false, null, Map.of());
 
         for (int requestCount = 0; requestCount < 30; requestCount++) {
             tool.sendMessage(cluster.log.getLeaderName(), new EditRequest("imported", 1, plan, 0, 0, null, null));

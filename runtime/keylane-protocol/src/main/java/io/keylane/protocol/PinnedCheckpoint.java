@@ -1,10 +1,12 @@
 package io.keylane.protocol;
 
 import java.util.List;
+import java.util.Map;
 
 /** A completed checkpoint whose state the storage nodes keep readable while its lease is renewed.
  *
  * @param streamCount the output streams that the job instance has had
+ * @param formerPartitionCounts as in the assignment
  */
 public record PinnedCheckpoint(
         int jobId,
@@ -15,7 +17,8 @@ public record PinnedCheckpoint(
         StateCatalog catalog,
         Placement placement,
         long[] keyGroupWatermarks,
-        EventTimeState eventTime) {
+        EventTimeState eventTime,
+        Map<String, List<Integer>> formerPartitionCounts) {
     /** Returns the watermark at which the state of {@code operator} is expired. */
     public long getExpiryWatermark(String operator, int keyGroup) {
         long watermark = eventTime.getWatermark(operator, EventTimeState.Kind.EFFECTIVE, keyGroup);

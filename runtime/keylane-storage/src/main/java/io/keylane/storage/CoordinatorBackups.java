@@ -29,7 +29,10 @@ final class CoordinatorBackups {
         PendingWrite appendWrite(PendingWrite next) {
             boolean isReplaced = next.changes.get(0) instanceof Backup;
             return new PendingWrite(
-                    isReplaced ? next.changes : Stream.concat(changes.stream(), next.changes.stream()).toList(),
+                    isReplaced
+                            ? next.changes
+                            : Stream.concat(changes.stream(), next.changes.stream())
+                                    .toList(),
                     next.result);
         }
     }

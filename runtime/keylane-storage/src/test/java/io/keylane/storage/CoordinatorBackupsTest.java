@@ -60,12 +60,35 @@ class CoordinatorBackupsTest {
         assertThat(new CoordinatorBackups(context).listPositions()).containsExactly(position);
     }
 
+    @ParameterizedTest(name = "replacementEpoch={0}")
+    @ValueSource(ints = {0, 2, 50})
+    void savesCommitsThatWaitForDiskWithOneSync(int replacementEpoch) throws IOException {
+        var backups = new CoordinatorBackups(context);
+        sendCommit(backups, 1, false);
+        int syncCount = disk.getSyncCount();
+        for (int epoch = 2; epoch < 100; epoch++) {
+            queueCommit(backups, epoch, epoch != replacementEpoch);
+        }
+
+        BackupPosition position = sendCommit(backups, 100, true);
+        disk.simulatePowerLoss(simulation.createRandom());
+
+        assertThat(disk.getSyncCount()).isEqualTo(syncCount + 1);
+        assertThat(new CoordinatorBackups(context).listPositions()).containsExactly(position);
+        assertThat(new BackupFiles(disk).loadBackups().get(1).entries()).hasSize(101 - Math.max(1, replacementEpoch));
+    }
+
     private BackupPosition sendCommit(CoordinatorBackups backups, int epoch, boolean isEntry) {
+        BackupPosition position = queueCommit(backups, epoch, isEntry);
+        simulation.runFor(Duration.ofMillis(5));
+        return position;
+    }
+
+    private static BackupPosition queueCommit(CoordinatorBackups backups, int epoch, boolean isEntry) {
         var position = new BackupPosition(1, epoch, 1, new CheckpointId(1, epoch), 1);
         byte[] command = new byte[10];
         backups.handleMessage(
                 "leader", isEntry ? new BackupEntry(1, position, command) : new Backup(1, position, List.of(command)));
-        simulation.runFor(Duration.ofMillis(5));
         return position;
     }
 }

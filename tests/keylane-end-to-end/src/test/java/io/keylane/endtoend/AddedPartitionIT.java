@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.cli.demo.Checker;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +24,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class AddedPartitionIT extends FraudClusterFixture {
     private static final int MAX_PART_BYTES = 256 << 10;
@@ -71,11 +75,41 @@ class AddedPartitionIT extends FraudClusterFixture {
         String topic = workload.topicPrefix() + "payments";
         startCluster(workload).requireSuccess();
         stopCluster();
-        producePurchases(address, topic, 0);
+        producePurchases(address, topic, 0, 0);
         addPartition(address, topic);
-        producePurchases(address, topic, PURCHASE_COUNT);
+        producePurchases(address, topic, PURCHASE_COUNT, 0);
         startCluster(workload).requireSuccess();
 
+        assertCardOrder(address, workload);
+    }
+
+    @Test
+    void keepsOrderOfCardsThatMoveAfterRestoreAndImport(@TempDir Path outputDirectory) throws Exception {
+        Checker.Workload workload = createTopics("smoke");
+        String address = findAddress(workload);
+        String topic = workload.topicPrefix() + "payments";
+        startCluster(workload).requireSuccess();
+        addPartition(address, topic);
+        Keylane.waitUntil(
+                "an attempt reads the added partition",
+                () -> getStatus().path("attempt").asInt() > 1);
+        Path savepoint = outputDirectory.resolve("savepoint");
+        Keylane.runCommand("savepoint", "create", getTarget(), savepoint).requireSuccess();
+        Keylane.runCommand("savepoint", "restore", getTarget(), "--replace", "--repeat-output", savepoint)
+                .requireSuccess();
+        Path export = Files.writeString(
+                outputDirectory.resolve("state.jsonl"),
+                Keylane.runCommand("state", "export", getTarget()).output());
+        Keylane.runCommand("state", "import", getTarget(), "--replace", export).requireSuccess();
+        stopCluster();
+        producePurchases(address, topic, 0, 1);
+        producePurchases(address, topic, PURCHASE_COUNT, 0);
+        startCluster(workload).requireSuccess();
+
+        assertCardOrder(address, workload);
+    }
+
+    private static void assertCardOrder(String address, Checker.Workload workload) {
         Map<String, Integer> lastIndexByCard = new HashMap<>();
         for (var score : readRecords(address, workload.topicPrefix() + "scores", 2 * PURCHASE_COUNT)) {
             int index =
@@ -91,15 +125,19 @@ class AddedPartitionIT extends FraudClusterFixture {
         return arguments.get(arguments.indexOf("--bootstrap-servers") + 1);
     }
 
-    private static void producePurchases(String address, String topic, int firstIndex) {
+    /** The producer has not learned of the last {@code unknownPartitionCount} partitions. */
+    private static void producePurchases(String address, String topic, int firstIndex, int unknownPartitionCount) {
         try (var producer = new KafkaProducer<>(
                 Map.of("bootstrap.servers", address), new ByteArraySerializer(), new ByteArraySerializer())) {
+            int partitionCount = producer.partitionsFor(topic).size() - unknownPartitionCount;
             for (int index = firstIndex; index < firstIndex + PURCHASE_COUNT; index++) {
                 String card = "card-" + index % 500;
                 String purchase = """
                         {"event_id":"purchase-%d","type":"PURCHASE","card_id":"%s","merchant_id":"m","country":"US","amount":1,"event_time":%d}
                         """.formatted(index, card, index);
-                assertThat(producer.send(new ProducerRecord<>(topic, card.getBytes(UTF_8), purchase.getBytes(UTF_8))))
+                byte[] key = card.getBytes(UTF_8);
+                int partition = Utils.toPositive(Utils.murmur2(key)) % partitionCount;
+                assertThat(producer.send(new ProducerRecord<>(topic, partition, key, purchase.getBytes(UTF_8))))
                         .isNotCancelled();
             }
         }

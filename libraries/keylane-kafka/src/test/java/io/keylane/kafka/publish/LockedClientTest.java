@@ -16,6 +16,7 @@ class LockedClientTest {
                 }))
                 .isSameAs(error);
 
-        assertThatThrownBy(() -> new LockedClient(null, failure).runLocked(() -> {})).hasCause(error);
+        assertThatThrownBy(() -> new LockedClient(null, failure).runLocked(() -> {}))
+                .hasCause(error);
     }
 }

@@ -190,7 +190,13 @@ final class EditScheduler {
         if (plan == null || watermarks == null) {
             return null;
         }
-        return new FinishImport(plan.replacesJob(), plan.catalog(), plan.positions(), watermarks, plan.eventTime());
+        return new FinishImport(
+                plan.replacesJob(),
+                plan.catalog(),
+                plan.positions(),
+                watermarks,
+                plan.eventTime(),
+                plan.formerPartitionCounts());
     }
 
     private @Nullable Editor findEditor() {

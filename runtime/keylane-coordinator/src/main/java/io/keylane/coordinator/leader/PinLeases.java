@@ -117,7 +117,8 @@ final class PinLeases {
                         job.storedCatalog(),
                         job.placement(),
                         point.keyGroupWatermarks(),
-                        point.getEventTime()));
+                        point.getEventTime(),
+                        job.attempt().formerPartitionCounts()));
     }
 
     private Lease getLease(CheckpointId pin) {

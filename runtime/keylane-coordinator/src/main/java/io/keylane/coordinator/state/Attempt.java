@@ -29,6 +29,10 @@ public record Attempt(
 
     /** Returns an attempt without workers: that of an editor, or what precedes the first one of a job. */
     Attempt withoutWorkers(int newNumber) {
+        return withoutWorkers(newNumber, formerPartitionCounts);
+    }
+
+    Attempt withoutWorkers(int newNumber, Map<String, List<Integer>> newFormerPartitionCounts) {
         return new Attempt(
                 newNumber,
                 "",
@@ -38,7 +42,7 @@ public record Attempt(
                 List.of(),
                 streamCount,
                 sinkPartitionCounts,
-                formerPartitionCounts);
+                newFormerPartitionCounts);
     }
 
     public boolean hasWorkerName(String workerName) {

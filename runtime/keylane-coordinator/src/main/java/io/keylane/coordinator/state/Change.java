@@ -12,6 +12,7 @@ import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StreamPosition;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A transition of one job. The names of these records are stored, as checksums. */
@@ -112,7 +113,8 @@ public sealed interface Change {
             StateCatalog catalog,
             List<SourcePosition> positions,
             long[] keyGroupWatermarks,
-            @Nullable EventTimeState eventTime)
+            @Nullable EventTimeState eventTime,
+            Map<String, List<Integer>> formerPartitionCounts)
             implements Change {}
 
     /** Ends the attempt, so that none that has read the record completes a checkpoint. Later attempts skip it. */

@@ -77,7 +77,7 @@ public record JobRecord(
                 finish.catalog(),
                 "",
                 placement,
-                attempt.withoutWorkers(Math.max(attempt.number(), retiredAttempt) + 1),
+                attempt.withoutWorkers(Math.max(attempt.number(), retiredAttempt) + 1, finish.formerPartitionCounts()),
                 recoveryPoint.withImportedInput(finish),
                 decidedEpoch,
                 Lifecycle.INITIAL,

@@ -6,6 +6,7 @@ import io.keylane.protocol.Placement;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateCatalog;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public sealed interface EditMessage extends Message {
      * @param keyGroupCount 0 to choose it as for a new job with {@code positions}
      * @param replacesJob whether a job of the same name may exist
      * @param eventTime null if the imported state has only the watermarks of its key groups
+     * @param formerPartitionCounts as in the assignment
      */
     record ImportPlan(
             String instanceId,
@@ -33,7 +35,8 @@ public sealed interface EditMessage extends Message {
             List<SourcePosition> positions,
             StateCatalog catalog,
             boolean replacesJob,
-            @Nullable EventTimeState eventTime) {}
+            @Nullable EventTimeState eventTime,
+            Map<String, List<Integer>> formerPartitionCounts) {}
 
     /**
      * An epoch that has a quorum.

@@ -52,6 +52,7 @@ public final class SimulatedDisk implements Disk, StoreProvider {
     private MemoryStateStore store = new MemoryStateStore();
     private SimulatedStoreDisk storeDisk = new SimulatedStoreDisk();
     private SyncMode syncMode = SyncMode.WORKING;
+    private int syncCount;
     private boolean isFull;
     private boolean isStoreUnreadable;
     private int quarantineCount;
@@ -107,6 +108,10 @@ public final class SimulatedDisk implements Disk, StoreProvider {
     /** While {@code isFull}, an append to a log writes half of its bytes and fails. */
     public void setFull(boolean isFull) {
         this.isFull = isFull;
+    }
+
+    public int getSyncCount() {
+        return syncCount;
     }
 
     public void setSyncMode(SyncMode syncMode) {
@@ -196,6 +201,7 @@ public final class SimulatedDisk implements Disk, StoreProvider {
 
     @Override
     public void syncFile(String name) throws IOException {
+        syncCount++;
         File file = getFile(name);
         if (syncMode == SyncMode.FAILING) {
             file.droppedOffsets.set(file.syncedSize, file.bytes.getSize());

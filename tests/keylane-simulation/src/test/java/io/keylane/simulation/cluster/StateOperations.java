@@ -151,7 +151,13 @@ public final class StateOperations {
         }
         String instanceId = new UUID(random.nextLong(), random.nextLong()).toString();
         StateEditor editor = startEditor(new ImportPlan(
-                instanceId, pin.keyGroupWatermarks().length, pin.positions(), pin.catalog(), true, pin.eventTime()));
+                instanceId,
+                pin.keyGroupWatermarks().length,
+                pin.positions(),
+                pin.catalog(),
+                true,
+                pin.eventTime(),
+                pin.formerPartitionCounts()));
         superviseTool(
                 editor.startEdit().thenCompose(grant -> writeBlocks(editor, grant, savepoint.blocks)
                         .thenCompose(checkpoint -> {

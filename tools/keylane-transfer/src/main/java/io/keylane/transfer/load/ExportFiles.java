@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
@@ -107,6 +108,11 @@ public final class ExportFiles implements ImportSource {
     @Override
     public @Nullable EventTimeState getEventTime() {
         return header.toEventTime(isExtended);
+    }
+
+    @Override
+    public Map<String, List<Integer>> getFormerPartitionCounts() {
+        return header.toFormerPartitionCounts();
     }
 
     @Override

@@ -87,7 +87,8 @@ public final class StateImporter {
                 positions,
                 source.getCatalog(),
                 replacesJob,
-                source.getEventTime());
+                source.getEventTime(),
+                source.getFormerPartitionCounts());
         try (ToolSession session = new ToolSession(client.getAccess())) {
             var editor = new StateEditor(
                     session.getEnvironment(), client.getAccess().coordinators(), jobName, plan, ClientSettings.DEFAULT);

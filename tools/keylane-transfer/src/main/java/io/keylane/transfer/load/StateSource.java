@@ -6,6 +6,7 @@ import io.keylane.protocol.StateCatalog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The state and the input positions from which a {@link StateImporter} creates a job. */
@@ -22,6 +23,9 @@ public interface StateSource extends Closeable {
 
     @Nullable
     EventTimeState getEventTime();
+
+    /** Returns {@link io.keylane.protocol.PinnedCheckpoint#formerPartitionCounts}. */
+    Map<String, List<Integer>> getFormerPartitionCounts();
 
     /**
      * Moves to the position that an earlier load has committed, or to the start if {@code progress} is empty. Returns

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A complete savepoint of any format. */
@@ -66,5 +68,10 @@ public interface Savepoint extends StateSource {
     @Override
     default @Nullable EventTimeState getEventTime() {
         return getManifest().eventTime();
+    }
+
+    @Override
+    default Map<String, List<Integer>> getFormerPartitionCounts() {
+        return Objects.requireNonNullElse(getManifest().formerPartitionCounts(), Map.of());
     }
 }

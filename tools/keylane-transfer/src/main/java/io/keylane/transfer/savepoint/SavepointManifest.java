@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param shardFileBytes the size of each shard's files
  * @param runs null in format version 1, which has one {@link ShardFile} per shard
  * @param eventTime null in a savepoint of the first release
+ * @param formerPartitionCounts null or empty unless a source has added partitions that its readers may not have passed
  */
 public record SavepointManifest(
         String job,
@@ -36,7 +38,10 @@ public record SavepointManifest(
         long[] keyGroupWatermarks,
         long[] shardFileBytes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EventTimeState eventTime,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SavepointRuns runs) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SavepointRuns runs,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+        Map<String, List<Integer>> formerPartitionCounts) {
     static final String FILE_NAME = "manifest.json";
 
     private static final int FORMAT_VERSION = 2;
@@ -86,7 +91,8 @@ public record SavepointManifest(
                 keyGroupWatermarks,
                 newRuns.sumShardBytes(),
                 eventTime,
-                newRuns);
+                newRuns,
+                formerPartitionCounts);
     }
 
     void writeManifest(Path directory) throws IOException {

@@ -97,7 +97,8 @@ public final class SavepointWriter {
                 pin.keyGroupWatermarks(),
                 runs.sumShardBytes(),
                 pin.eventTime(),
-                runs);
+                runs,
+                pin.formerPartitionCounts());
     }
 
     private DownloadedShards downloadShards(TransferPlan plan) throws IOException {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyGroupWatermarks present only if the watermarks differ
  * @param expiryLimit see {@link EventTimeState}
  * @param base64Formats the format of each {@code OPERATOR/STATE} whose values are Base64, and so name no fields
+ * @param formerPartitionCounts see {@link PinnedCheckpoint}
  */
 @JsonInclude(Include.NON_NULL)
 public record ExportHeader(
@@ -40,7 +41,8 @@ public record ExportHeader(
         @Nullable List<@Nullable Long> keyGroupWatermarks,
         @Nullable Long expiryLimit,
         @Nullable List<@Nullable OperatorTime> operators,
-        @Nullable Map<String, String> base64Formats) {
+        @Nullable Map<String, String> base64Formats,
+        @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, List<Integer>> formerPartitionCounts) {
 
     private static final int FORMAT_VERSION = 2;
 
@@ -97,7 +99,8 @@ public record ExportHeader(
                 formats.stream()
                         .filter(StateFormat::hasBase64Values)
                         .collect(Collectors.toMap(
-                                StateFormat::getName, format -> format.schema().valueFormat())));
+                                StateFormat::getName, format -> format.schema().valueFormat())),
+                pin.formerPartitionCounts());
     }
 
     /** Returns {@code formats} with conversions from the Base64 of the exported job. */
@@ -142,6 +145,7 @@ public record ExportHeader(
                             .formatted(header.keyGroupCount));
         }
         header.toEventTime(false);
+        header.toFormerPartitionCounts();
         return header;
     }
 
@@ -170,6 +174,18 @@ public record ExportHeader(
                     Objects.requireNonNullElse(element.generation, 0)));
         }
         return positions;
+    }
+
+    public Map<String, List<Integer>> toFormerPartitionCounts() {
+        Map<String, List<Integer>> countsBySource = Objects.requireNonNullElse(formerPartitionCounts, Map.of());
+        countsBySource.forEach((source, counts) -> {
+            if (counts == null || counts.stream().anyMatch(count -> count == null || count < 1)) {
+                throw new IllegalArgumentException(
+                        "former_partition_counts of source='%s' must be an array of positive numbers"
+                                .formatted(source));
+            }
+        });
+        return countsBySource;
     }
 
     public long[] toWatermarks(int count) {

@@ -36,7 +36,8 @@ class SavepointSourceTest {
             StateCatalog.EMPTY,
             new Placement(1, List.of(), new int[0], List.of()),
             new long[SHARD_COUNT],
-            EventTimeState.INITIAL);
+            EventTimeState.INITIAL,
+            Map.of());
 
     @TempDir
     Path directory;
@@ -66,6 +67,7 @@ class SavepointSourceTest {
                         PIN.keyGroupWatermarks(),
                         fileBytes,
                         PIN.eventTime(),
+                        null,
                         null)
                 .writeManifest(directory);
     }

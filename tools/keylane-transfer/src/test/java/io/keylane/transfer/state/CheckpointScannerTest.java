@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -41,7 +42,8 @@ class CheckpointScannerTest {
                     Collections.nCopies(8, new StateSchema("operator", "state", StateSchema.Kind.VALUE, "", "", ""))),
             new Placement(1, List.of(), new int[0], List.of()),
             LongStream.range(0, SHARD_COUNT).toArray(),
-            new EventTimeState(List.of(), SHARD_COUNT));
+            new EventTimeState(List.of(), SHARD_COUNT),
+            Map.of());
 
     /** Every shard has these entries. */
     private final NavigableMap<byte[], Long> expiryByKey = new TreeMap<>(Arrays::compareUnsigned);

@@ -10,6 +10,7 @@ import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.StateSchema;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -55,7 +56,8 @@ class ExportHeaderTest {
                 catalog,
                 placement,
                 KEY_GROUP_WATERMARKS,
-                eventTime);
+                eventTime,
+                Map.of());
         byte[] json = ValueJson.MAPPER.writeValueAsBytes(ExportHeader.describeCheckpoint(pin, eventTime, List.of()));
         return ExportHeader.parseHeader(json, 0, json.length);
     }
