@@ -37,7 +37,7 @@ F2 requires a watermark to pass within 300 ms while 10,000 reads are in flight. 
 |---|---|---|
 | On a backlog, due timers pause the sources, and 4,096 start per round | At most 300 ms (`flow-control.md`) | None measured: a backlog has no latency to lose. |
 | Always 230 ms | At most 250 ms in `headline`, and 300 ms in `in-flight/timers` | Seconds in which windows close: p99 230 to 250 ms against 148 on one machine, and 1.12 to 1.24 times the others on separate machines, instead of 1.10 to 1.14. They then decided the p99 of scores. This is `a9000d7`. |
-| 600 ms, or 150 ms for a task that uses half of its input limit | 600 ms for a job that keeps up | Chosen, with the first row. |
+| 600 ms, or 150 ms for a task that uses a quarter of its input limit | 600 ms for a job that keeps up | Chosen, with the first row. |
 | Prefetch the state of timers before they are due | | Not built. It would take the reads out of the burst, but not its callbacks, writes and output. |
 
 So a job that keeps up with few reads in flight still has a watermark p99 of 600 ms. That is a choice for the latency of scores, and the windows' deadline of 1 s holds.

@@ -158,11 +158,11 @@ public final class FlowController {
 
     /**
      * The records of a hot key wait for the slowest of their reads, not for the mean, and that key's thread limits the job.
-     * So the budget of a flow that consists of one key triples, which keeps the thread busy.
+     * So the budget rises once half of the records are blocked, up to its triple, which keeps the thread busy.
      */
     private double computeBudgetNanos() {
         double blockedShare = recentBlockedCount / recentFinishedCount;
-        return drainBudget.getBudgetNanos() * (1 + 2 * blockedShare * blockedShare);
+        return drainBudget.getBudgetNanos() * Math.max(1, 4 * blockedShare - 1);
     }
 
     private double getMeanRecordBytes() {

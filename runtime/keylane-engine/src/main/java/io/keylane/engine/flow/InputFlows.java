@@ -60,11 +60,11 @@ public final class InputFlows {
         return false;
     }
 
-    /** Returns whether any source uses half of what its queues or the memory allow. */
+    /** Returns whether any source uses a quarter of what its queues or the memory allow. */
     public boolean isNearLimit() {
         return Arrays.stream(flows, 0, getSourceFlowCount())
                 .anyMatch(flow ->
-                        2 * flow.getUnfinishedBytes() >= flow.getController().getBoundBytes());
+                        4 * flow.getUnfinishedBytes() >= flow.getController().getBoundBytes());
     }
 
     /** Returns the highest limit of any source, in records. */

@@ -50,7 +50,7 @@ public final class TimerQuota {
      * @param setTimerCount the total of the timers that functions have set
      * @param sourceRecordCount the total of the records that the sources have read
      * @param sourceLag their unread records
-     * @param isNearInputLimit whether any source uses half of its limit at the task
+     * @param isNearInputLimit whether any source uses a quarter of its limit at the task
      */
     public record Load(
             LongSupplier dueTimerCount,
