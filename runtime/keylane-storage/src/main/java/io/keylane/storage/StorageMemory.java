@@ -7,6 +7,7 @@ import io.keylane.protocol.Placement;
 import io.keylane.store.StoreMemory;
 import java.lang.management.ManagementFactory;
 import java.util.Optional;
+import org.slf4j.LoggerFactory;
 
 /**
  * Divides the memory of a storage node. The launcher sizes the heap with it, and the node its budgets. Each part of the
@@ -33,7 +34,7 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
     private static final long MAX_CACHE_BYTES = 680 * MEBIBYTE;
 
     /** With less, run directories displace the memtables, and the fixed cost of each flush stalls writes. */
-    private static final long CACHE_BYTES_PER_SHARD = 96 << 10;
+    private static final long CACHE_BYTES_PER_SHARD = 128 << 10;
 
     private static final int DEFAULT_KEY_GROUP_COUNT = 1024;
 
@@ -86,6 +87,20 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
         long maxBytes = Math.min(MAX_CACHE_BYTES, heapBytes / 2);
         long minBytes = Math.max(MIN_CACHE_BYTES, Math.min(shardCount * CACHE_BYTES_PER_SHARD, getSpareBytes() / 2));
         return cacheBytes.orElse(Math.min(maxBytes, Math.max(minBytes, getSpareBytes() / 10)));
+    }
+
+    /** Logs a warning if the automatic cache is too small for the expected shards. */
+    void warnIfInsufficient() {
+        long requiredBytes = EMPTY_NODE_BYTES + 2 * Math.max(MIN_CACHE_BYTES, shardCount * CACHE_BYTES_PER_SHARD);
+        if (cacheBytes.isEmpty() && limitBytes < requiredBytes) {
+            LoggerFactory.getLogger(StorageMemory.class)
+                    .warn(
+                            "Writes may stall: this node has {} MiB of memory, and needs {} MiB for shardCount={}."
+                                    + " Add memory or storage nodes, or create the job with fewer job.key-groups",
+                            limitBytes / MEBIBYTE,
+                            requiredBytes / MEBIBYTE,
+                            shardCount);
+        }
     }
 
     /** Returns the heap for staged segments, repair pages and responses. */

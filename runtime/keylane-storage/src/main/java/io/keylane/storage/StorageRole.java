@@ -126,6 +126,7 @@ public final class StorageRole implements NodeRole {
 
     private static StorageNode startNode(NodeContext context, Configuration configuration, FileDisk disk) {
         StorageMemory memory = new StorageMemory(configuration);
+        memory.warnIfInsufficient();
         StorageNode node = new StorageNode(
                 context.getEnvironment(),
                 context.getCoordinators(),

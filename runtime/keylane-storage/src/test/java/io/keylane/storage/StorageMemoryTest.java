@@ -27,7 +27,7 @@ class StorageMemoryTest {
     void movesMemoryToHeapForManyShards() {
         var memory = new StorageMemory(1L << 30, 1024, Optional.empty(), Optional.empty());
 
-        assertThat(memory.planStoreMemory(400 << 20).heapBytes()).isEqualTo(96 << 20);
+        assertThat(memory.planStoreMemory(400 << 20).heapBytes()).isEqualTo(128 << 20);
     }
 
     @Test

@@ -216,7 +216,7 @@ public final class Catalog {
                 .setFault(Case.Fault.STORAGE_KILLED)
                 .setTarget("window p99 <= 500 ms");
         for (int count : List.of(96, 1032)) {
-            addScaleModelCase(count + "-key-groups", 0.02, count).setRate(0).setProperty("events", 10_000_000);
+            addScaleModelCase(count + "-key-groups", 0.05, count).setRate(0).setProperty("events", 10_000_000);
         }
         addScaleModelLoad("flink-local", 0.02)
                 .setEngine(Case.Engine.FLINK_LOCAL)

@@ -52,6 +52,10 @@ final class ShardTable {
         shardsBySlot = cache;
     }
 
+    int getShardCount() {
+        return shards.size();
+    }
+
     List<Shard> listShards() {
         return new ArrayList<>(shards.values());
     }

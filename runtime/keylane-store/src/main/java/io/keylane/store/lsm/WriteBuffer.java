@@ -22,6 +22,9 @@ import java.util.function.BooleanSupplier;
  * out, the store waits neither for that epoch nor for a copy. Callers hold the {@link StoreLock}.
  */
 final class WriteBuffer {
+    /** If metadata leaves less, memtables take burst memory, because the fixed cost of smaller flushes would stall writes. */
+    private static final long MIN_BYTES_PER_SHARD = 32 << 10;
+
     private static final int MIN_CACHED_SHARD_READ_COUNT = 4;
 
     private final StoreContext context;
@@ -117,14 +120,14 @@ final class WriteBuffer {
     /** Keeps a sixteenth of the budget for the store's own flushes. Returns whether a write fits. */
     private boolean makeRoom() {
         long maxBytes = getMaxBytes();
+        long burstBytes = getBurstBytes(maxBytes);
         long sharedBytes = maxBytes - maxBytes / 16;
-        while (growingBytes > sharedBytes - waitReserve.getBytes(maxBytes)) {
+        while (growingBytes > sharedBytes - Math.max(0, waitReserve.getBytes(maxBytes) - burstBytes / 3)) {
             requestSeal(growingShards.iterator().next());
         }
         // A flush that must queue frees memory no sooner than a copy, and delays the runs for which other replicas
         // wait.
-        while (growingBytes + dueBytes + flushQueue.getWaitingBytes()
-                        > sharedBytes + context.budget().burstBytes() / 3 * 2
+        while (growingBytes + dueBytes + flushQueue.getWaitingBytes() > sharedBytes + burstBytes / 3 * 2
                 && flushQueue.getQueuedCount() < Flusher.TASK_COUNT) {
             waitReserve.recordShortage();
             if (flushQueue.getWaitingBytes() > 0) {
@@ -134,15 +137,28 @@ final class WriteBuffer {
             }
         }
         limitFreeChunks(maxBytes);
-        return getMemoryBytes() <= maxBytes + context.budget().burstBytes();
+        return getMemoryBytes() <= maxBytes + burstBytes;
     }
 
     private void limitFreeChunks(long maxBytes) {
-        chunks.limitFreeBytes(maxBytes + context.budget().burstBytes() / 2 - getMemoryBytes());
+        chunks.limitFreeBytes(maxBytes + getBurstBytes(maxBytes) / 2 - getMemoryBytes());
     }
 
     private long getMaxBytes() {
+        long minBytes = Math.min(
+                context.budget().burstBytes() / 2,
+                MIN_BYTES_PER_SHARD * context.shards().getShardCount());
+        return Math.max(minBytes, getBudgetBytes());
+    }
+
+    private long getBudgetBytes() {
         return context.budget().getMaxMemtableBytes(context.runs().getReservedBytes());
+    }
+
+    /** Returns what {@code maxBytes} leaves of the burst memory. */
+    private long getBurstBytes(long maxBytes) {
+        long burstBytes = context.budget().burstBytes();
+        return burstBytes - Math.max(0, Math.min(burstBytes / 2, maxBytes - getBudgetBytes()));
     }
 
     private Memtable getActiveMemtable(Shard shard) {

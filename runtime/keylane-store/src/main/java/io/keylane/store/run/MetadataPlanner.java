@@ -24,6 +24,8 @@ public final class MetadataPlanner {
 
     /** A key class with fewer samples gets no tables. */
     private static final float MIN_LOOKUP_COUNT = 0.5f;
+    /** Hedges alone stay below this, and do not repay the heap memory of the counts. */
+    private static final float MIN_INITIAL_LOOKUP_COUNT = 16;
 
     private final FilterCache filters;
     private final int pageBytes;
@@ -123,7 +125,7 @@ public final class MetadataPlanner {
         TableCache cache = slice.tableCache;
         if (cache != null) {
             cache.updateCounts(demand.totalCounts[slice.keyClass]);
-        } else if (cachesTables && lookupCount >= MIN_LOOKUP_COUNT) {
+        } else if (cachesTables && lookupCount >= MIN_INITIAL_LOOKUP_COUNT) {
             slice.tableCache = new TableCache(slice.getTables(), demand.totalCounts[slice.keyClass]);
         }
         return slice.tableCache;

@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable sorted sequence of one shard's entries. Any thread may read it, until {@link #freeExtents}. */
 public final class Run {
-    /** Approximate heap sizes of the objects of a run, a table and a section. */
+    /** Approximate heap sizes of the objects of a run, a table, a section and a slice. */
     private static final int RUN_OBJECT_BYTES = 800;
 
     private static final int TABLE_OBJECT_BYTES = 60;
     private static final int SECTION_OBJECT_BYTES = 120;
+    private static final int SLICE_OBJECT_BYTES = 120;
 
     private final RunReference reference;
 
@@ -175,7 +176,8 @@ public final class Run {
                 + directory.sectionIndex().length
                 + (long) Long.BYTES * directory.sampleFilter().length
                 + (long) TABLE_OBJECT_BYTES * tables.length
-                + (long) SECTION_OBJECT_BYTES * sections.length;
+                + (long) SECTION_OBJECT_BYTES * sections.length
+                + (long) SLICE_OBJECT_BYTES * slices.size();
     }
 
     /** A new run has one reference. */
