@@ -67,6 +67,7 @@ final class RunConsumer {
     private final Compactor compactor;
     private final Committer committer;
     private final Counter copiedBytes;
+    private final Counter divergentCopies;
     private final List<Transfer> transfers = new ArrayList<>();
     private final Map<Transfer, UnconfirmedRun> unconfirmedRuns = new HashMap<>();
     private final ByteWriter buffer = new ByteWriter();
@@ -82,6 +83,7 @@ final class RunConsumer {
         this.compactor = compactor;
         this.committer = committer;
         copiedBytes = context.meters().counter("keylane.store.copied.bytes");
+        divergentCopies = context.meters().counter("keylane.store.divergent.copies");
     }
 
     /** Memtables come first, because they hold memory. */
@@ -263,6 +265,7 @@ final class RunConsumer {
                     context.getSizes().stepEntryCount(), olderRuns, shard.reclaimedExpiry.get());
             if (result == RunComparison.Result.DIFFERENT) {
                 LOG.warn("Refused another replica's run of shard={}: its entries differ from the local ones", shard.id);
+                divergentCopies.increment();
             }
             return result;
         } catch (StoreException exception) {

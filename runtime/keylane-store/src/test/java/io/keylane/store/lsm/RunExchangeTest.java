@@ -111,7 +111,7 @@ class RunExchangeTest {
                     && consumer.getExchange().listWaitingShards().length == 0);
         }
 
-        assertThat(producer.getMeter("compacted.bytes")).isPositive();
+        assertThat(consumer.getMeter("divergent.copies") == 0).isEqualTo(isEqual);
         assertThat(readValue(consumer.store(), 0, key)).isEqualTo(expectedValue);
         waitUntil(() -> (consumer.getMeter("compacted.bytes") == 0) == isEqual);
     }

@@ -47,6 +47,7 @@ public final class StorageHost extends Host {
     private final TestCluster cluster;
     private final String zone;
     private final MeterRegistry storeMeters = new SimpleMeterRegistry();
+    private final Counter divergentCopies = storeMeters.counter("keylane.store.divergent.copies");
     private SimulatedDisk disk = new SimulatedDisk();
     private LatencyProfile latency;
     private int writesUntilCrash;
@@ -109,8 +110,8 @@ public final class StorageHost extends Host {
     }
 
     private void handleDiskCall(String methodName) {
-        if (divergences != null && divergences.count() > 0) {
-            throw new AssertionError("The scrub of " + getName() + " found replicas that differ");
+        if ((divergences != null && divergences.count() > 0) || divergentCopies.count() > 0) {
+            throw new AssertionError(getName() + " found replicas that differ");
         }
         if (methodName.equals("syncFile") || methodName.equals("finishImports")) {
             cluster.getJobs().forEach(job -> job.getChecker().getStaging().recordSync(getName()));
@@ -132,25 +133,38 @@ public final class StorageHost extends Host {
 
     private StateStore openProductionStore(StoreConfiguration configuration) {
         SimulatedStoreDisk storeDisk = disk.getStoreDisk();
-        SimulatedStoreRuntime runtime = new SimulatedStoreRuntime(findNode());
         storeDisk.setOperationObserver(() -> {});
-        StateStore store = LsmStateStore.open(
-                storeDisk,
+        if (configuration.splitsRuns() && !storeDisk.hasInjectedDamage()) {
+            splitRuns(configuration);
+        }
+        StateStore store = openLsmStore(configuration, new SimulatedStoreRuntime(findNode()));
+        for (long shard : store.listShards()) {
+            checkShard(store, shard);
+        }
+        storeDisk.setOperationObserver(() -> handleDiskCall("writeData"));
+        return store;
+    }
+
+    /** Uses an opening of its own, because a store knows only of loaded runs that they may lack expired entries. */
+    private void splitRuns(StoreConfiguration configuration) {
+        SimulatedStoreRuntime runtime = new SimulatedStoreRuntime(findNode());
+        try (StateStore store = openLsmStore(configuration, runtime)) {
+            for (long shard : store.listShards()) {
+                ByteWriter entries = new ByteWriter();
+                store.scanEntries(shard, ALL_ENTRIES, entries);
+                SplitRuns.rewriteShard(store, runtime, shard, entries.toByteArray(), random);
+            }
+        }
+    }
+
+    private StateStore openLsmStore(StoreConfiguration configuration, SimulatedStoreRuntime runtime) {
+        return LsmStateStore.open(
+                disk.getStoreDisk(),
                 configuration.memory(),
                 configuration.hashSeed(),
                 configuration.sizes(),
                 runtime,
                 storeMeters);
-        for (long shard : store.listShards()) {
-            if (configuration.splitsRuns() && !storeDisk.hasInjectedDamage()) {
-                ByteWriter entries = new ByteWriter();
-                store.scanEntries(shard, ALL_ENTRIES, entries);
-                SplitRuns.rewriteShard(store, runtime, shard, entries.toByteArray(), random);
-            }
-            checkShard(store, shard);
-        }
-        storeDisk.setOperationObserver(() -> handleDiskCall("writeData"));
-        return store;
     }
 
     private void checkShard(StateStore store, long storeShard) {
