@@ -88,6 +88,8 @@ Four more sequences that repeated output or stopped the job are in [kafka-publis
 
 The lookup now compares the owner again after it has read the view. `readsCachedCellOnlyIfShardStillHasItsOwner` sets up the state of step 4; it runs no threads.
 
+**A damaged base.** `savepoint create --base` checked only the sizes of the base's files, so damage passed to each successor. It now verifies each file before linking it.
+
 **Two more, by reading.** With five replicas and `min.insync.replicas=2`, a stale in-sync set could confirm a former leader; the
 set now counts only where that setting is 1. And a storage node deleted its backup of the coordinators before it wrote the next; it now
 alternates between two files.
@@ -98,7 +100,6 @@ These follow from the code, and were not run.
 
 | Effect | Sequence | Possible fix |
 |---|---|---|
-| A damaged savepoint | `savepoint create --base` checks only the sizes of the base's files, so damage passes to each successor until a merge replaces the run. Only `savepoint verify` or a restore finds it. | Verify linked files, which reads the whole base. |
 
 ### Suspected, and found correct
 

@@ -42,8 +42,36 @@ cluster, and after a restore in which the command and then a node were killed.
 A savepoint of 6,039 small runs took 5 minutes on a busy disk, with one fsync after another in each stream. Small files are now
 synced together. That case was not timed again.
 
+## Several machines
+
+| Option | Verdict |
+|---|---|
+| Nodes write to a shared volume | Not built. It scales with the nodes, but compression would take their cores, a hung mount their threads, and a command could name paths on them. |
+| A fixed share per command | Not built. Each failure would need the same share started again. |
+| **Assistants that coordinate through files** | Kept. They join and leave freely, and need no port and no Raft entry. |
+
+A process that is taken for dead may still write. Instead of fencing it, all writers of a run produce the same bytes, and none truncates below the final size.
+
+`benchmarks/backup-rate 15000000`, one run, three storage nodes, one core per process. Another benchmark's preload shared the cores and the disk, so
+**this is no clean scaling figure**. The times include the start of a JVM on one core.
+
+| 1.69 GB of runs | 1 process | 2 | 4 |
+|---|---|---|---|
+| Savepoint | 17.7 s | 9.0 s | 7.8 s |
+| Restore | 14.0 s | 12.5 s | 11.4 s |
+
+A restore to three nodes hardly gains. In another run's progress lines, most bytes had been sent when 16% of the replicas were complete, so merging and the
+copies between nodes take most of the time.
+
+Four increments, after 20.1, 16.8, 16.2 and 16.4 MB of flushed changes (1.0 to 1.2%), copied 22.2, 18.6, 17.8 and 18.1 MB (1.1 to 1.3%).
+
+## Size
+
+Zstandard at level 1, one frame per part, stores 1,694 MB of runs in 984 MB (0.58). The release's savepoint was 0.73 of the runs, on another
+state of the same job. A base is verified before its files are linked, so an increment reads and decompresses all of it.
+
 ## Open risks
 
-- One machine carries all bytes. Several commands could share the shards, or nodes could write to a shared volume.
+- Assistants have run only on one machine's local file system, not on NFS. `savepoint verify` still uses one machine.
 - An increment includes what merges have rewritten, which is sometimes a whole shard.
 - The seeded simulation restores entries only. Restores of runs are tested on real processes.

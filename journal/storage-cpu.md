@@ -77,3 +77,28 @@ used. One cluster at 170,000 events/s, with different options on each node:
 
 Padding each group commit to whole blocks replaced three writes with one; it was not measured alone.
 [Copying runs](run-copies.md) describes the later work on flushes and merges.
+
+## Work per shard, and the scrub
+
+With 1,024 shards and a short checkpoint interval, a segment has a few entries. At 100,000 events/s the apply thread then took 2.0 us per event,
+and work per shard about a third of the main loop's 4.0. Both are cache misses.
+
+The machine had a load average of 50 to 100, so separate runs were useless. A temporary switch changed the variant inside the running nodes every 1.5 s,
+in random order. Figures are us per event for all three nodes, with `storage.latency=remote`; each is one run of 45 to 50 s.
+
+| Change | Thread | Without | With | Verdict |
+|---|---|---|---|---|
+| Repair, reports and merge barriers reuse one check that all shards are current | Main loop | 3.95, 3.61, 4.18 | 3.90, 3.55, 3.71 | Kept. Two of three differences are within the noise. |
+| Apply all shards every 250 ms, or at once when any read waits | Apply; main loop | 2.13; 3.95 | 1.54; 4.04 | Not kept: a read with a recent floor waits for the whole batch. |
+| The same per shard, and never for shards whose reads have recent floors | Apply; main loop | 1.89; 3.71 | 1.66; 3.92 | Not kept |
+| The same, also for those shards | Apply; main loop | 1.89; 3.71 | 1.49; 4.03 | Not kept |
+
+I had expected holding segments to halve the apply thread. It does save the misses on a shard's memtable, but by then the segment and its
+descriptors have left the caches, so the misses only move.
+
+Two changes were not switched, so they have only profiles. Replica reports are arrays instead of one tagged record per shard: encoding and decoding
+of all messages fell from 13.9% to 12.0% of the main loop. The scrub read 8 MiB/s whatever the store's size, which was 4% of a node on separate
+machines and 0.35 to 0.9 us per event on one. It now spreads a pass over an hour. **A store above 15 GB gains nothing from that.**
+
+Not built, with estimates from the profile on separate machines: logging segments as they arrive, compressed (1.5% of a node); one timer for the
+latency ticks and the socket batches (under 1%); decompressing on the apply thread, which would let a malformed segment into the log.
