@@ -53,9 +53,8 @@ attempt. This needed no new message. Records that reach a new partition within t
 
 ## Open
 
-- A task estimates an unanswered read at 16 KiB until it has seen values. It can therefore request 1,024 values of
-  several MiB at once and exhaust the worker's heap. This follows from the code and was not run. A lower
-  `worker.pending-record-buffer` avoids it.
+- A task could request 1,024 values of several MiB at once and exhaust the worker's heap. Large reads now count against the
+  input limit and the worker's budget, and such a burst costs one rollback (`flow-control.md`).
 - A job that writes more than 256 MiB to one key group in one checkpoint restarts with an error. Segments cannot be split.
 
 ## Second review: code that the simulation does not cover

@@ -92,7 +92,12 @@ added no reads in flight. `DrainBudget` adds only the *shortest* recent alignmen
 | `in-flight/fixed-50ms` | Before | 573,000 | 9,600 | 243 / 381 | 1,000 |
 | | As in the second row | 545,000 | 7,800 | 306 / 526 | 350 |
 | | The same with a drain time of 50 ms | 631,000 | 8,300 | 242 / 371 | 350 |
+| | `DrainBudget`, `ReadSlots`, and a hot key's factor that rose with the square of the blocked share | 677,000 | 9,700 | 220 / 369 | 600 |
 | `in-flight/wide-50ms` | `DrainBudget` | 184,000 | 32,768 | 232 / 339 | 300 |
+| | `ReadSlots` | 161,000 | 30,700 | p99 274 | 250 |
+
+That factor now starts at a blocked share of one half. In a trace of `fixed-50ms` with two tasks, the watermark p99 was then 200 ms. Its maximum of 662 ms came after the
+input had ended, when the closing events moved the watermark by a day; that may also explain the 600 ms above.
 
 The median of 56 was no flow control at all. A hit copied an entry forward only if its page was older than half of the cache *budget*. When the index and the
 timers took the other half, no page was, so hits kept the oldest page pinned and the task paused until the next checkpoint.

@@ -14,7 +14,7 @@ import net.jpountz.lz4.LZ4Factory;
  * empty | format version (1 byte), uncompressed length (variable-width), Zstandard frame
  * </pre>
  *
- * Version 1 has an LZ4 block instead of the frame.
+ * Version 1 has an LZ4 block instead of the frame. Small outboxes are written in it.
  */
 public final class OutboxCodec {
     private static final int FORMAT_VERSION = 2;

@@ -6,7 +6,7 @@ package io.keylane.engine.flow;
  * <ul>
  *   <li>the memory for pending records;
  *   <li>the input whose writes, output and large reads fill one epoch's budget;
- *   <li>the input that each queue (the thread, a slow key, external calls) finishes in the drain time at its recent rate;
+ *   <li>the input that each queue (the thread, reads, a slow key, external calls) finishes in the drain time at its recent rate;
  *   <li>the growth limit, which doubles per round trip while it is used, and shrinks in epochs that do not use it. An
  *       emitted record cannot be taken back, so the task admits only a multiple of what it has recently measured.
  * </ul>
@@ -130,7 +130,7 @@ public final class FlowController {
         growthLimitBytes = Math.min(growthLimitBytes, (long) (recordCount * getMeanRecordBytes()));
     }
 
-    /** {@code queueRecordCount} is the input that keeps the queues of slow keys and external calls within their bounds. */
+    /** {@code queueRecordCount} is the input that keeps the queues of reads, slow keys and external calls within their bounds. */
     public void updateLimit(long unfinishedBytes, long queueRecordCount) {
         peakUnfinishedBytes = Math.max(peakUnfinishedBytes, unfinishedBytes);
 
