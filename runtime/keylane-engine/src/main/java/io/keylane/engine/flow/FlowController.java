@@ -20,7 +20,7 @@ public final class FlowController {
     /** Each sending worker starts with at least this window at each task. */
     static final long MIN_WINDOW_BYTES = 2L * PendingBytes.TYPICAL_RECORD_BYTES;
 
-    /** Queue delay alone never lowers the limit below this. */
+    /** The thread's queue never lowers the limit below this, and other queues not below its half. */
     private static final long MIN_QUEUE_BYTES = 4 * MIN_WINDOW_BYTES;
 
     /** Measurements decay over this many drain times. That dilutes a collection pause, and soon forgets a cold JVM. */
@@ -28,6 +28,8 @@ public final class FlowController {
 
     private static final int GROWTH_DECAY_EPOCH_COUNT = 32;
     private static final int MIN_USAGE_DIVISOR = 4;
+    private static final int SLOW_GROWTH_DIVISOR = 4;
+    private static final long MAX_SLOW_GROWTH_BYTES = 128L * PendingBytes.TYPICAL_RECORD_BYTES;
 
     private final long maxBytes;
     private final long epochBytes;
@@ -36,6 +38,7 @@ public final class FlowController {
     private final long initialBytes;
     private long limitBytes;
     private long boundBytes = Long.MAX_VALUE;
+    private boolean mayHaveSlowKey;
     private long growthLimitBytes;
     private long peakUnfinishedBytes;
 
@@ -101,6 +104,11 @@ public final class FlowController {
         return (long) Math.ceil(limitBytes / getMeanRecordBytes());
     }
 
+    /** If true, a low limit grows slowly, because fast records would double it several times before a slow key is detected. */
+    public void setMayHaveSlowKey(boolean isPossible) {
+        mayHaveSlowKey = isPossible;
+    }
+
     public void recordRound(Round round, long nowNanos) {
         // Otherwise a task without keys would reach the lowest limit, and throttle all senders.
         if (round.finishedCount() == 0) {
@@ -121,8 +129,11 @@ public final class FlowController {
         effectBytesPerInputByte += Math.min(1, roundWeight) * (roundRatio - effectBytesPerInputByte);
         // More input overcomes a long round trip, but only lengthens the queue of a key.
         long growthCount = round.finishedCount() - (drainBudget.isOverdue(nowNanos) ? round.blockedCount() : 0);
-        growthLimitBytes =
-                Math.max(initialBytes, growthLimitBytes + round.finishedBytes() * growthCount / round.finishedCount());
+        long growthBytes = round.finishedBytes() * growthCount / round.finishedCount();
+        if (mayHaveSlowKey && growthLimitBytes < MAX_SLOW_GROWTH_BYTES) {
+            growthBytes /= SLOW_GROWTH_DIVISOR;
+        }
+        growthLimitBytes = Math.max(initialBytes, growthLimitBytes + growthBytes);
     }
 
     /** Lowers the growth limit to {@code recordCount} records, from which it then grows again. */
@@ -134,12 +145,14 @@ public final class FlowController {
     public void updateLimit(long unfinishedBytes, long queueRecordCount) {
         peakUnfinishedBytes = Math.max(peakUnfinishedBytes, unfinishedBytes);
 
-        double queueBytes = queueRecordCount * getMeanRecordBytes();
+        double queueBytes = Math.max(MIN_QUEUE_BYTES / 2.0, queueRecordCount * getMeanRecordBytes());
         if (recentRoundNanos > drainTimeNanos) {
-            queueBytes = Math.min(queueBytes, recentShareBytes * computeBudgetNanos() / recentRoundNanos);
+            queueBytes = Math.min(
+                    queueBytes,
+                    Math.max((double) MIN_QUEUE_BYTES, recentShareBytes * computeBudgetNanos() / recentRoundNanos));
         }
         double memoryBytes = Math.min((double) maxBytes, epochBytes / effectBytesPerInputByte);
-        boundBytes = (long) Math.max(1, Math.min(memoryBytes, Math.max((double) MIN_QUEUE_BYTES, queueBytes)));
+        boundBytes = (long) Math.max(1, Math.min(memoryBytes, queueBytes));
         growthLimitBytes = Math.min(growthLimitBytes, Math.max(initialBytes, 2 * boundBytes));
         limitBytes = Math.min(boundBytes, growthLimitBytes);
     }

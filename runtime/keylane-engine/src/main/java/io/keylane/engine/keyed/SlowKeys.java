@@ -29,7 +29,7 @@ final class SlowKeys {
     private static final int MIN_ROUND_TRIP_COUNT = 16;
 
     /** Run-ahead does not shorten external calls, and they may be long. So they count from the first, for fewer round trips. */
-    private static final int MIN_CALL_COUNT = 8;
+    private static final int MIN_CALL_COUNT = 6;
 
     /** A queue is overloaded if it has this multiple of its bound, and would make checkpoints time out. */
     private static final int OVERLOAD_FACTOR = 3;
