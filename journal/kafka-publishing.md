@@ -124,9 +124,23 @@ A reader's progress is published only after the next checkpoint's acknowledgment
 |---|---|---|
 | "Without transactions", output resumed 3.4 to 4.1 s after the failover, and publication once took 2 to 7 s after a start | Those runs did use transactions. The chaos job builds two equal `KafkaCluster` objects, and the engine published through the last, which knew only its own topic. The log still said "without transactions". Equal destinations are now merged. | A trace of the publisher showed it waiting for markers. With cold, overloaded brokers, each of a transaction's five requests took up to 1.5 s. |
 | With transactions, or in a takeover, up to 4 s after the failover | The coordinator has one request per broker in flight, and sends a marker to the new leader only after `request.timeout.ms`. Until then the open transaction hides all later records, so another transactional id would not help. | `TransactionMarkerChannelManager`. Fencing ended 12 s after the fault, at the third timeout of 4 s. The recommended value is now 1.5 s; the same setting limits a follower's fetch, which may wait 0.5 s. |
+| 2.6 to 3.2 s after a leader was deposed | A follower began to fetch from the new leader 2.7 s after the failover, so the high watermark stood still. `replica.fetch.backoff.ms=100` is now recommended. | The follower's log and the publisher's trace. One run with that setting had 1.5 s. |
 | 25 s after a zone cut at full size | Kafka accepted no progress record for 23 s. The zone had the active controller, and after the failover 15 partitions had one in-sync replica for 12 s more. | 11,041 `NotEnoughReplicasException` for the progress topic in the brokers' logs. They do not show why the second replica was out. |
 
-The progress topic has one partition, so its outage stops each takeover.
+The progress topic has one partition, so its outage stops each takeover. A takeover that needs no marker would have to fence without the transactional id, and was not built.
+
+`keylane chaos` with three workers and 2,000 events/s, all on four cores of a busy machine. Each figure is one run, in seconds.
+
+| Case | Limit | Sequences | Transactions |
+|---|---|---|---|
+| `paused_broker`, after the failover | 2 | 0.7 (a) | 1.1, 0.7 |
+| `deposed_input_leader` | 2 | | **2.3**, 0.5 |
+| `deposed_progress_leader` | 2 | **3.2** (a), 1.5 (b) | 1.5 |
+| `zone_cut`, after the failover | 2 | 0.8, 1.6 (a) | **4.9**, **4.5**, 1.6, 1.6 |
+| `kafka_cut` | 5 | 3.8 | 3.9 |
+
+Brokers had a request timeout of 4 s, in (a) 1.5 s, and in (b) also the shorter back-off. The 4.5 s were a marker's retry. In the run with 4.9 s, the trace shows no wait for Kafka during 4.3 s of
+one takeover; four runs with more tracing did not repeat that. The zone cut (a) missed its p99 with 1.8 s, at a load average of 170.
 
 ## One partition
 

@@ -56,8 +56,8 @@ record BrokerCluster(List<String> addresses) {
         properties.put("log.retention.check.interval.ms", "10000");
         // A transaction marker for a broker that hangs is sent to the new leader only after this time.
         properties.put("request.timeout.ms", "1500");
-// A follower that asks a new leader too early waits this long, and the partition accepts nothing meanwhile.
-properties.put("replica.fetch.backoff.ms", "100");
+        // A follower that asks a new leader too early waits this long, and the partition accepts nothing meanwhile.
+        properties.put("replica.fetch.backoff.ms", "100");
     }
 
     /** Each member derives the same id, so that none has to be distributed. */
