@@ -61,10 +61,60 @@ slowest in nearly all of the slowest checkpoints. The same machine as a broker g
 
 ## The interval
 
-A fixed 50 ms left a p99 of 234 ms with 60 partitions, and it costs CPU time on one machine, where 100 ms is enough. So `checkpoint.interval=auto` is 155 ms minus the p90
-of the last 100 checkpoints' phases, between 30 and 100 ms. It settles at 30 to 40 ms on these machines. If the median exceeds 250 ms, more checkpoints cannot
-meet the target, and it returns to 50 ms. The rule spends any slack on CPU time: without injected storage latency the p99 stays near 220 ms. It was not compared
-with a fixed 30 ms on the same machines.
+Noise between runs exceeds most effects, so one build changed a value every 10 s within a run. Figures are medians of the seconds' percentiles.
+
+| Fixed interval, ms | 15 | 22 | 30 | 45 |
+|---|---|---|---|---|
+| 12 partitions: p50 / p99, ms; cores | 128 / 175; 13.9 | 134 / 180; 12.8 | 140 / 189; 12.1 | 155 / 208; 11.5 |
+| 60 partitions | 148 / 203; 14.6 | 152 / 203; 13.5 | 151 / 205; 12.7 | 170 / 228; 11.9 |
+
+Below 30 ms the case with less margin gains nothing, so that is the shortest interval. In the same way, `fetch.max.wait.ms` of 20, 13 and 8 gave a p99 of 185, 184 and
+180 ms for 11.9, 12.3 and 12.6 cores with 60 partitions; it stays at 20.
+
+| Rule for `checkpoint.interval=auto` | Outcome |
+|---|---|
+| 155 ms minus the p90 of the last 100 checkpoints' phases | The p90 is alike on one machine and here, although the tails differ. One machine left 70 ms unused, for 8% of its CPU time. |
+| 230 ms minus the p99 of the last 300, with publication counted twice for the input's path (`fa0dc4d`) | 31 to 35 ms here. One machine also ran at 30 ms, because closing windows then made its tail. |
+| 100 ms minus twice that p99's excess over 150 ms (`a49a157`) | It oscillated on one machine: 300 checkpoints of 30 ms are shorter than the 10 s between windows. |
+| The same over 1,000 checkpoints, with a limit on the change per checkpoint | Chosen. While sources have a backlog the interval is 100 ms. |
+
+## The collector
+
+Earlier runs of 15 minutes missed 250 ms in 4 of 10 intervals. I had wrongly ruled out garbage collection, after a run in which full collections took 60 to 90 ms.
+Those were the workers' *second* ones; the first took 190 to 440 ms, and most workers had it within the same 3 minutes. One run of 250 s then had another collector on each worker:
+
+| Worker's collector and heap | Median / longest pause, ms | Process CPU time over the tunnel's, which cancels the machine's speed |
+|---|---|---|
+| Parallel, 1.2 GB | 5 / 136 | 2.5 |
+| G1, 1.2 GB, fixed young generation; no old collection occurred | 7 / 17 | 2.6 |
+| The same with `MaxTenuringThreshold=1`; two old collections. **Chosen**, as on storage nodes. | 5 / 13 | 2.8; 2.4 to 3.0 on six workers in another run |
+| G1 with a pause target of 15 ms; no old collection occurred | 6 / 12 | 2.8 |
+| ZGC, 3 GB, on the hot card's worker | 1 / 2 | 3.1 |
+| Shenandoah, 3 GB | 0.2 / 3 | 3.1 |
+
+On one machine, a worker took 15.6 us per event with the parallel collector, 15.1 with G1, and 14.8 without G1's concurrent refinement and with 16 MiB regions (one run each).
+Workers defer refinement on JDK 17. ZGC and Shenandoah have no generations there, so their cost grows with the state cache; that was not measured.
+
+## The checker disturbed its runs
+
+- The model ran on the load hosts for the first 100 s, and both first intervals had missed. It now has its own hosts, or runs afterwards.
+- At full size, the generator's one thread was 80% busy finding its share. Two more threads now prepare the events. Its heap also filled on a one-partition backlog.
+- The generator still delivers only 190,000 to 255,000 events/s to one partition, so a backlog needs a pause of the job.
+- The first 10 s of a stage have a p99 of 350 to 410 ms with the relay too, and stay excluded.
+
+## Stolen CPU time
+
+Choosing machines by a short test is of little use: between two periods 12 minutes apart, the stolen time of 50 workers had a correlation of 0.00, that of 48 storage nodes 0.07,
+and that of 36 brokers 0.51. The runs below had the first machines that were offered. All were verified.
+
+| Run | p99, ms | Note |
+|---|---|---|
+| 12 partitions, G1, five times 3 minutes | 199, 209, 197, 193, 202 | |
+| The same with 60 | 239, 217, **266**, 245, 242 | A broker lost 0.5 cores, and publication took 59 instead of 34 to 41 ms. |
+| 60 partitions, timer bursts spread over 230 ms, two times 1 minute; three runs | **270**, 246; **606**, **647**; 213, 245 | In the second, a worker lost up to 2.4 cores for 20 s. |
+| The same with 1 network and 2 I/O threads per broker; two runs | 214, 215; 250, 227 | 9% less broker CPU time, but no clear gain. Not adopted. |
+| The same with a fixed interval of 50 ms | **283**, 249 | |
+| 60 partitions, bursts spread over 600 ms again, two times 95 s | 186, 198 | No machine lost more than 0.25 cores. |
 
 ## Why the release's p99 doubled
 
@@ -95,39 +145,47 @@ A round trip takes 2 to 6 ms here, a connection carries about 55 MB/s, and an fs
 | Storage nodes | 23 | 8 | The main loop (sockets, TLS, decompression, the latency injector) takes 42%, reads 19%, applying 9%, flushes and copies 19%; the kernel has 34%. |
 | Coordinators | 1.8 | 0.7 | 30 checkpoints per second |
 
-**Twice the release's events per CPU-second is missed**: the same machines gave 20,000 to 21,500 for the release and 18,700 to 19,400 now, at a third of the interval.
+**Twice the release's events per CPU-second is missed**: in consecutive runs on the same machines, the release had 24,500 and `24a7a87e` 21,400, at a third of the interval.
 At 4,200 events/s per task, a round has a few records, and a worker switches context 30,000 times per second. Two designs were tried: one thread per core gave about 3%,
 and half as many threads with twice the poll interval 5% more, for 27 ms. During the preload, at twice the rate, the same processes reach 28,000.
 
+## One partition
+
+The hot card's task thread is the limit: it was 78% busy at 110,000 to 150,000 events/s (4.7 us per event), while the source's thread was 40% busy and the fetcher idle.
+Its profile had 42% in callbacks, 16% in serializing records, 12% in prefetching and 7% in compressing the outbox. At `8063d67`, with a wider credit and cheaper encodings, it was
+82% busy at 170,000 to 225,000 (3.3 us). The target of 400,000 needs 2.3 us.
+
+So a card with 100,000 events/s has little reserve on a machine that slows down. Per minute, the p99 was 231 and 6,259 ms at `8063d67`, 1,401 and 1,147 at `2be52ea`, and 272 and 395 at
+`24a7a87e`, where the flow controller keeps that thread busy.
+
+## Large state
+
+Three storage nodes ran the scale model under a memory cgroup, with 24 key groups. The limit rose as the measured size of a long-running empty node did: 320, 384, then 448 MiB.
+Failed runs were stopped, and so not verified.
+
+| Build, limit | Outcome |
+|---|---|
+| 430 MB | 100,000 of 200,000 events/s at 0.6 GB per node: write stalls for a quarter of the time, and half of all reads refused. Each node also had 12,000 major page faults, so later runs have a read-ahead of 128 KiB. |
+| `8063d67`, 507 MB | Kept up at 170,000/s until 4.3 GB. Then 2.0 block reads per event, and 45,000 to 60,000/s: workers left a briefly slow replica for cold ones, and each replica flushed by itself. |
+| `aa6dc21` and `e4c68d19`, 574 MB | Two of three nodes ran out of heap. The dumps had 112 to 120 MB of flushed memtables, which a long run comparison kept alive. |
+| `f1bcb8d8`, 574 MB | Holds; see [Performance](../docs/reference/performance.md#large-state). |
+| Production conditions with 516 shards per node: `2be52ea`, 560 MB, 10 million cards; verified | 150,000 to 210,000 of 250,000/s, with 1.3 device reads per event and a full collection every 2 s |
+| The same at `24a7a87e`, 630 MB, 50 million cards | Write stalls during the preload. At 2.8 GB, three of six nodes died, two of them out of heap. The limit left only 20 MB above what 516 shards need. |
+
+A disk here serves about 50,000 reads per second. Production conditions have one purchase per card, so most profiles must come from the disk, and 250,000 events/s need about that many reads per node.
+
 ## Full size
 
-Both runs used default settings and verified 1.6 billion events. The hot card's model did not keep up on its load host, and ran on a machine of its own.
+| Build | p99 | Mean barrier / drain / staging / commit / publication, ms |
+|---|---|---|
+| `a712b7d`, 10 minutes | 2.1 to 3.5 s per 3 minutes; 375 to 494 ms without the hot card's load host | 47 / 62 / 30 / 14 / 71 |
+| `bdfd278`, with a larger buffer for pending records, 5 minutes | 1.8 s; 461 ms | 51 / 63 / 33 / 15 / 74 |
+| `c8fd91d`, with independent sending per broker, a wider credit and rebalancing at 60% load; the first 5 minutes | 432 ms | 51 / 52 / 31 / 19 / 75 |
 
-| Build | Hot card's p99 | p99 of the other nine load hosts | Mean barrier / drain / staging / commit / publication, ms |
-|---|---|---|---|
-| `a712b7d`, 10 minutes | 2.1 to 3.5 s per 3 minutes | 375 to 494 ms | 47 / 62 / 30 / 14 / 71 |
-| `bdfd278`, with `worker.pending-record-buffer` at 24 instead of 10 MiB, 5 minutes | 1.8 s | 461 ms | 51 / 63 / 33 / 15 / 74 |
-
-Neither had independent sending per broker (`ec9969d`). Open:
-
-- The barrier takes four times as long as with six workers. Each worker sends and receives one frame per peer and checkpoint, 3,000 per second, on a main loop that
-  is 40% busy and also compresses segments. A tree of barriers would not remove them, since merchants' records go to all peers anyway.
-- Alone on a backlog, the hot card's worker read 155,000 records/s with 1.4 busy task threads, 5,600 pending records against limits of 40,500, no backpressure from the
-  exchange and 1.4 MB unpublished. So the suspects are one saturated task thread and the fetch of one partition. No profile was taken.
-- Catch-up fell from 3.5 to 2.4 million events/s against the first release, which had changed settings, another backlog and other machines. This backlog directly
-  followed the zone's return, and the generators lagged by 2 to 11 s.
-- After the zone cut, output took 25 s to resume, against 12 s on one eighth. The cause is unknown.
-
-## Fifteen minutes
-
-At `98ed13c`, 4 of 10 intervals of 3 minutes exceeded 250 ms, although runs of 6 and 7 minutes at earlier builds had stayed between 199 and 228 ms.
-
-I had wrongly ruled out garbage collection, after an early run in which the workers' full collections took 60 to 90 ms. Those were their *second* ones. The first took 190 to 440 ms,
-probably because it touches the collector's bitmaps for the first time. All workers promote at the same rate, so most have it within the same 3 minutes, 9 to 15 minutes into
-the run. Four or five such pauses delay more than 1% of those minutes' events. **This is not fixed.**
-
-G1 for workers is the next thing to try. With 6 million cards and a heap of 1.2 GB for 2 minutes, it had a p99 of 204 ms and 22,900 events per CPU-second; the parallel collector had
-210 ms and 20,700 on other machines. Neither collected its old generation in that time, so this shows only that G1 is not plainly worse.
-
-The other two misses were the first intervals. In their slow seconds, a load host, broker or storage node lost 0.4 to 1.0 cores, and the checker's model was still running on the load hosts for
-the first 100 s.
+- **Each phase waits for the slowest of many machines.** About 20 of 50 workers and 23 of 36 brokers lost more than 0.15 cores, and no worker was the slowest for more than a fifth of a phase's time.
+  The barrier crosses 2,450 connections, and a worker's main loop is 27 to 35% busy, with 29% of that in socket writes and 10% in compression. A tree of barriers would not remove frames, since merchants' records
+  go to all peers anyway. Kafka's leaders were uneven: brokers sent 1 to 50 MB/s. **No design aimed at the barrier or the publication was tried at this size.**
+- **A moderately slow worker is not relieved.** From second 390, the worker that read the hot partition lost 1.0 to 1.9 of 4 cores. It was last in nearly every barrier, drain and staging, at
+  94, 144 and 148 ms, yet was neither excluded nor rebalanced, and the partition fell 160 s behind.
+- Without a zone, 33 workers processed 1.4 million events/s. One worker was last in three quarters of the drain time. Kafka's failover was not timed in that run.
+- Two storage nodes and a broker stayed partly cut off after the zone's return, through a fault of the test network. That lasted into the backlog.
