@@ -27,6 +27,8 @@ public final class Case {
     }
 
     private static final int REPLICA_COUNT = 3;
+    /** The smallest heap and off-heap budgets of a storage node need this much. */
+    private static final long MIN_NODE_STATE_BYTES = 48 << 20;
 
     private final String name;
     private final Map<String, Object> workloadOverrides = new TreeMap<>();
@@ -155,10 +157,9 @@ public final class Case {
 
     /** Returns the memory for the state of all three replicas, page cache included, or 0 if it is not limited. */
     public long getStateMemoryBytes(Load load) {
-        return Math.round(stateMemoryShare
-                * REPLICA_COUNT
-                * liveBytesPerPreloadEvent
-                * load.workload().getPreloadEventCount());
+        double nodeBytes =
+                stateMemoryShare * liveBytesPerPreloadEvent * load.workload().getPreloadEventCount();
+        return stateMemoryShare == 0 ? 0 : REPLICA_COUNT * Math.max(MIN_NODE_STATE_BYTES, Math.round(nodeBytes));
     }
 
     /** Returns 0 for a backlog. */

@@ -234,7 +234,7 @@ public final class Catalog {
     /** The default cache of the workers would hold all profiles and much of the other state, which it cannot at 30 TB. */
     private Case addScaleModelCase(String variant, double memoryShare, int keyGroupCount) {
         return addScaleModelLoad(variant, memoryShare)
-                .addArguments("--set", "job.key-groups=" + keyGroupCount, "--set", "worker.state-cache=4MiB");
+                .addArguments("--set", "job.key-groups=" + keyGroupCount, "--set", "worker.state-cache=16MiB");
     }
 
     private Case addScaleModelLoad(String variant, double memoryShare) {
