@@ -64,6 +64,11 @@ Three more causes had to go:
 - **The initial limit.** Eight records per task are 1.2 GB for 12 tasks. An idle source now shrinks to one record, and any finished record restores the initial limit, so a
   recovery ramps as before. With bursts of 36 to 3,000 values and three workers, that cut the gap from 5.1 to 1.4 s.
 
+The margin of `slow_key_backlog` is small. With three workers on four shared cores, two later runs had gaps of 7.2 s, with a rollback that was not traced, and 4.8 s.
+The bound then fell from 8 to 6 calls, and a low limit now grows by a quarter per round trip while a source makes calls and records are blocked. Four runs of that
+had gaps of 2.8, 4.2, 3.4 and **5.2 s**, the last with a declined checkpoint. A possible cause: checkpoints complete in groups, once per drain of the queue, so a cold worker
+whose first group has no scores waits for two drains.
+
 ## What backpressure cannot do
 
 If *one* source turns from cheap to expensive records at full speed, its limit admits the whole burst before one of them has run, and all of them precede the next barrier.
@@ -98,6 +103,8 @@ added no reads in flight. `DrainBudget` adds only the *shortest* recent alignmen
 
 That factor now starts at a blocked share of one half. In a trace of `fixed-50ms` with two tasks, the watermark p99 was then 200 ms. Its maximum of 662 ms came after the
 input had ended, when the closing events moved the watermark by a day; that may also explain the 600 ms above.
+
+At `ccd2391`, `in-flight/remote` has 13,000 reads in flight and a checkpoint p99 of 204 ms, and `wide-50ms` 31,000 and 287 ms. Both have a watermark p99 of at most 200 ms.
 
 The median of 56 was no flow control at all. A hit copied an entry forward only if its page was older than half of the cache *budget*. When the index and the
 timers took the other half, no page was, so hits kept the oldest page pinned and the task paused until the next checkpoint.
