@@ -55,6 +55,10 @@ final class CustomJobCluster implements Job {
     @Nullable
     InputLog<Event> secondInput;
 
+    /** A second keyed operator, which gets each result as the text of an event with one key. */
+    @Nullable
+    KeyedFunction<String, Event, String> chainedFunction;
+
     /** What the workers that start from now on run. */
     KeyedFunction<String, Event, String> function;
 
@@ -109,6 +113,11 @@ final class CustomJobCluster implements Job {
     private void addOperator(String name, DataStream<Event> events) {
         DataStream<String> results = events.keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
                 .process(name, function);
+        if (chainedFunction != null) {
+            results = results.map(text -> new Event("all", 0, text))
+                    .keyBy(Event::key, Serializers.STRING, Serializers.forRecord(Event.class))
+                    .process("chained-" + name, chainedFunction);
+        }
         if (hasSink) {
             results.writeTo(new EncodingSink<String>(destination, (text, writer) -> writer.writeUtf8(text)));
         }

@@ -127,6 +127,23 @@ class CustomJobScenarioTest {
     }
 
     @Test
+    void passesWatermarkToChainedOperatorAfterOutputOfTimersWithSlowReads() {
+        var cluster = new CustomJobCluster(new TimerPerRecord(), 1, StorageSettings.DEFAULT);
+        cluster.chainedFunction = new RecordCounter();
+        cluster.startWorker("worker-0", DEFAULT_WORKER);
+        IntStream.range(0, 500).forEach(index -> cluster.input.appendRecord(0, new Event("key-" + index, 0, "tag")));
+        cluster.commitInput();
+
+        setStoragePaused(cluster, true);
+        cluster.input.appendRecord(0, new Event("clock", TIMER_MILLIS + 1, ""));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        setStoragePaused(cluster, false);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.getOutputs()).containsExactly("timer after 500");
+    }
+
+    @Test
     void publishesOutputOfFirstSinkThatIsAddedAfterCheckpoints() {
         var cluster = new CustomJobCluster(new RecordCounter(), 1, StorageSettings.DEFAULT);
         cluster.hasSink = false;

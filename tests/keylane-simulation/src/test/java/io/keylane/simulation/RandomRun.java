@@ -50,6 +50,7 @@ public final class RandomRun {
         RandomGenerator random = simulation.createRandom();
         simulation.setMaxActionDelay(Duration.ofNanos(chooseOne(random, 2_000, 50_000, 500_000)));
         TestCluster cluster = new TestCluster(simulation, ClusterConfiguration.createRandom(random));
+        cluster.permitOverload();
         if (usesProductionStore) {
             cluster.useProductionStore(StoreConfiguration.createRandom(random));
         }

@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +37,7 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     /** Marks the exceptions that may restart the job. */
     public static final String INJECTED_FAULT_MARKER = "InjectedFault";
 
-    private static final List<String> RESTART_MARKERS =
-            List.of(INJECTED_FAULT_MARKER, OverloadException.class.getName());
-
+    private final BooleanSupplier acceptsOverload;
     private final Program program;
     private final InputLog<InputRecord> input;
     private final StagingObserver staging = new StagingObserver();
@@ -53,7 +52,8 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
     private @Nullable JobRecord job;
     private @Nullable JobModel model;
 
-    public PromiseChecker(Program program, InputLog<InputRecord> input) {
+    public PromiseChecker(Program program, InputLog<InputRecord> input, BooleanSupplier acceptsOverload) {
+        this.acceptsOverload = acceptsOverload;
         this.program = program;
         this.input = input;
     }
@@ -194,10 +194,15 @@ public final class PromiseChecker implements SimulatedNetwork.Interceptor {
         outputs.addCommittedOutputs(observations);
     }
 
-    /** A restart would hide an exception from a bug, so only injected faults and flow control may cause one. */
-    private static void checkLifecycle(Lifecycle lifecycle) {
+    /** Any other restart would hide an exception from a bug. */
+    private boolean isExpectedRestart(String message) {
+        return message.contains(INJECTED_FAULT_MARKER)
+                || (acceptsOverload.getAsBoolean() && message.contains(OverloadException.class.getName()));
+    }
+
+    private void checkLifecycle(Lifecycle lifecycle) {
         Failure failure = lifecycle.failure();
-        if (failure != null && (failure.isFatal() || RESTART_MARKERS.stream().noneMatch(failure.message()::contains))) {
+        if (failure != null && (failure.isFatal() || !isExpectedRestart(failure.message()))) {
             throw new PromiseViolation(P5, "The job is %s: %s", lifecycle.phase(), failure);
         }
     }

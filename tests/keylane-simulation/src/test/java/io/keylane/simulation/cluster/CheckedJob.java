@@ -32,7 +32,7 @@ public final class CheckedJob {
         this.input = new InputLog<>(cluster.getConfiguration().partitionCount());
         this.generator = new InputGenerator(input, cluster.getSimulation().createRandom());
         this.destination = destination;
-        this.checker = new PromiseChecker(cluster.getConfiguration().program(), input);
+        this.checker = new PromiseChecker(cluster.getConfiguration().program(), input, cluster::acceptsOverload);
         cluster.getLog().addCommitObserver(command -> {
             if (command.jobName().equals(name)
                     || (command.change() instanceof Change.FinishImport

@@ -60,6 +60,7 @@ public final class TestCluster {
     private boolean failsNextCallback;
     private int exportCount;
     private @Nullable StoreConfiguration storeConfiguration;
+    private boolean acceptsOverload;
 
     /** Creates the hosts without starting them. */
     public TestCluster(SimulatedCluster simulation, ClusterConfiguration configuration) {
@@ -277,6 +278,15 @@ public final class TestCluster {
 
     public SimulatedDestination getDestination() {
         return mainJob.destination;
+    }
+
+    /** Lets flow control restart the jobs, as it may under a random program with random budgets. */
+    public void permitOverload() {
+        acceptsOverload = true;
+    }
+
+    boolean acceptsOverload() {
+        return acceptsOverload;
     }
 
     public PromiseChecker getChecker() {

@@ -15,6 +15,7 @@ import java.util.List;
 
 /** A broker fails without closing its connections, and workers then take over each other's input and output. */
 final class BrokerCases {
+    private static final long MAX_MARKER_MILLIS = 4000;
     private static final long MAX_RESUMPTION_MILLIS = 2000;
     private static final Duration OUTAGE_DURATION = Duration.ofSeconds(25);
 
@@ -72,14 +73,15 @@ final class BrokerCases {
         long failoverMillis = trial.getElapsedMillis() - startMillis;
         kafka.waitForMarkers();
         long markerMillis = trial.getElapsedMillis() - startMillis - failoverMillis;
+        long allowedMarkerMillis = Math.min(markerMillis, MAX_MARKER_MILLIS);
         trial.logEvent("Kafka had new leaders after %d ms, and ended its transactions %d ms later"
                 .formatted(failoverMillis, markerMillis));
         Polling.sleepFor(Duration.ofSeconds(10));
         if (fault == KafkaUnderTest.BrokerFault.DEPOSED) {
             // It serves until the failover, which therefore adds nothing to the gap.
-            requireGapAfterFailover(trial, markerMillis);
+            requireGapAfterFailover(trial, allowedMarkerMillis);
         } else {
-            requireGapAfterFailover(trial, failoverMillis + markerMillis);
+            requireGapAfterFailover(trial, failoverMillis + allowedMarkerMillis);
             trial.requireFinding(List.of(), Finding.Cause.OUTPUT_DELAYED, Finding.Cause.CONNECTOR_UNREACHABLE);
         }
     }
