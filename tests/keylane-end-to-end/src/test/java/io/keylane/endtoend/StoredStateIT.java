@@ -6,7 +6,12 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.engine.client.ClientSettings;
+import io.keylane.engine.edit.StateEditor;
+import io.keylane.protocol.StateCatalog;
 import io.keylane.protocol.format.Compression;
+import io.keylane.protocol.message.EditMessage.ImportPlan;
+import io.keylane.transfer.session.ToolSession;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -83,6 +89,9 @@ class StoredStateIT extends AccountClusterFixture {
                 .anyMatch(file -> file.endsWith("data"))
                 .anyMatch(file -> file.toString().endsWith(".log"));
 
+        startUnfinishedImport();
+        runCommand("state erase", AccountJob.OPERATOR, KEY).requireFailure("Nothing was erased", "discard-import");
+        runCommand("state discard-import").requireSuccess();
         runCommand("state erase", "misspelt", KEY).requireFailure("misspelt", AccountJob.OPERATOR);
         runCommand("state erase", AccountJob.OPERATOR, KEY + "\r")
                 .requireFailure("matched nothing", "KEY 1 (has outer whitespace");
@@ -117,6 +126,16 @@ class StoredStateIT extends AccountClusterFixture {
         runWithAssistant("savepoint restore --replace", savepoint);
         assertThat(getEpoch()).as("epoch, which orders list elements").isGreaterThan(savedEpoch);
         assertThat(exportEntries()).isEqualTo(otherEntries);
+    }
+
+    private void startUnfinishedImport() throws IOException {
+        var access = cluster.createClient(null).getAccess();
+        var plan = new ImportPlan("unfinished", 4, List.of(), StateCatalog.EMPTY, true, null, Map.of());
+        try (var session = new ToolSession(access)) {
+            var editor = new StateEditor(
+                    session.getEnvironment(), access.coordinators(), AccountJob.NAME, plan, ClientSettings.DEFAULT);
+            session.submitStep(editor::startEdit).join();
+        }
     }
 
     private void runWithAssistant(String command, Path savepoint) throws IOException {

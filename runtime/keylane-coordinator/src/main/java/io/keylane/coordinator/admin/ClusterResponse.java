@@ -17,8 +17,9 @@ public record ClusterResponse(
         int movingShardCount,
         boolean isBalanced,
         String waitReason) {
-    public record JobSummary(String name, JobState jobState, int workerCount, int taskCount) {
-        public static JobSummary fromStatus(StatusResponse status) {
+    public record JobSummary(
+            String name, JobState jobState, int workerCount, int taskCount, boolean hasUnfinishedImport) {
+        public static JobSummary fromStatus(StatusResponse status, boolean hasUnfinishedImport) {
             int[] taskCounts = status.workers().stream()
                     .filter(worker -> worker.isAlive() && worker.taskCount() > 0)
                     .mapToInt(StatusResponse.WorkerStatus::taskCount)
@@ -27,7 +28,8 @@ public record ClusterResponse(
                     status.job(),
                     status.jobState(),
                     taskCounts.length,
-                    Arrays.stream(taskCounts).sum());
+                    Arrays.stream(taskCounts).sum(),
+                    hasUnfinishedImport);
         }
     }
 

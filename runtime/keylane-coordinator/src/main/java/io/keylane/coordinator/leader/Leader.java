@@ -179,8 +179,8 @@ public final class Leader implements MessageHandler {
 
     public ClusterResponse describeCluster() {
         return storageAdmin.describeCluster(listJobNames().stream()
-                .map(this::getStatus)
-                .map(ClusterResponse.JobSummary::fromStatus)
+                .map(name -> ClusterResponse.JobSummary.fromStatus(
+                        getStatus(name), controllers.getController(name).hasImport()))
                 .toList());
     }
 

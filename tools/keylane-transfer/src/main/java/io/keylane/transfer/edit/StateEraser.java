@@ -74,6 +74,7 @@ public final class StateEraser {
                     graph, SavepointManifest.readManifest(savepoint).catalog());
             namedSavepoints.add(savepoint.toRealPath());
         }
+        requireNoUnfinishedImport();
         Set<ByteBuffer> unmatchedKeys =
                 keys.stream().map(ByteBuffer::wrap).collect(Collectors.toCollection(HashSet::new));
         eraseFromJob(operator, keys, erasure -> {
@@ -87,6 +88,17 @@ public final class StateEraser {
                         .filter(index -> unmatchedKeys.contains(ByteBuffer.wrap(keys.get(index))))
                         .mapToObj(arguments::get)
                         .toList());
+    }
+
+    /** An import is a job of its own, whose shards the erasure would miss. */
+    private void requireNoUnfinishedImport() {
+        if (client.describeCluster().jobs().stream()
+                .anyMatch(job -> job.name().equals(jobName) && job.hasUnfinishedImport())) {
+            throw new StartupException(
+                    ("Nothing was erased: an unfinished import or restore of job='%s' may hold the keys too."
+                                    + " Finish it, or run 'keylane state discard-import'")
+                            .formatted(jobName));
+        }
     }
 
     /** Returns the keys that had an entry. If a savepoint is unreachable, it fails after erasing from all others. */
