@@ -14,8 +14,7 @@ I first suspected the ordered map of recent writes, which led the profile. It on
 
 ## State types
 
-CPU time per record in microseconds, as worker + storage. The first two columns alternated. In the manual's table, `value`, `list-drain`, `tumbling`, `sliding` and
-`processing-timer` precede the second fix.
+CPU time per record in microseconds, as worker + storage. The first two columns alternated.
 
 | Operation | Keys | Release | Before the interval fix | After |
 |---|---|---|---|---|
@@ -48,9 +47,14 @@ CPU time per record in microseconds, as worker + storage. The first two columns 
 | q8 | 7.6, 19 | 9.9, 23 |
 | q11 | 11.1, 23 | 15.7, 33 |
 
-## Open
+## Scans and sessions of cold keys
 
-Scans and timers of cold keys (`session` and `map-page` with 10 million keys) still cost 1.4 to 1.6 times the release's CPU time. The cause is not isolated.
+These two still cost 1.4 to 1.6 times the release's CPU time.
+
+- **`map-page`:** a scan is one message, and each message had gained the tagged codec, a header frame and a second write. With an untagged form and one write for a connection's
+  small messages (measured together), it costs 6.9 + 11.3 us, against 7.1 + 12.6 for the release just before it.
+- **`session`** costs twice as much: 10.5 + 11.6 against 4.6 + 5.5 us. A closed session now stays for one gap, so that sessions never overlap. That is a second timer, and 7.6 instead of
+  4.9 writes per record. Counting due timers for their pacing takes another 8% of the task threads. Neither was changed.
 
 ## Variants of users' files
 
