@@ -36,6 +36,9 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
     /** With less, run directories displace the memtables, and the fixed cost of each flush stalls writes. */
     private static final long CACHE_BYTES_PER_SHARD = 128 << 10;
 
+    private static final long HEADROOM_BYTES_PER_SHARD = 192 << 10;
+    private static final long REQUIRED_BYTES_PER_SHARD = 512 << 10;
+
     private static final int DEFAULT_KEY_GROUP_COUNT = 1024;
 
     /** A part of the buffers. It holds the memtables of about a second of writes, while they wait for a flush or a copy. */
@@ -64,7 +67,7 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
 
     /** G1 needs free regions during its marking. */
     public long getOldGenerationBytes() {
-        return getCacheBytes(Long.MAX_VALUE) / 4 * 5 + getBufferBytes();
+        return getCacheBytes(Long.MAX_VALUE) / 4 * 5 + getBufferBytes() + getHeadroomBytes();
     }
 
     /** Returns this node's part of a budget for staged segments or responses, which is {@code maxBytes} on a large node. */
@@ -91,11 +94,11 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
 
     /** Logs a warning if the automatic cache is too small for the expected shards. */
     void warnIfInsufficient() {
-        long requiredBytes = EMPTY_NODE_BYTES + 2 * Math.max(MIN_CACHE_BYTES, shardCount * CACHE_BYTES_PER_SHARD);
+        long requiredBytes = EMPTY_NODE_BYTES + Math.max(2 * MIN_CACHE_BYTES, shardCount * REQUIRED_BYTES_PER_SHARD);
         if (cacheBytes.isEmpty() && limitBytes < requiredBytes) {
             LoggerFactory.getLogger(StorageMemory.class)
                     .warn(
-                            "Writes may stall: this node has {} MiB of memory, and needs {} MiB for shardCount={}."
+                            "Writes may stall, and the heap may run out: this node has {} MiB of memory, and needs {} MiB for shardCount={}."
                                     + " Add memory or storage nodes, or create the job with fewer job.key-groups",
                             limitBytes / MEBIBYTE,
                             requiredBytes / MEBIBYTE,
@@ -106,6 +109,16 @@ public record StorageMemory(long limitBytes, int shardCount, Optional<Long> cach
     /** Returns the heap for staged segments, repair pages and responses. */
     private long getBufferBytes() {
         return Math.min(MAX_BUFFER_BYTES, Math.max(MIN_BUFFER_BYTES, getSpareBytes() / 6));
+    }
+
+    /**
+     * Returns further free heap for a small node with many shards. Its runs are replaced so often that the collector needs
+     * it, and a node whose writes stall also holds the pages of its log repair.
+     */
+    private long getHeadroomBytes() {
+        long requiredBytes = shardCount * HEADROOM_BYTES_PER_SHARD - MIN_CACHE_BYTES;
+        long availableBytes = (getSpareBytes() - getCacheBytes(Long.MAX_VALUE) / 4 * 5) / 2;
+        return Math.max(0, Math.min(MAX_BUFFER_BYTES - getBufferBytes(), Math.min(requiredBytes, availableBytes)));
     }
 
     private long getSpareBytes() {

@@ -28,6 +28,7 @@ class StorageMemoryTest {
         var memory = new StorageMemory(1L << 30, 1024, Optional.empty(), Optional.empty());
 
         assertThat(memory.planStoreMemory(400 << 20).heapBytes()).isEqualTo(128 << 20);
+        assertThat(memory.getOldGenerationBytes()).isGreaterThan(500 << 20);
     }
 
     @Test
