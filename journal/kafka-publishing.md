@@ -142,6 +142,14 @@ The progress topic has one partition, so its outage stops each takeover. A takeo
 Brokers had a request timeout of 4 s, in (a) 1.5 s, and in (b) also the shorter back-off. The 4.5 s were a marker's retry. In the run with 4.9 s, the trace shows no wait for Kafka during 4.3 s of
 one takeover; four runs with more tracing did not repeat that. The zone cut (a) missed its p99 with 1.8 s, at a load average of 170.
 
+The three scenarios of the first section verify on the final connector, one run each. Their brokers keep the timeout of 4 s.
+
+| Scenario | Sequences | Transactions |
+|---|---|---|
+| The progress topic's leader is deposed | No duplicate | No duplicate |
+| A leader of input and output is deposed | Gap of 9.6 s | 10.8 s |
+| A broker is paused | 9.4 s | 10.2 s |
+
 ## One partition
 
 The wrong guess was the fetch. On separate machines, at 110,000 to 150,000 events/s, the fetcher was idle and the hot card's task thread was the limit. The publisher
