@@ -47,6 +47,18 @@ CPU time per record in microseconds, as worker + storage. The first two columns 
 | q8 | 7.6, 19 | 9.9, 23 |
 | q11 | 11.1, 23 | 15.7, 33 |
 
+At `fab0c438`, three alternations with a fresh seed each, all verified:
+
+| Query | Release | Now | Median CPU time, ratio |
+|---|---|---|---|
+| q3 | 8.8, 22 / 6.1, 15 / 6.1, 17 | 10.4, 31 / 9.1, 26 / 7.6, 21 | 1.59 |
+| q4 | 15.2, 38 / 14.8, 34 / 15.8, 38 | 18.8, 46 / 16.7, 39 / 16.7, 38 | 1.03 |
+| q5 | 17.4, 55 / 16.8, 50 / 18.1, 53 | 19.8, 58 / 20.1, 64 / 21.7, 68 | 1.20 |
+| q8 | 5.6, 15 / 5.5, 14 / 7.3, 20 | 9.9, 29 / 8.2, 24 / 8.8, 24 | 1.56 |
+| q11 | 9.5, 27 / 8.9, 27 / 10.0, 28 | 7.2, 21 / 8.5, 24 / 8.0, 23 | 0.86 |
+
+System time varied from 1 to 10 s between equal runs. User time is 2 to 8 s higher in the first four; in an earlier profile, the checks of exact JSON binding and the main loops were the largest additions.
+
 ## Scans and sessions of cold keys
 
 These two still cost 1.4 to 1.6 times the release's CPU time.
