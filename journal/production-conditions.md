@@ -116,6 +116,13 @@ and that of 36 brokers 0.51. The runs below had the first machines that were off
 | The same with a fixed interval of 50 ms | **283**, 249 | |
 | 60 partitions, bursts spread over 600 ms again, two times 95 s | 186, 198 | No machine lost more than 0.25 cores. |
 
+The final runs at `382871ff` each had one worker machine replaced, and still missed 3 of 10 intervals: 475 ms while a worker lost 1.5 to 2 cores for over a minute, 270 ms from 4 seconds in which one lost up to 1.8, and
+254 ms from 20 such seconds. **Open:** such a worker is not slow enough to be excluded, and a handover itself delays about 1% of 3 minutes' events, so exclusion cannot cure the short cases. A coordinator's full collection
+takes 120 to 145 ms, and is not fixed either.
+
+Builds of the published figures: `382871ff` for 15 minutes; `24a7a87e` for the runs of 2 minutes and the power loss; `f1bcb8d8` for the other faults and for large state; `8063d67` for one partition, since the later run was
+limited by the generator; `c8fd91d` for full size.
+
 ## Why the release's p99 doubled
 
 It did not double again: over five times 3 minutes it was 668, 1,024, 815, 750 and 676 ms, while storage CPU time rose steadily from 5.0 to 5.6 cores. In
@@ -168,7 +175,8 @@ Failed runs were stopped, and so not verified.
 | 430 MB | 100,000 of 200,000 events/s at 0.6 GB per node: write stalls for a quarter of the time, and half of all reads refused. Each node also had 12,000 major page faults, so later runs have a read-ahead of 128 KiB. |
 | `8063d67`, 507 MB | Kept up at 170,000/s until 4.3 GB. Then 2.0 block reads per event, and 45,000 to 60,000/s: workers left a briefly slow replica for cold ones, and each replica flushed by itself. |
 | `aa6dc21` and `e4c68d19`, 574 MB | Two of three nodes ran out of heap. The dumps had 112 to 120 MB of flushed memtables, which a long run comparison kept alive. |
-| `f1bcb8d8`, 574 MB | Holds; see [Performance](../docs/reference/performance.md#large-state). |
+| `f1bcb8d8`, 574 MB | Keeps up for a retention period; see [Performance](../docs/reference/performance.md#large-state). I took the first minutes' p99 of 213 ms for the result, but it rose to 266 to 352. Later, disk writes peak at 270 instead of 100 MB/s; the cause was not isolated. |
+| `382871ff`, default settings, 845 MB | 20,000 runs per node, write stalls for half of the time, and two nodes out of heap at 2.2 GB |
 | Production conditions with 516 shards per node: `2be52ea`, 560 MB, 10 million cards; verified | 150,000 to 210,000 of 250,000/s, with 1.3 device reads per event and a full collection every 2 s |
 | The same at `24a7a87e`, 630 MB, 50 million cards | Write stalls during the preload. At 2.8 GB, three of six nodes died, two of them out of heap. The limit left only 20 MB above what 516 shards need. |
 
