@@ -53,6 +53,29 @@ by 9 MB/s, and the checker passed.
 
 The p99 per second varied between 150 and 650 ms without any copy, so that run cannot show what a copy adds to it.
 
+### Two sizes more than ten times apart
+
+Real processes at 500 events/s, so that the small state stays small; 96 shards, 32 MiB of unflushed and 1 MiB of retained log. All shards needed runs.
+One run each, near `8360009f`; the checker passed in both.
+
+| Outage | Missed, MB | Copied with 69 to 113 MB of state | Copied with 1,324 to 1,359 MB |
+|---|---|---|---|
+| SIGKILL, 1 minute | 6.7 to 6.9 | 7.3 MB (1.09x) | 5.8 MB (0.85x) |
+| SIGSTOP, 1 minute | 6.7 to 6.9 | 3.9 MB (0.58x) | 17.9 MB (2.61x) |
+| SIGKILL, 10 minutes | 67 to 69 | 30.7 MB (0.46x) | 45.7 MB (0.67x) |
+
+The cause of the 2.61x was not traced. A replica also copies what it had applied but not flushed, which may matter when so little is missed.
+
+An empty disk at 40,000 events/s, with 4 shards, `storage.repair-rate=8MiB` and 8 MiB of retained log, so that each shard's copy outlasts the log.
+The checker passed in both runs.
+
+| Faults | State at the start | Copied |
+|---|---|---|
+| SIGKILL of the learner | 394 MB, growing by about 4 MB/s | 192 + 250 MB |
+| SIGKILL of the learner, and then of a source | 329 MB, and 539 MB at the end | 90 + 431 MB in 53 s. Without a quorum the rate limit ended. |
+
+The state grows too fast for these totals to show how many bytes were copied twice. `RunRepairTest` bounds that.
+
 ## A disk that its own log has filled
 
 The published epoch had to be in the log before a file could be deleted, and a full disk takes no record. That condition was

@@ -33,6 +33,9 @@ repaired five. For the other three, that node produced the runs, and both peers 
 | Merge locally whenever the inputs differ | The outputs then differ too, so one local flush would end all sharing of that data. |
 | **Compare the entries whenever the inputs differ** | Kept. It reads but does not write, and afterwards the runs are identical again. |
 
+With it, the peers refused merges of exactly those three shards, and the scrub repaired all eight. That run's final comparison with the model
+did not finish in its small heap.
+
 A tombstone that only one side has needs a lookup in the older runs. The first version made all of them, 16,384 keys to a read epoch. On a node
 without memory for filters, an epoch then stayed open for seconds, which is the likely cause of heaps that flushed memtables exhausted.
 Only the first four lookups that pass a filter are made now, so a wrong tombstone can still spread.

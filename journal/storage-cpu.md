@@ -88,7 +88,8 @@ in random order. Figures are us per event for all three nodes, with `storage.lat
 
 | Change | Thread | Without | With | Verdict |
 |---|---|---|---|---|
-| Repair, reports and merge barriers reuse one check that all shards are current | Main loop | 3.95, 3.61, 4.18 | 3.90, 3.55, 3.71 | Kept. Two of three differences are within the noise. |
+| Repair, reports and merge barriers reuse one check that all shards are current | Main loop | 3.95, 3.61, 4.18 | 3.90, 3.55, 3.71 | Kept, but **no gain is shown**: two of three differences are within the noise. |
+| The same with `storage.latency=none` | Main loop | 3.31 | 3.37 | The unchanged workers took 4% more in those periods. |
 | Apply all shards every 250 ms, or at once when any read waits | Apply; main loop | 2.13; 3.95 | 1.54; 4.04 | Not kept: a read with a recent floor waits for the whole batch. |
 | The same per shard, and never for shards whose reads have recent floors | Apply; main loop | 1.89; 3.71 | 1.66; 3.92 | Not kept |
 | The same, also for those shards | Apply; main loop | 1.89; 3.71 | 1.49; 4.03 | Not kept |
