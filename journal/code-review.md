@@ -107,3 +107,39 @@ These follow from the code, and were not run.
 - Filter and index pages: they are unpublished before they are freed, and freed only after the current read epochs.
 - Cached cells after an import or deletion: the new `Shard` has no owner, and no owner number is used twice.
 - A run id that two savepoints use for different runs: it has a random 32-bit salt and a hash of the run's size.
+
+## Third review: the changes after `6c0b491`
+
+It read the publisher's pipelining and takeover, the alignment of added partitions, compressed and assisted savepoints, erasure, the table cache,
+concurrent flushes, `RunComparison`, the scrub, the coordinators' backups, `ResponseUrgency`, variable-width numbers and parallel JSON parsing. It did not read
+flow control, the exchange, certificate roles or the restore's scheduler.
+
+### Fixed
+
+| Problem | Fix | Test |
+|---|---|---|
+| P1: a savepoint or export forgot the former partition counts. Taken within 5.5 minutes of record timestamps after an addition, it gave a job that read a moved key's records in any order. | The manifest, the export's header and `FinishImport` have them. | `keepsOrderOfCardsThatMoveAfterRestoreAndImport` |
+| `state erase` exited with 0 while an unfinished import or restore, which is a job of its own, kept the keys on the storage nodes. | It is refused. | `StoredStateIT` |
+| Each commit queued one sync of the coordinators' backup. With syncs slower than checkpoints, the queue grew without bound, and so did the lag that the guarantees limit to 1 s. | Waiting changes share a sync. | `savesCommitsThatWaitForDiskWithOneSync` |
+| The second review's lost output remained possible after an `Error`, until the process had halted, because only exceptions were recorded. | Errors are recorded too. | `LockedClientTest` |
+
+### Open risks
+
+These follow from the code, and were not run.
+
+| Effect | Sequence | Possible fix |
+|---|---|---|
+| A key loses its order | A producer uses the new partition count within 0.5 s of the addition. The key moves to an old partition other than 0, whose reader has older metadata, while its former partition has a backlog. | Check the count after each partition's fetch, which costs a round trip. |
+| The same | A new job reads a topic whose partitions were added before its first checkpoint. | An option that names the former counts |
+| An added partition stalls, and with it the watermark | Its first record has a future Kafka timestamp, so it waits until all other partitions reach that time or are caught up at one checkpoint. Kafka's default permits one hour. | Limit the switch to the time at which the addition was noticed. |
+| A replica's wrong merge is copied | `RunComparison` trusts dropped tombstones after four lookups, and a merge of equal inputs is not compared. | Compare all, at a device read each. |
+
+### Suspected, and found correct
+
+- Pipelined batches: any failure invalidates the position, so later acknowledgments confirm nothing, and a lookup waits until no batch is in flight.
+- Cached tables are unpublished before their pages are freed, and each block is verified as after a read of the file.
+- Two flush tasks never take the same shard, and a copy cannot replace a queued memtable.
+- A response that is not urgent waits at most until the oldest read's timeout.
+- An assistant that was taken for dead writes the same bytes as its successor, and the leader checks all file sizes last.
+- A partition that waits for the alignment is not idle, because its end offset is ahead.
+- Run files exist only in savepoint version 2, which 0.1.0 did not write. `ReleasedDataIT` passes.

@@ -158,3 +158,50 @@ the import. Neither compared the live consumer's record.
 
 These runs did not find the lost Kafka output and the stale cache read that a [review](code-review.md) found at the same time, nor the
 missing entries with a TTL that the simulation found. They include no power loss, erasure or second machine.
+
+## The third check, before release 0.2.0
+
+It was made separately from the work after `6c0b491`, against the promises of the second check, and adds erasure and output after an import. The
+[review](code-review.md#third-review-the-changes-after-6c0b491) beside it found four faults that no run had found.
+
+| Run | Commit | Result |
+|---|---|---|
+| Chaos seed 830001, without transactions, small store | `f1bcb8d` | Passes: 9 faults, 2,000,008 records, 6 exports |
+| Reference checker with operations, 5,000/s | `f1bcb8d` | Passes: 15 kills, 1,760,208 records. The input had ended before the import. |
+| The same at 8,000/s | `3543fae` | Passes: 17 kills, 1,790,208 records, of which 579,282 followed the import. The live consumer's record matches. |
+| Chaos seed 830004, without transactions, small store | `3543fae` | Passes: 15 faults with 3 deposed brokers, 1,400,008 records, 8 exports |
+| Chaos seed 830005, with transactions | `3543fae` | Passes: 17 faults with 2 deposed brokers, 1,400,008 records, 8 exports |
+
+Chaos had 10,000 payments/s, three brokers and four storage nodes. All processes shared four cores with other work, so times mean little. The runs of
+`3543fae` had 128 key groups and a build from before its rebase and formatting; their chaos drew only kills, pauses, deposed brokers, late Kafka requests and operations.
+
+The operations were an assisted savepoint, `add-node storage`, an erasure, an incremental savepoint with `--stop`, a restore and an import, with two or three
+kills during each. Between them, the output topics changed to transactions and back. Of 200 extra cards, 100 were erased: their marker was in all replicas' files before and in
+none afterwards, while that of the others remained. The export agreed, as did a restore of the earlier savepoint in the first run. These cards' events were late, so one window was compared by its sum.
+
+With 1,024 key groups and saturated cores, seed 830001's savepoint of 44 MB took 136 s, and the output had a gap of 20 s meanwhile. A storage node
+with a heap of 384 MiB reached 922 MiB. Neither cause was isolated. No run had TLS, power loss, a second machine, state far above memory, or the load of F1 and F2.
+
+### Known faults and defaults
+
+Each of the 27 [known kinds of fault](../docs/internals/fault-tests.md#faults-that-similar-systems-have-had) names tests that exist and are enabled; the bodies of 11 were compared with their
+scenarios. "A watermark overtakes timers" had only random tests, and now has its scenario.
+
+The documentation's warnings added two cases to [unsafe-defaults.md](unsafe-defaults.md), both now fixed: restores during an alignment, and erasure beside an unfinished import. These
+can still give a wrong result without an error: a changed time function of a TTL, and the two orders of moved keys in the review's open risks.
+
+### Changed tests
+
+| Change since `6c0b491` | As strict? |
+|---|---|
+| The simulation accepts an overload's restart | **No.** Scripted scenarios refuse it again. Random runs still accept it, as 3 of 96,055 seeds need it, so they cannot find a needless rollback. |
+| Broker cases allow the measured time for markers instead of 4 s | **No**, as it had no limit. It is now at most 4 s. |
+| Random chaos lost its buffers of 2 MiB for pending records and epochs | **No.** The settings were removed, so real processes reach these limits less often. The simulation still draws them from one byte up. |
+| The brokers have `request.timeout.ms=1500` instead of 4000, and `replica.fetch.backoff.ms=100` | **An easier environment**, chosen after missed gaps. The deployment page recommends both; the gaps do not hold without them. |
+| A worker is slow for 90 s instead of 45 s | The stated requirement, but the p99 "after 15 s" now covers more normal seconds. |
+| `RescaleTest` has a load of 0.55 instead of 0.7 | The threshold fell from 0.8 to 0.6 on purpose, and the margin is smaller. |
+| `MembershipTest` no longer delays an added partition | That mechanism is gone. `AddedPartitionIT` checks the order itself. |
+| The distributed checker's buckets are a tenth of a window of an hour or more | Only for such workloads, where the timers of the last one or two buckets may be missing. |
+| `FlowControllerTest`, `CheckpointIntervalTest`, `LoadBalancerTest` | They have exact values for changed policies. |
+| `RunExchangeTest` no longer required the producer to merge | **No**: its equal cases could pass without a merge. It now waits for one. |
+| All others through `3543fae` | Equal or stricter |

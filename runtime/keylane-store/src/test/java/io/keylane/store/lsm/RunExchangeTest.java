@@ -111,6 +111,7 @@ class RunExchangeTest {
                     && consumer.getExchange().listWaitingShards().length == 0);
         }
 
+        waitUntil(() -> producer.getMeter("compacted.bytes") > 0);
         assertThat(consumer.getMeter("divergent.copies") == 0).isEqualTo(isEqual);
         assertThat(readValue(consumer.store(), 0, key)).isEqualTo(expectedValue);
         waitUntil(() -> (consumer.getMeter("compacted.bytes") == 0) == isEqual);
