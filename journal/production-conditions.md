@@ -120,8 +120,9 @@ The final runs at `382871ff` each had one worker machine replaced, and still mis
 254 ms from 20 such seconds. **Open:** such a worker is not slow enough to be excluded, and a handover itself delays about 1% of 3 minutes' events, so exclusion cannot cure the short cases. A coordinator's full collection
 takes 120 to 145 ms, and is not fixed either.
 
-Builds of the published figures: `382871ff` for 15 minutes; `24a7a87e` for the runs of 2 minutes and the power loss; `f1bcb8d8` for the other faults and for large state; `8063d67` for one partition, since the later run was
-limited by the generator; `c8fd91d` for full size.
+Builds of the published figures: `382871ff` for 15 minutes, the slow link and disk, the zone cut and the killed node with large state; `24a7a87e` for the runs of 2 minutes and the power loss; `f1bcb8d8` for the other faults and for large state; `8063d67` for one partition, since the later run was
+limited by the generator; `c8fd91d` for full size. At `f1bcb8d8`, the slow link gave 1.19 times the p99, the zone cut a gap of 12.1 s with a failover of 9.0 s, and the killed node, after a whole
+retention period, 50,000 of 70,000 events/s with a p99 of 27 s.
 
 ## Why the release's p99 doubled
 
