@@ -219,3 +219,28 @@ With three storage nodes no shard can move, so `zone_cut` did not test that requ
 No worker was excluded in 30 minutes at 1,500 payments/s, with the cluster, a broker and the checks on two cores that other work
 also used (`197eab1`, 2.7 million records verified). Nor was one in `equally_slow_workers` or `hot_key`. `flapping_worker` caused 5
 attempts in 60 s.
+
+### With the requirements' own limits
+
+Commit `382871ff`, and `ccd2391e` for brokers and zones, on 8-core virtual machines at 4,000 payments/s: three workers and storage nodes, or six of each (\*), which overload such a
+machine. The p99 before the cases was 174 ms to 1.7 s there. The last column is the default size and rate on 16 cores, at `a49a157`.
+
+| Case | 8 cores | 16 cores |
+|---|---|---|
+| `throttled_worker`\* | p99 670 ms after 15 s, 792 before | |
+| `starved_worker` | Met without an exclusion, also at 20,000 payments/s, so it does not exercise the detector | |
+| Eight cuts between nodes; `kafka_cut` | 1.2 to 3.2 s; 3.7 to 4.4 s | |
+| `flapping_worker` | 6 attempts | |
+| `paused_broker`: without, with transactions | Failover plus 0.8; 0.2 s | Plus 0.7 s |
+| Deposed leaders | 0.9 to 1.9 s. Before `replica.fetch.backoff.ms=100`, two of four **missed** by up to 0.2 s. | |
+| `zone_cut`\*: without, with transactions | Failover plus 0.8; 1.4 s | Plus 0.9 s; one handover of 399 ms |
+| `rebooted_storage_node`\*, `moves_beside_full_disk`\* | No move; none of 512 shards to the full disk | |
+| `moves_under_load`\* | **p99 2,807 and 410 ms**, against 342 and 306 before | 208 ms |
+| `killed_worker`\* | **2.0 to 2.4 s** as the first case of a run; 903 ms as the fourth | 464 ms as the fourth |
+| `slow_storage_node` | p99 327 ms, 464 before | 212 ms, at most 237 |
+| `slow_key_backlog` | 2.7 s | |
+| `large_values` | **50 keys had no result for 180 s.** The disk had 24 of the required 30 GB, and no logs were kept. | |
+| `cpu_saturation`, 30 minutes, at `82f239b` and `f4a0051e` | No exclusion | |
+
+The other cases, `--measure-gaps 1` and 9 minutes of random faults with TLS passed. As the first case, `killed_worker` had taken 1.1 to 1.6 s at `82f239b` and `f3aeb78`,
+mostly in the output takeover. Why it then took longer was not found.

@@ -126,6 +126,21 @@ defect of the balancer, but simulated actions take no time, so the simulation se
 For the first row, committing a declined epoch would have been simplest, but a listed outcome must never change. A timeout that doubles
 with each decline still declines nine epochs in a minute, starting from 100 ms.
 
+## Later sweeps
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 82f239b | 96,055 | Three restarts by flow control, which the checker now accepts. One chained job whose epochs kept doubling (415004220). |
+| f3aeb78, fce7ae8 | 24,221 | Five crashes of the store on a negative lookup count, and one job on a dead node; both are fixed. |
+| f4a0051e | 106,395 | None |
+| 382871ff | 116,097 | **Twelve, which are open**, on a check that f4a0051e lacked: a replica refused a copied run as different. |
+
+The twelve are 306008944, 306017508, 612003220, 612006060, 613009276, 614009476, 614009512, 614011364, 616010064, 617006400, 617007576 and 617012120. In eleven, one side
+lacks an entry with a TTL, and in one a tombstone. In six, `RunComparison` had the initial watermark, so it probably judges expiry by an older watermark than the run's producer did.
+The replica keeps its own runs. Without that check, all twelve pass the model and the scrub.
+
+## Changed tests
+
 The changes to existing tests were read by someone other than their author, as a diff of removed assertions and limits. Three lose coverage:
 the simulated network no longer duplicates or reorders messages, because channels exclude that; `ReleasedDataIT` ignores the times of session timers; and
 the test of write hedges went with them.
