@@ -136,7 +136,7 @@ with each decline still declines nine epochs in a minute, starting from 100 ms.
 | 382871ff | 116,097 | **Twelve, which are open**, on a check that f4a0051e lacked: a replica refused a copied run as different. |
 
 The twelve are 306008944, 306017508, 612003220, 612006060, 613009276, 614009476, 614009512, 614011364, 616010064, 617006400, 617007576 and 617012120. In eleven, one side
-lacks an entry with a TTL, and in one a tombstone. In six, `RunComparison` had the initial watermark, so it probably judges expiry by an older watermark than the run's producer did.
+lacks an entry with a TTL, and in one a tombstone. In six, `RunComparison` had the initial watermark. In the first, the shard's committed watermark goes backward between attempts.
 The replica keeps its own runs. Without that check, all twelve pass the model and the scrub.
 
 ## Changed tests
