@@ -10,8 +10,8 @@ import java.util.function.IntToLongFunction;
  * The positions of the expensive records that a worker has seen and no checkpoint covers, across attempts.
  *
  * <p>The cost of a record is unknown until it runs, and an emitted record must run before the next barrier. So if cheap
- * records have earned a source a high limit, a whole burst of expensive ones can enter one epoch. Only a rollback takes
- * them back. The next attempt lowers the limit as the source approaches a mark, and so measures the burst before it
+ * records have raised a source's limit, a whole burst of expensive ones can enter one epoch. Only a rollback removes
+ * them. The next attempt lowers the limit as the source approaches a mark, and so measures the burst before it
  * admits more of it.
  *
  * <p>Thread-safe. While no mark of an earlier attempt exists, a record costs one volatile read.
@@ -19,7 +19,7 @@ import java.util.function.IntToLongFunction;
 public final class ReplayMarks {
     private static final int MAX_MARKS_PER_ATTEMPT = 1024;
 
-    /** After a rescale, a partition may no longer send to this worker. The mark of timers, which has no offset, also ends so. */
+    /** After a rescale, a partition may no longer send to this worker. The timers' mark, which has no offset, also expires after this count. */
     private static final int MAX_IDLE_EPOCH_COUNT = 40;
 
     /** A source can be ahead of the records that have arrived by a multiple of each task's limit. */

@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies runs from other replicas, and puts each in the place of the memtable and runs of its {@link RunSpan}. Local
+ * Copies runs from other replicas. Each copy replaces the memtable and runs of its {@link RunSpan}. Local
  * flushes and merges do not know of a copy in progress; one that no longer fits is dropped when it is complete. A merged
  * run whose inputs were not the local runs must first pass a {@link RunComparison}.
  *
@@ -36,7 +36,7 @@ final class RunConsumer {
     /** A comparison advances by this many merge steps at once, because it does so only with each request. */
     private static final int COMPARISON_STEP_COUNT = 16;
 
-    /** Or for this long, because the same thread answers the peers' requests. */
+    /** The time limit of those steps, because the same thread answers the peers' requests. */
     private static final long MAX_COMPARISON_NANOS = Duration.ofMillis(3).toNanos();
 
     private record Transfer(Shard shard, RunSpan span, long runId, RunCopy copy, boolean needsComparison) {
