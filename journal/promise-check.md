@@ -171,6 +171,7 @@ It was made separately from the work after `6c0b491`, against the promises of th
 | The same at 8,000/s | `3543fae` | Passes: 17 kills, 1,790,208 records, of which 579,282 followed the import. The live consumer's record matches. |
 | Chaos seed 830004, without transactions, small store | `3543fae` | Passes: 15 faults with 3 deposed brokers, 1,400,008 records, 8 exports |
 | Chaos seed 830005, with transactions | `3543fae` | Passes: 17 faults with 2 deposed brokers, 1,400,008 records, 8 exports |
+| `kills_during_rescale` and `kills_during_upgrade`, at 4,000/s | `3543fae` | The operations ended and the cluster recovered, but **the results were not verified**: the checker, limited to 4 GB of machine memory, was stopped after four minutes in its export comparison. |
 
 Chaos had 10,000 payments/s, three brokers and four storage nodes. All processes shared four cores with other work, so times mean little. The runs of
 `3543fae` had 128 key groups and a build from before its rebase and formatting; their chaos drew only kills, pauses, deposed brokers, late Kafka requests and operations.
