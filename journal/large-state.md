@@ -109,12 +109,16 @@ The data file now grows by `fallocate`, because ext4 locks out direct reads duri
 
 ### What remains
 
-- **Reads at 2% on a cluster** are 0.72, against 0.42 block reads in the replay. The node has 1.3% off the heap instead of 1.7%, and open windows, which the replay omits, take a
+- **Reads at 2% on a cluster** are 0.74 to 0.83, against 0.42 block reads in the replay. The node has 1.3% off the heap instead of 1.7%, and open windows, which the replay omits, take a
   part of it. A local cluster at 1.1% of the stored bytes had 0.41 false positives among 1.0 reads. Each missing filter bit doubles them.
 - **CPU time.** The store takes 3.5 times that of unlimited memory. Of its lookups, 35% is in the kernel's direct reads and 30% in ribbon probes, at one cache miss per plane.
-  Small memtables nearly quadruple flushes and merges. Interleaved planes would halve the probes, but each change of a filter's size would copy it.
+  Flushes and merges take nearly four times as long, with small memtables, ribbon construction and cache updates. Interleaved planes would halve the probes, but each change of a filter's size would copy it.
+- **The p99 on separate machines** was 223 and 235 ms in the first two intervals of 3 minutes, and 266 to 352 ms in the other five, without a write stall. The cause was not isolated. Partitions
+  begin to expire at about that time, and lookups take over half of the device's 50,000 reads per second.
+- **The loss of a node** at 70,000 events/s gave a p99 of 27 s before the store followed surges, and 647 ms after, in a younger store. The target is 500 ms.
 - **Many shards in little memory.** With 128 MiB of `storage.cache`, 1,032 shards took 8.1 us against 6.3 for 96 near the end of the preload. Real nodes with 1,026 shards in 845 MB stalled
   for half of the time at 170,000 events/s, began log repair, whose pages no budget counts, and ran out of heap. Such nodes now get more heap, and warn below 512 KiB per shard.
+  An overloaded local cluster with 1 GiB per node then survived 8 minutes and 2.2 GB, but still stalled for 44% of the time, and its resident size reached the limit.
   Each shard has 15 to 20 runs with a fixed cost, so the real fix is to flush the memtables of many shards as one run.
 - **Cached state.** The plan took 0.2 us per event although all filters fitted, and is now skipped. The disk reads that the release lacked were the scrub's. The readers are at 2.7 to 3.1 us,
   against 3.3 for the release, in separate runs; their profile is flat cache misses.

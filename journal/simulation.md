@@ -139,6 +139,9 @@ The twelve are 306008944, 306017508, 612003220, 612006060, 613009276, 614009476,
 lacks an entry with a TTL, and in one a tombstone. In six, `RunComparison` had the initial watermark. In the first, the shard's committed watermark goes backward between attempts.
 The replica keeps its own runs. Without that check, all twelve pass the model and the scrub.
 
+Two were traced, and in both the refusal is false. In 306008944, merges dropped an entry with expiry time 210 at the committed watermark 429, and the comparison used -262. In 616010064, the figures are 647, 1,029 and 609.
+The comparison's bound, `Shard.reclaimedExpiry`, is not stored: a restart or import resets it to the position's watermark, which a later attempt can lower. Storing it in the manifest would correct that.
+
 ## Changed tests
 
 The changes to existing tests were read by someone other than their author, as a diff of removed assertions and limits. Three lose coverage:
