@@ -8,11 +8,114 @@
 | `bb5175f` | 47,400 to 48,400 | 21,800 to 24,800 | 1.92 |
 | `9f84fc2`, release 0.1.0 | 45,600 to 51,000 | 24,400 to 26,000, on 8 cores | 1.87 |
 | `58b1fff` | 39,500 to 40,600 | The same runs | 1.55 |
+| `9f84fc2`, one run | 52,800 | 22,800 to 27,000, on 8 cores | 1.96 |
+| `b9044af` | 38,900 to 42,200 | The same runs | 1.47 |
 
-The goal of 2 is missed by 5.6 us per event. At `bb5175f` it was missed by 0.9 us: workers took 11.4 us against an estimate of 6, and storage nodes 8.9. `worker-cpu.md`,
+The goal of 2 is missed by 6.6 us per event. At `bb5175f` it was missed by 0.9 us: workers took 11.4 us against an estimate of 6, and storage nodes 8.9. `worker-cpu.md`,
 `storage-cpu.md`, `storage-reads.md` and `run-copies.md` have the designs that were tried.
 
-## Every run of the second release
+## Where the time went since release 0.1.0
+
+From `threads.csv` of full headline runs, in us per event. The first two columns ran on one host with a checkpoint interval of 100 ms. The virtual cores waited
+30 s for the host during the second, so it may be too high. The third is the median run on another host, where `auto` averaged 69 ms.
+
+| Threads | `9f84fc2` | `faa6251` | `b9044af` |
+|---|---|---|---|
+| Worker: tasks | 9.53 | 10.91 | 9.97 |
+| Worker: main loop | 0.79 | 2.14 | 2.06 |
+| Worker: output | 0.33 | 0.69 | 0.67 |
+| Storage: reads | 3.26 | 3.89 | 3.78 |
+| Storage: main loop | 1.67 | 2.90 | 2.28 |
+| Storage: apply | 0.94 | 1.12 | 1.13 |
+| Storage: flush | 0.81 | 0.92 | 0.95 |
+| Storage: runs | 0.56 | 0.57 | 0.86 |
+| Coordinators | 0.49 | 0.65 | 0.78 |
+| All, with the other threads | 20.4 | 26.5 | 25.2 |
+
+The guess that the interval explains half of the loss did not hold here: at 100 ms the loss was 23%. The largest part is user time in the two main loops.
+Compression of segments is the suspect; no run without it was made.
+
+## Every run from `6c0b491` to `b9044af`
+
+Each commit had a fresh 32-core virtual machine, in which 96 GiB or more were written during the build. Every run with figures passed sampled verification.
+Cases have 3 million cards unless marked full; those with wide reads have 2 million. `fixed-50ms` has 10 million events. Wait is the time that the virtual cores waited for the host.
+At the last two commits, a run's preload overlapped the previous run's verification. For backlogs, the note has the median of the reads in flight and the watermarks' p99.
+
+| Commit | Case | Seed | Events/s | Per CPU-second | p50 / p99 / p99.9, ms | Checkpoint p99, ms | Wait, s | Note |
+|---|---|---|---|---|---|---|---|---|
+| `6c0b491` | `in-flight/remote` | 619052189 | 125,239 | 14,337 | | 201 | 9 for both | 56; 3,000 ms |
+| | `in-flight/remote-1s` | 619052189 | 140,669 | 17,653 | | 183 | | 45; 3,000 ms |
+| | `in-flight/fixed-50ms` | 862007121 | 572,820 | 38,248 | | 381 | 9 for both | 9,565; 1,000 ms |
+| | `in-flight/fixed-50ms-1s` | 862007121 | 434,347 | 41,662 | | 394 | | 4,881; 1,000 ms |
+| | `dependent-reads`, 30 s | 896301678 | 122,857 | 31,182 | 128 / 182 / 196 | 108 | 0 | Other cards' p99 176 ms |
+| | `storage-slow`, 36 s | 687447726 | 209,963 | 32,326 | 188 / 266 / 306 | 211 | 1 | Window p99 285 ms |
+| | `worker-killed`, 36 s | 243298519 | 209,287 | | 121 / 1,143 / 1,394 | 202 | 0 | Gap 1.3 s; 618 ms in the eleventh second |
+| | `timer-burst` | 356670698 | 199,964 | 24,612 | 126 / 198 / 239 | 113 | 1 | Window p99 206 ms |
+| `faa6251` | `headline`, 40 s | 894344577 | 286,375 | 34,991 | 126 / 191 / 220 | 106 | 8 | Parallel collector: workers 15.6 us |
+| | The same with G1 | 276471698 | 296,952 | 37,312 | 126 / 191 / 224 | 109 | 1 | 15.1 us |
+| | The same without concurrent refinement | 290418642 | 297,136 | 37,632 | 125 / 188 / 210 | 106 | 2 | 14.8 us |
+| | `headline`, full, of `9f84fc2` | 2967156 | 299,921 | 49,068 | 159 / 237 / 288 | 100 | 3 | |
+| | `headline`, full, 100 ms interval | 115962210 | 299,984 | 37,745 | 179 / 261 / 300 | 122 | 30 | |
+| | `hot-merchant`, 30 s | 34713342 | 249,698 | 36,149 | 122 / 192 / 228 | 100 | 23 | Timers within 810 ms |
+| `8063d67` | `storage-slow`, 30 s | 363543754 | 211,815 | 28,241 | 112 / 269 / 324 | 157 | 5 | Window p99 246 ms |
+| | `in-flight/remote` | 878346454 | 218,532 | 12,431 | | 360 | 1 | 24,450; 400 ms. G1's refinement took 5 us per event. |
+| | `in-flight/fixed-50ms` | 647711195 | 545,413 | 34,388 | | 526 | 0 | 7,840; 350 ms |
+| | `hot-card`, 40 s | 668981669 | 238,728 | 37,487 | 1,284 / 2,683 / 2,716 | 139 | 0 | Fell behind |
+| | `in-flight/fixed-50ms`, drain time 50 ms | 313557192 | 630,821 | 42,159 | | 371 | 0 | 8,276; 350 ms |
+| | `headline`, full | 619999926 | 298,603 | 37,716 | 115 / 209 / 247 | 126 | 0 | |
+| `c2f488c` | `latency`, 30 s | 693739957 | 99,996 | 18,961 | 64 / 96 / 152 | 66 | 1 | |
+| | 500 tasks, 45 s | 302111650 | 99,997 | 17,709 | 119 / 202 / 282 | 99 | 1 | Workers 38.7 us |
+| | `in-flight/timers`, 30 s | 367125343 | 302,077 | 34,311 | 178 / 255 / 316 | 182 | 2 | Timers within 748 ms |
+| `a49a157` | `in-flight/remote` | 820944638 | 272,189 | 16,557 | | 292 | 0 | 24,373; 300 ms |
+| | `in-flight/wide-50ms` | 748913117 | 183,670 | 17,924 | | 339 | 0 | 32,768; 300 ms |
+| | `hot-card`, 25 s | 399066582 | 259,205 | 50,633 | 151 / 256 / 300 | 101 | 0 | One task thread was 94% busy |
+| | `headline`, full | 247851077 | 297,108 | 36,190 | 112 / 224 / 298 | 112 | 1 | The interval oscillated, with a mean of 33 ms |
+| `84ae9c1` | `peak/400k`, 30 s | 524167212 | 412,063 | 33,871 | 153 / 2,159 / 2,292 | 346 | 214 | |
+| | `ablation/other-partitioner`, 30 s | 353415487 | 297,084 | 27,191 | 208 / 381 / 465 | 212 | 322 | |
+| | `scale-model/flink-local`, 41,472 cards | 833872115 | Stopped | | | | 30 | 37 of 83 million preload events in 560 s, beside other load |
+| `df64847` | `storage-killed`, 30 s | 461149927 | 204,689 | 28,783 | 108 / 213 / 278 | 100 | 19 | Window p99 257 ms |
+| | `in-flight/wide-50ms` | 693352055 | 160,848 | 14,793 | | 274 | 20 | 30,658; 250 ms |
+| | `in-flight/fixed-50ms` | 471082915 | 676,639 | 42,201 | | 369 | 2 | 9,749; 600 ms |
+| | `hot-card`, 25 s | 750240098 | 224,185 | 38,710 | 139 / 285 / 302 | 98 | 3 | |
+| | `hot-neighbors/no-hot-key`, 30 s | 241086422 | 297,802 | 35,375 | 111 / 161 / 181 | 98 | 3 | |
+| | `hot-neighbors/fixed`, 30 s | 948037252 | 295,227 | 36,422 | 113 / 170 / 184 | 91 | 1 | Neighbors' p99 169 ms |
+| | `hot-neighbors/moving`, 30 s | 987757989 | 299,222 | 34,256 | 111 / 171 / 265 | 97 | 3 | 171 ms |
+| | `headline`, full | 660673670 | 296,672 | 33,522 | 136 / 205 / 228 | 98 | 14 | Reads took 5.1 us; `5769503` undid the cause |
+| `24a7a87` | `headline`, 30 s, no storage latency | 41438218 | 300,023 | 39,896 | 79 / 132 / 154 | 52 | 1 | |
+| | `storage-slow`, 30 s | 243322274 | 125,832 | 26,573 | 106 / 13,091 / 13,238 | 342 | 3 | Window p99 152 ms; then a stall of 13 s |
+| | `worker-killed`, 36 s | 342342709 | 72,216 | | 56,361 / 61,473 / 61,702 | 516 | 96 | A stall of 54 s |
+| | `peak/400k`, 30 s | 332816809 | 404,830 | 36,332 | 162 / 884 / 948 | 344 | 104 | |
+| | `peak/500k`, 30 s | 334558240 | 501,695 | 39,405 | 613 / 1,531 / 1,575 | 406 | 141 | |
+| | `ablation/other-partitioner`, 30 s | 987317224 | 310,605 | 39,338 | 110 / 206 / 230 | 111 | 39 | |
+| | `scale-model/flink-local`, 10,368 cards | 676055213 | 24,542 | 5,985 | | 13,319 | 15 for all three | The next two ran meanwhile, on other cores but the same disk |
+| | `scale-model/unlimited`, likewise, 60 s | 449101269 | 100,485 | 28,870 | 92 / 171 / 244 | 64 | | |
+| | `scale-model/2-percent`, likewise | 729658266 | Stopped | | | | | Timeout of 250 s; its 17 MB per node were below the store's smallest budgets |
+| `ccd2391` | `in-flight/remote-1s` | 128710792 | 215,714 | 18,215 | | 188 | 11 for all six | 8,418; 250 ms |
+| | `in-flight/remote` | 948351655 | 273,599 | 16,681 | | 204 | | 12,980; 200 ms |
+| | `in-flight/wide-50ms` | 301299240 | 165,196 | 17,982 | | 287 | | 30,954; 200 ms |
+| | `in-flight/wide-50ms-1s` | 620885774 | 126,615 | 19,738 | | 274 | | 23,896; 300 ms |
+| | `storage-slow`, 30 s | 169891869 | 204,551 | 35,850 | 101 / 144 / 160 | 92 | | Window p99 145 ms |
+| | `worker-killed`, 36 s | 434857884 | 213,962 | | 122 / 616 / 850 | 135 | | Gap 0.8 s; 512 ms in the tenth second |
+| `b9044af` | `headline`, full | 20628547 | 299,902 | 38,897 | 130 / 190 / 213 | 97 | 13 for three | |
+| | `hot-card` | 666537043 | 252,943 | 52,212 | 150 / 698 / 827 | 118 | | Other cards' p99 306 ms |
+| | `flink-local/backlog`, full | 338053894 | 204,451 | 26,997 | | 1,126 | | |
+| | `headline`, full | 688630223 | 300,334 | 39,745 | 139 / 204 / 231 | 97 | 4 for four | |
+| | `hot-card` | 23855913 | 246,068 | 47,753 | 160 / 573 / 623 | 113 | | 380 ms |
+| | `flink-local/backlog`, full | 456899724 | 174,247 | 22,840 | | 1,385 | | |
+| | `headline`, full, of `9f84fc2` | 568307812 | 299,930 | 52,815 | 156 / 225 / 260 | 97 | | |
+| | `headline`, full | 213257490 | 299,907 | 42,174 | 127 / 191 / 214 | 96 | 37 for four | |
+| | `hot-card` | 38153833 | 262,446 | 46,845 | 124 / 773 / 883 | 177 | | 453 ms |
+| | `flink-local/backlog`, full | 698040124 | 188,504 | 25,062 | | 1,490 | | |
+| | 500 tasks, 45 s | 364399644 | 100,068 | 13,157 | 89 / 173 / 298 | 115 | | Workers 52.8 us |
+
+- **`hot-card`** had one new attempt in each of the last three runs, probably a rebalancing, and two seconds of 520 to 840 ms at about 31 s. Two runs also took
+  10 s to work off their start. Afterwards nearly every second was under 250 ms. The runs of 25 s ended before that attempt, and so hid it.
+- **500 tasks** cost 14 us more per event than at `c2f488c`. The mean interval was 32 ms, and the p50 fell by 30 ms, so the interval is the suspect.
+- **The two stalls** at `24a7a87` delayed the checker's producer just as long, which points to the broker or the machine's disk. The cause was not confirmed, and the logs were not kept.
+- **Flink's 5,985** may be too low, because a thrashing Keylane cluster shared its disk.
+- Not run: `large-state`, `baseline` (see `baseline.md` for its figures), and the rate above which `dependent-reads` delays other keys.
+
+## Runs at `58b1fff` and `ac77006`
 
 The rows are in the order of the runs. The first nine shared one fresh 32-core virtual machine, and the last two another. In place of `--warm-up`, 96 GiB of
 memory were written during the build. Keylane had 20 cores and Flink 8, unless stated. Every run with figures passed sampled verification, and Keylane's had no declined
