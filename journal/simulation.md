@@ -133,14 +133,14 @@ with each decline still declines nine epochs in a minute, starting from 100 ms.
 | 82f239b | 96,055 | Three restarts by flow control, which the checker now accepts. One chained job whose epochs kept doubling (415004220). |
 | f3aeb78, fce7ae8 | 24,221 | Five crashes of the store on a negative lookup count, and one job on a dead node; both are fixed. |
 | f4a0051e | 106,395 | None |
-| 382871ff | 116,097 | **Twelve, which are open**, on a check that f4a0051e lacked: a replica refused a copied run as different. |
+| 382871ff | 116,097 | **Twelve, of which one is open**, on a check that f4a0051e lacked: a replica refused a copied run as different. |
 
 The twelve are 306008944, 306017508, 612003220, 612006060, 613009276, 614009476, 614009512, 614011364, 616010064, 617006400, 617007576 and 617012120. In eleven, one side
 lacks an entry with a TTL, and in one a tombstone. In six, `RunComparison` had the initial watermark. In the first, the shard's committed watermark goes backward between attempts.
 The replica keeps its own runs. Without that check, all twelve pass the model and the scrub.
 
 Two were traced, and in both the refusal is false. In 306008944, merges dropped an entry with expiry time 210 at the committed watermark 429, and the comparison used -262. In 616010064, the figures are 647, 1,029 and 609.
-The comparison's bound, `Shard.reclaimedExpiry`, is not stored: a restart or import resets it to the position's watermark, which a later attempt can lower. Storing it in the manifest would correct that.
+The comparison's bound, `Shard.reclaimedExpiry`, is not stored: a restart or import resets it to the position's watermark, which a later attempt can lower. The comparison now also uses the highest watermark that its runs record. With that change alone, eleven pass; **614011364 is still open**.
 
 ## Changed tests
 

@@ -25,6 +25,9 @@ final class RunComparison {
     private static final int MAX_LOOKUP_COUNT = 4;
 
     private final KeyHasher hasher;
+    /** The highest committed watermark that the runs record. A later attempt may commit a lower one. */
+    private final long runWatermark;
+
     private final CursorMerger localEntries;
     private final CursorMerger copiedEntries;
     private @Nullable SortedCursor nextLocal;
@@ -34,14 +37,18 @@ final class RunComparison {
     /** The caller keeps all runs allocated until the last step. */
     RunComparison(KeyHasher hasher, List<Run> localRuns, Run copiedRun) {
         this.hasher = hasher;
+        runWatermark = localRuns.stream()
+                .mapToLong(run -> run.getStatistics().endWatermark())
+                .reduce(copiedRun.getStatistics().endWatermark(), Math::max);
         localEntries = new CursorMerger(localRuns.stream().map(Run::openCursor).toList());
         copiedEntries = new CursorMerger(List.of(copiedRun.openCursor()));
         nextLocal = localEntries.findNext();
         nextCopied = copiedEntries.findNext();
     }
 
-    /** Either side may lack entries that are expired at {@code watermark}, and tombstones that hide nothing in {@code olderRuns}. */
-    Result compareNextKeys(int keyCount, List<Run> olderRuns, long watermark) {
+    /** Either side may lack entries that are expired at {@code reclaimedExpiry} or {@code runWatermark}, and tombstones that hide nothing in {@code olderRuns}. */
+    Result compareNextKeys(int keyCount, List<Run> olderRuns, long reclaimedExpiry) {
+        long watermark = Math.max(runWatermark, reclaimedExpiry);
         for (int index = 0; index < keyCount; index++) {
             int order = compareKeys(nextLocal, nextCopied);
             SortedCursor first = order <= 0 ? nextLocal : nextCopied;

@@ -1,0 +1,53 @@
+package io.keylane.store.lsm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.store.StoreFixtures.Segment;
+import io.keylane.store.StoreSizes;
+import io.keylane.store.disk.DataFile;
+import io.keylane.store.key.KeyHasher;
+import io.keylane.store.key.Keys;
+import io.keylane.store.key.SortedCursor;
+import io.keylane.store.memtable.ChunkPool;
+import io.keylane.store.memtable.Memtable;
+import io.keylane.store.memtable.ParsedSegment;
+import io.keylane.store.run.IndexCache;
+import io.keylane.store.run.Run;
+import io.keylane.store.run.RunLayout;
+import io.keylane.store.run.RunWriter;
+import io.keylane.store.testing.SimulatedStoreDisk;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RunComparisonTest {
+    private static final KeyHasher HASHER = new KeyHasher(1);
+
+    private final DataFile file = new DataFile(new SimulatedStoreDisk(), new SimpleMeterRegistry());
+
+    @ParameterizedTest
+    @CsvSource({"400, EQUAL", "401, DIFFERENT"})
+    void acceptsMissingEntryOnlyIfExpiredAtEarlierHigherWatermark(long expiry, RunComparison.Result expected) {
+        Run newerRun = writeRun(new Segment().put("b", "value"), 100);
+        Run olderRun = writeRun(new Segment().put("a", "value", expiry), 400);
+        var comparison = new RunComparison(HASHER, List.of(newerRun, olderRun), newerRun);
+
+        assertThat(comparison.compareNextKeys(10, List.of(), 100)).isEqualTo(expected);
+    }
+
+    private Run writeRun(Segment segment, long watermark) {
+        ParsedSegment parsed = new ParsedSegment(HASHER);
+        parsed.parseEntries(segment.encode());
+        Memtable memtable = new Memtable(new ChunkPool(256), 0, true);
+        memtable.appendSegment(segment.encode(), parsed);
+        RunLayout layout = new MemoryBudget(1 << 20, 1 << 20, 0, StoreSizes.DEFAULT).planLayout(0, 0);
+        var writer = new RunWriter(file, new IndexCache(file, 4096), layout, 1, new ByteWriter(), new LongArrayList());
+        for (SortedCursor entry = memtable.openCursor(Keys.EMPTY, Keys.EMPTY); entry.advance(); ) {
+            writer.addEntry(entry, 0, entry.getExpiry());
+        }
+        return writer.finishRun(watermark, watermark);
+    }
+}
