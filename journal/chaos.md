@@ -244,3 +244,10 @@ machine. The p99 before the cases was 174 ms to 1.7 s there. The last column is 
 
 The other cases, `--measure-gaps 1` and 9 minutes of random faults with TLS passed. As the first case, `killed_worker` had taken 1.1 to 1.6 s at `82f239b` and `f3aeb78`,
 mostly in the output takeover. Why it then took longer was not found.
+
+## Three later runs
+
+| Case | Commit | Machine | Result |
+|---|---|---|---|
+| `flipped_bits`, `divergent_replica` | `ce85761b` | Three workers and storage nodes, 2,000 events/s, busy | PASS; 14 shards and 8 of 8 repaired |
+| `large_values` | `ce85761b` | The default size on 32 cores, with enough disk | PASS; gap 801 ms, no new attempt |

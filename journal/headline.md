@@ -263,3 +263,8 @@ One run each at ac77006, on another idle machine: 44,696 events per CPU-second w
 So the interval costs about 8%, half of the loss against the release; the rest is not isolated. `CheckpointInterval.BUDGET_NANOS` leaves 80 ms
 of the p99 unused on one machine. It was not raised, because that also lengthens the interval on separate machines, which have no margin.
 `hot-card` kept up there and verified, with a p99 of 263 ms.
+
+## The hot card at the required rate
+
+`hot-card --rate 125000` at `f5f59768`, with 3 million cards on an idle 32-core machine, seed 349336577, one verified run: p50 115, p99 170 and p99.9 185 ms;
+49,056 events per CPU-second; a watermark p99 of at most 1,000 ms.
