@@ -46,3 +46,11 @@ of every versioned stored format of 0.1.0.
 
 So no stored data makes a later release keep reading the new versions. `fixtures/create` must write a second archive from the
 final build, and `ReleasedDataIT`, which names one archive, must run on both.
+
+## A second reading
+
+It covered the new classes of flow control, `AlignmentTracker`, `HedgePolicy` and `RestoreScheduler`, and found no wrong result.
+
+- Flow control is no longer one controller in one unit. `DrainBudget`, `LargeWrites`, `ReadSlots`, `ReplayMarks` and `OverloadDetector` each add a limit, in bytes or in records.
+- `HedgePolicy` has two jobs: the delay estimates and the budget.
+- With state on the device, one read in 40 may be hedged, and the injected tail alone needs half of that. An exhausted budget is an untested explanation of the scale model's p99.
