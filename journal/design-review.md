@@ -52,5 +52,6 @@ final build, and `ReleasedDataIT`, which names one archive, must run on both.
 It covered the new classes of flow control, `AlignmentTracker`, `HedgePolicy` and `RestoreScheduler`, and found no wrong result.
 
 - Flow control is no longer one controller in one unit. `DrainBudget`, `LargeWrites`, `ReadSlots`, `ReplayMarks` and `OverloadDetector` each add a limit, in bytes or in records.
-- `HedgePolicy` has two jobs: the delay estimates and the budget.
+- `HedgePolicy` had two jobs; its budget is now `HedgeBudget`.
+- `CheckpointInterval` sorts 1,000 samples at each checkpoint, and `AttemptScheduler` recognizes a rebalance by the text of its cause.
 - With state on the device, one read in 40 may be hedged, and the injected tail alone needs half of that. An exhausted budget is an untested explanation of the scale model's p99.

@@ -77,6 +77,7 @@ final class RequestTable<T> {
     private final EventLoop loop;
     private final ReplicaSelector selector;
     private final HedgePolicy policy;
+    private final HedgeBudget budget;
     private final Sender<T> sender;
     private final int maxRequestCount;
     private final long generationIncrement;
@@ -95,7 +96,8 @@ final class RequestTable<T> {
     RequestTable(ClientContext context, ReplicaSelector selector, int maxRequestCount, Sender<T> sender) {
         this.loop = context.loop();
         this.selector = selector;
-        this.policy = new HedgePolicy(context.settings(), loop.getNanos());
+        this.policy = new HedgePolicy(context.settings());
+        this.budget = new HedgeBudget(context.settings(), loop.getNanos());
         this.sender = sender;
         this.maxRequestCount = maxRequestCount;
         this.generationIncrement = Long.highestOneBit(2L * maxRequestCount - 1) << TRANSMISSION_BITS;
@@ -139,7 +141,7 @@ final class RequestTable<T> {
         slot.queuedNanos = nowNanos;
         queues.addSlot(0, slot.index);
         requestCount++;
-        policy.recordRequest();
+        budget.recordRequest();
         sender.sendRequest(slot.firstNodeId, slot.firstRequestId, request);
     }
 
@@ -167,7 +169,7 @@ final class RequestTable<T> {
                 node.recordHit(nowNanos, policy.getHedgeDelayNanos());
             }
         } else if (slot.hasUsedBudget) {
-            policy.refundHedge();
+            budget.refundHedge();
         }
 
         int timedOutRequests = Math.min(1, slot.timeoutCount);
@@ -261,13 +263,13 @@ final class RequestTable<T> {
         // A retry also visits avoided nodes, because one of them may be the only replica that can answer.
         boolean isRetry = nowNanos - slot.startNanos >= policy.getRetryTimeoutNanos();
         int nodeId = selector.selectNextNode(slot.shard, slot.lastNodeId, !isRetry || slot.transmission == 0);
-        boolean isFree = policy.isFreeHedge(previousNode, selector.getNode(nodeId));
+        boolean isFree = budget.isFreeHedge(previousNode, selector.getNode(nodeId));
         if (isRetry) {
-            if (slot.isUnsent || (isFree && selector.isStateOnDevice()) || policy.admitRetry(nowNanos)) {
+            if (slot.isUnsent || (isFree && selector.isStateOnDevice()) || budget.admitRetry(nowNanos)) {
                 slot.hasUsedBudget |= !slot.isUnsent;
                 resendRequest(slot, nodeId, false);
             }
-        } else if (isFree || policy.admitHedge(selector.isStateOnDevice(), slot.timeoutCount)) {
+        } else if (isFree || budget.admitHedge(selector.isStateOnDevice(), slot.timeoutCount)) {
             slot.hasUsedBudget |= !selector.isStateOnDevice();
             resendRequest(slot, nodeId, true);
             if (slot.transmission == 1 && !previousNode.isAvoided() && !selector.isStateOnDevice()) {
@@ -287,7 +289,7 @@ final class RequestTable<T> {
     /** An epoch has so many reads that some are slow on two replicas, and it waits for the slowest. */
     private void sendSecondHedge(Slot<T> slot) {
         int nodeId = selector.selectNextNode(slot.shard, slot.lastNodeId, true);
-        if (!selector.getNode(nodeId).isAvoided() && policy.admitSecondHedge()) {
+        if (!selector.getNode(nodeId).isAvoided() && budget.admitSecondHedge()) {
             resendRequest(slot, nodeId, true);
         }
     }
