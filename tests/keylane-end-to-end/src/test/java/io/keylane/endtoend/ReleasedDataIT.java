@@ -1,12 +1,14 @@
 package io.keylane.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.keylane.admin.Polling;
 import io.keylane.cli.demo.Checker;
 import io.keylane.json.JsonFormat;
 import io.keylane.launcher.local.LocalCluster;
 import io.keylane.launcher.process.Installation;
+import io.keylane.node.PrivateFiles;
 import io.keylane.node.security.ClusterAuthority;
 import java.io.File;
 import java.io.IOException;
@@ -24,25 +26,34 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Continues {@link FixtureJob} from data that release 0.1.0 stored. All state and output must equal those of an
+ * Continues {@link FixtureJob} from data that each release stored. All state and output must equal those of an
  * uninterrupted run of that release. {@code fixtures/README.md} describes the data.
  */
+@ParameterizedClass(name = "release={0}")
+@ValueSource(strings = {"0.1.0", "0.2.0"})
 class ReleasedDataIT extends AccountClusterFixture {
     private static final long COMMITTED_OFFSET = 1200;
     private static final long END_OFFSET = 1600;
     private static final Duration OUTPUT_TIMEOUT = Duration.ofMinutes(1);
     private static final JsonFormat<String> LINE_FORMAT = JsonFormat.forClass(String.class);
 
+    @Parameter
+    String release;
+
     private Path fixtureDirectory;
 
     @BeforeEach
     void extractArchive() throws IOException {
         fixtureDirectory = directory.resolveSibling("fixtures");
-        Path archive = Path.of(System.getProperty("keylane.root"), "tests/keylane-end-to-end/fixtures/0.1.0.zip");
+        Path archive =
+                Path.of(System.getProperty("keylane.root"), "tests/keylane-end-to-end/fixtures", release + ".zip");
         try (FileSystem zip = FileSystems.newFileSystem(archive);
                 Stream<Path> entries = Files.walk(zip.getPath("/"))) {
             for (Path entry : entries.toList()) {
@@ -55,6 +66,19 @@ class ReleasedDataIT extends AccountClusterFixture {
     void resumesKilledClusterWithUnpublishedFileOutput() throws IOException {
         selectStoredCluster("files");
         assertThat(readFileOutput()).containsExactlyInAnyOrderElementsOf(readOutputBeforeSavepoint());
+
+        startJob(List.of(), "files", END_OFFSET);
+
+        checkOutputAndState(this::readFileOutput, readExpectedOutput());
+    }
+
+    @Test
+    void restoresJobFromBackupsOfLostCoordinators() throws IOException {
+        assumeFalse(release.equals("0.1.0"), "Release 0.1.0 wrote no backups");
+        selectStoredCluster("files");
+        for (int index = 0; index < 3; index++) {
+            PrivateFiles.deleteRecursively(directory.resolve("coordinator-" + index));
+        }
 
         startJob(List.of(), "files", END_OFFSET);
 

@@ -8,11 +8,11 @@ import io.keylane.api.serialization.MalformedBytesException;
  * The range of protocol versions that a process supports. Two processes use the highest version that both support.
  *
  * <p>A field that a receiver may ignore needs no new version. Any other change raises {@code highest}, and is used only
- * with peers that have negotiated it. A release supports the highest version of its predecessor, so that nodes can be
- * upgraded one at a time.
+ * with peers that have negotiated it. Nodes can be upgraded one at a time only if a release supports the highest version
+ * of its predecessor. Version 3 excludes 2, whose nodes would ignore fields that keep results correct.
  */
 public record ProtocolVersions(int lowest, int highest) {
-    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(2, 2);
+    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(3, 3);
 
     /** Version 1 has a checksum of its message formats instead of {@code highest}. */
     public static ProtocolVersions read(ByteReader reader) {
