@@ -103,6 +103,28 @@ final class ScrubTest {
     }
 
     @Test
+    void keepsDivergentReplicaOutOfServiceAfterRestart() {
+        startJob(1 << 20);
+        plantEntry("b", "key", "value", false);
+        cluster.disks.get("b").getStore().requestFlush();
+        while (cluster.getCount("b", "scrub.divergences") == 0) {
+            cluster.runFor(1);
+        }
+        cluster.cutPower("a");
+        cluster.cutPower("c");
+        cluster.runFor(50);
+
+        cluster.restartNode("b");
+        cluster.runFor(2000);
+
+        assertThat(cluster.reports.get("b").jobs().get(0).laggingShards()).containsExactly(0);
+        cluster.restartNode("a");
+        cluster.restartNode("c");
+        cluster.waitUntilHealthy();
+        job.verifyNode("b");
+    }
+
+    @Test
     void repairsAdditionalEntryUnderLoad() {
         startJob(1 << 20);
         plantEntry("c", "restored-key", "value", false);

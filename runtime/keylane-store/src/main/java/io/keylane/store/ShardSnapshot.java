@@ -12,7 +12,7 @@ public interface ShardSnapshot extends AutoCloseable {
 
     /**
      * Appends the first present entries of {@code range} in key order, and returns whether the range has no more.
-     * It appends at least one entry if there is one, and may include expired ones.
+     * It appends at least one entry if there is one.
      */
     boolean scanEntries(ScanRange range, ByteWriter entries);
 

@@ -31,9 +31,13 @@ public interface StateStore extends AutoCloseable {
         return false;
     }
 
+    /** Makes a shard whose entries are wrong damaged, also after a restart, and returns when that is durable. */
+    void markDivergent(long shard);
+
     /**
-     * Applies a segment and moves the shard to {@code position}. The store does not keep {@code entries}. From then on
-     * it may delete the shard's entries that are expired at the position's watermark.
+     * Applies a segment and moves the shard to {@code position}. The store does not keep {@code entries}. It deletes the
+     * shard's entries that are expired at the position's watermark: no read returns them, even if a later position has a
+     * lower watermark. So the entries of a shard depend only on its segments, and not on flushes, merges or copies.
      */
     void applySegment(long shard, ShardPosition position, byte[] entries);
 
@@ -109,7 +113,7 @@ public interface StateStore extends AutoCloseable {
 
     /**
      * Appends the cells of the keys of {@code batch} from {@code startIndex} on, in order, until it has appended
-     * {@code maxBytes}. It reads at least one key, and may return expired values.
+     * {@code maxBytes}. It reads at least one key.
      *
      * @return the index of the first key that it has not read
      */

@@ -10,11 +10,13 @@ import static io.keylane.store.StoreFixtures.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.CheckpointId;
 import io.keylane.store.StoreFixtures.Segment;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,52 @@ public abstract class StateStoreContract {
         if (isFlushed) {
             flushShard(store, SHARD);
         }
+    }
+
+    private void applyAtWatermark(long epoch, long watermark, Segment segment) {
+        store.applySegment(SHARD, new ShardPosition(new CheckpointId(1, epoch), watermark), segment.encode());
+    }
+
+    /** Bit {@code n} of {@code flushMask} flushes after epoch {@code n + 1}. */
+    @ParameterizedTest(name = "flushMask={0}")
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void keepsReclaimedEntriesDeletedAfterWatermarkDecreases(int flushMask) {
+        List<Runnable> epochs = List.of(
+                () -> applyAtWatermark(1, 0, new Segment().put("old", "1", 100).put("kept", "1", 101)),
+                () -> applyAtWatermark(2, 100, new Segment().put("late", "2", 50)),
+                () -> applyAtWatermark(3, 10, new Segment().put("new", "3", 50)));
+        for (int index = 0; index < epochs.size(); index++) {
+            epochs.get(index).run();
+            if ((flushMask >> index & 1) != 0) {
+                flushShard(store, SHARD);
+            }
+        }
+
+        assertReclaimedEntriesAbsent(store, SHARD);
+
+        flushShard(store, SHARD);
+        reopenStore();
+        assertReclaimedEntriesAbsent(store, SHARD);
+        assertThat(store.purgeShards(List.of(SHARD)).join()).isTrue();
+        assertReclaimedEntriesAbsent(store, SHARD);
+    }
+
+    private static void assertReclaimedEntriesAbsent(StateStore store, long shard) {
+        assertThat(scanShard(store, shard)).isEqualTo(Map.of("kept", "1", "new", "3"));
+        assertThat(Stream.of("old", "late", "kept", "new").map(key -> readValue(store, shard, key)))
+                .containsExactly(null, null, "1", "3");
+    }
+
+    @Test
+    void keepsDivergentShardDamagedUntilItIsDeleted() {
+        applySegment(1, new Segment().put("a", "1"), true);
+        store.markDivergent(SHARD);
+        reopenStore();
+        assertThat(store.isDamaged(SHARD)).isTrue();
+
+        store.deleteShard(SHARD);
+        reopenStore();
+        assertThat(store.isDamaged(SHARD)).isFalse();
     }
 
     @Test

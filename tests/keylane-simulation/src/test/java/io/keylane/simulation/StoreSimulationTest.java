@@ -1,6 +1,7 @@
 package io.keylane.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.keylane.engine.model.Seeds;
 import io.keylane.simulation.cluster.TestCluster;
@@ -16,6 +17,12 @@ class StoreSimulationTest {
     @Test
     void keepsPromisesUnderRandomFaults() {
         Seeds.runSeeds(SEED_COUNT, RandomRun::runStoreSeed);
+    }
+
+    /** A restart follows a decrease of the watermark, so a replica needs the stored limit to compare a copied run. */
+    @Test
+    void acceptsCopiedRunAfterWatermarkDecreaseAndRestart() {
+        assertThatCode(() -> RandomRun.runStoreSeed(614011364)).doesNotThrowAnyException();
     }
 
     @Test

@@ -36,8 +36,12 @@ public sealed interface RunMessage extends Message {
         }
     }
 
-    /** A run of a snapshot. With all older ones, it represents {@code end}. Copies of a run have the same {@code runId}. */
-    record RunSummary(long runId, CheckpointId end, long byteCount) {}
+    /**
+     * A run of a snapshot. With all older ones, it represents {@code end}. Copies of a run have the same {@code runId}.
+     *
+     * @param reclaimedExpiry the run's entries that are expired at this watermark count as deleted
+     */
+    record RunSummary(long runId, CheckpointId end, long byteCount, long reclaimedExpiry) {}
 
     /** Runs can be copied only between stores with equal formats. */
     record RunFormat(long hashSeed, int version) {}
@@ -67,7 +71,6 @@ public sealed interface RunMessage extends Message {
      * @param start for a query with boundaries, the run holds the changes after this checkpoint, through {@code end}
      * @param parts consecutive parts of the run as they are stored, with their checksums; the first is its directory
      * @param minWatermark the run represents its span only from this watermark on, because it lacks expired entries
-     * @param inputRunIds the runs of which the sender has merged this one, newest first; empty if it does not know of any
      */
     record RunPage(
             Availability availability,
@@ -76,8 +79,7 @@ public sealed interface RunMessage extends Message {
             long runId,
             int directoryBytes,
             List<byte[]> parts,
-            long minWatermark,
-            long[] inputRunIds) {
+            long minWatermark) {
         /** A response ends at this size. A larger one would delay the main loops, and with them reads and acknowledgments. */
         public static final int MAX_BYTES = 2 << 20;
 
@@ -89,11 +91,11 @@ public sealed interface RunMessage extends Message {
                 long runId,
                 int directoryBytes,
                 List<byte[]> parts) {
-            this(availability, start, end, runId, directoryBytes, parts, Long.MIN_VALUE, new long[0]);
+            this(availability, start, end, runId, directoryBytes, parts, Long.MIN_VALUE);
         }
 
-        public RunPage withOrigin(long watermark, long[] runIds) {
-            return new RunPage(availability, start, end, runId, directoryBytes, parts, watermark, runIds);
+        public RunPage withMinWatermark(long watermark) {
+            return new RunPage(availability, start, end, runId, directoryBytes, parts, watermark);
         }
 
         public long countBytes() {

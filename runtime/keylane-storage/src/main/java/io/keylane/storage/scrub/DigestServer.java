@@ -145,6 +145,9 @@ final class DigestServer {
                     session.shard.getIndex(),
                     session.job.getJobId());
             context.getMetrics().scrubDivergences.increment();
+            // A read finds a wrong checksum again after a restart, but not a wrong entry.
+            long storeShard = session.shard.getStoreShard();
+            context.runTask(context.getApplyLoop(), () -> context.getStore().markDivergent(storeShard));
             session.replaceReplica();
         }
     }

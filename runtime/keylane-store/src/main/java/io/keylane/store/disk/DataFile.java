@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ public final class DataFile {
 
     private final StoreDisk disk;
     private final ExtentAllocator allocator = new ExtentAllocator();
+    private final Map<Long, Long> withheldLengthsByAddress = new TreeMap<>();
     private final Counter readCount;
     private final Counter deviceReadCount;
     private final Counter readBytes;
@@ -62,6 +64,30 @@ public final class DataFile {
             extents.subList(0, reservedCount).forEach(extent -> freeExtent(extent.address, extent.byteCount));
             throw e;
         }
+    }
+
+    /** Allocates all that is free within the file, because it may belong to a run that could not be opened. */
+    public synchronized void withholdFreeSpace() {
+        for (var range = allocator.reserveFreeRange(0, Long.MAX_VALUE);
+                range != null;
+                range = allocator.reserveFreeRange(range.getKey(), Long.MAX_VALUE)) {
+            withheldLengthsByAddress.put(range.getKey(), range.getValue());
+        }
+        long endAddress = allocator.getEndAddress();
+        long tailBytes = disk.getDataBytes() - endAddress;
+        if (tailBytes > 0) {
+            allocator.reserveExtent(endAddress, tailBytes);
+            withheldLengthsByAddress.put(endAddress, tailBytes);
+        }
+    }
+
+    public synchronized boolean hasWithheldSpace() {
+        return !withheldLengthsByAddress.isEmpty();
+    }
+
+    public synchronized void releaseWithheldSpace() {
+        withheldLengthsByAddress.forEach(allocator::freeExtent);
+        withheldLengthsByAddress.clear();
     }
 
     /** The caller guarantees that no reader and no durable manifest refers to the extent. */

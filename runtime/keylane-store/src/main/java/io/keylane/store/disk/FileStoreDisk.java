@@ -14,6 +14,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,8 @@ public final class FileStoreDisk implements StoreDisk {
     private static final int MAX_TRANSFER_BYTES = 512 << 10;
 
     private static final long MAX_PREALLOCATED_BYTES = 64 << 20;
+    private static final int MAX_READ_ATTEMPT_COUNT = 3;
+    private static final long READ_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final List<String> MANIFEST_NAMES = List.of("manifest", "manifest.copy");
 
     private final Path directory;
@@ -36,6 +40,11 @@ public final class FileStoreDisk implements StoreDisk {
     private final @Nullable DirectWrites directWrites;
     private volatile FileChannel readChannel;
     private volatile boolean isCacheBypassed;
+
+    private final Object syncLock = new Object();
+
+    /** The kernel reports a lost write to only one sync, so all later ones must fail too. Guarded by {@code syncLock}. */
+    private @Nullable IOException syncFailure;
 
     public FileStoreDisk(Path directory) {
         this.directory = directory.toAbsolutePath();
@@ -84,7 +93,7 @@ public final class FileStoreDisk implements StoreDisk {
                 ByteBuffer buffer =
                         ByteBuffer.wrap(target, offset + readBytes, Math.min(length - readBytes, MAX_TRANSFER_BYTES));
                 try {
-                    int count = readChannel.read(buffer, address + readBytes);
+                    int count = readWithRetries(readChannel, buffer, address + readBytes);
                     if (count < 0) {
                         throw StoreException.createCorruption(
                                 "file=%s ends before address=%d".formatted(dataPath, address + length));
@@ -102,6 +111,20 @@ public final class FileStoreDisk implements StoreDisk {
         } finally {
             if (isInterrupted) {
                 Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    /** A failed read makes the node replace a shard, so one failure is not enough. */
+    private static int readWithRetries(FileChannel channel, ByteBuffer buffer, long address) throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return channel.read(buffer, address);
+            } catch (IOException e) {
+                if (e instanceof ClosedChannelException || attemptCount == MAX_READ_ATTEMPT_COUNT) {
+                    throw e;
+                }
+                LockSupport.parkNanos(attemptCount * READ_RETRY_DELAY_NANOS);
             }
         }
     }
@@ -182,10 +205,16 @@ public final class FileStoreDisk implements StoreDisk {
 
     @Override
     public void syncData() {
-        try {
-            writeChannel.force(false);
-        } catch (IOException e) {
-            throw createFailure("sync", e);
+        synchronized (syncLock) {
+            try {
+                if (syncFailure == null) {
+                    writeChannel.force(false);
+                    return;
+                }
+            } catch (IOException e) {
+                syncFailure = e;
+            }
+            throw createFailure("sync", syncFailure);
         }
     }
 

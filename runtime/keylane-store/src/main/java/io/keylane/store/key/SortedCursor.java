@@ -1,6 +1,7 @@
 package io.keylane.store.key;
 
 import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.format.EntryCursor;
 
 /**
  * Iterates over entries with distinct keys in ascending order. It starts before its first entry. The current key and
@@ -13,6 +14,8 @@ public abstract class SortedCursor {
     protected byte[] cellArray = Keys.EMPTY;
     protected int cellOffset;
     protected int cellLength;
+
+    private long reclaimedExpiry = Long.MIN_VALUE;
 
     /** The first 24 bytes of the key, padded with zeros, with inverted sign bits. They decide most comparisons. */
     private long firstWord;
@@ -62,6 +65,17 @@ public abstract class SortedCursor {
 
     public final boolean isTombstone() {
         return cellArray[cellOffset] == 0;
+    }
+
+    /** Makes the entries that are expired at {@code watermark} count as deleted. Returns this cursor. */
+    public final SortedCursor raiseReclaimedExpiry(long watermark) {
+        reclaimedExpiry = Math.max(reclaimedExpiry, watermark);
+        return this;
+    }
+
+    /** Returns whether the current entry is neither a tombstone nor reclaimed. */
+    public final boolean isPresent() {
+        return !isTombstone() && EntryCursor.isUnexpired(getExpiry(), reclaimedExpiry);
     }
 
     public final byte[] getKeyArray() {

@@ -24,6 +24,9 @@ final class BatchReader {
     private final CachedLookups cachedLookups = new CachedLookups();
     private final RunLookups runLookups = new RunLookups();
 
+    /** For each key, the watermark that applies to the next older memtable or run. */
+    private final long[] reclaimedExpiries = new long[LookupGroup.MAX_KEY_COUNT];
+
     /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
@@ -69,6 +72,7 @@ final class BatchReader {
         ShardView[] views = new ShardView[count];
         for (int key = 0; key < count; key++) {
             versions[key] = shards[key].cacheVersion;
+            reclaimedExpiries[key] = shards[key].position.watermark();
             views[key] = shards[key].getReadableView();
         }
         RunGroup[] groups = new RunGroup[count];
@@ -87,6 +91,9 @@ final class BatchReader {
                 key -> shards[key].demand,
                 BLOCK_BYTES_PER_CELL_BYTE * maxBytes,
                 context.bypassesPageCache());
+        for (int key = 0; key < keys.keyCount; key++) {
+            keys.deleteExpiredCell(key, reclaimedExpiries[key]);
+        }
         cachedLookups.addCells(context.cache(), keys, shards, versions);
     }
 
@@ -111,6 +118,7 @@ final class BatchReader {
     private void readMemtables(ShardView[] views, int maxBytes) {
         for (int key = 0; key < keys.keyCount; key++) {
             for (Memtable memtable : views[key].memtables()) {
+                reclaimedExpiries[key] = Math.max(reclaimedExpiries[key], memtable.getReclaimedExpiry());
                 if (memtable.readCell(
                         keys.hashes[key], keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key], keys.cells)) {
                     keys.finishCell(key);

@@ -9,7 +9,7 @@ import io.keylane.store.run.LookupGroup;
 /**
  * The entry cache's part of a batch of lookups, between the memtables and the runs. Each reading thread has its own.
  *
- * <p>Invariant: a cached cell is the newest of its key, unless a memtable of the shard has the key. Three rules keep it:
+ * <p>Invariant: a cached cell is the newest of its key, unless a memtable of the shard has the key. Four rules keep it:
  *
  * <ul>
  *   <li>A flush updates the cached keys of its memtable before it removes the memtable.
@@ -17,6 +17,7 @@ import io.keylane.store.run.LookupGroup;
  *       memtable may have got the key after the lookup, and have been flushed before the insertion.
  *   <li>A memtable that a copied run may replace is sealed without an owner. That abandons the shard's cached entries,
  *       because no owner number is used twice.
+ *   <li>A cached cell expires at the shard's current watermark, so the shard abandons its owner before that decreases.
  * </ul>
  */
 final class CachedLookups {

@@ -1,11 +1,9 @@
 package io.keylane.store.lsm;
 
-import io.keylane.protocol.CheckpointId;
 import io.keylane.store.BackgroundTask;
 import io.keylane.store.ShardPosition;
 import io.keylane.store.StoreException;
 import io.keylane.store.run.Run;
-import io.keylane.store.run.RunReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,18 +23,22 @@ final class Committer implements BackgroundTask {
 
     private record ShardState(Shard shard, Manifest.ShardEntry entry) {
         ShardState(Shard shard) {
-            this(shard, new Manifest.ShardEntry(shard.id, shard.flushedPosition, listRuns(shard)));
+            this(
+                    shard,
+                    new Manifest.ShardEntry(
+                            shard.id,
+                            shard.flushedPosition,
+                            shard.isDivergent,
+                            shard.unopenedEntry != null,
+                            listRuns(shard)));
         }
 
         private static List<Manifest.RunEntry> listRuns(Shard shard) {
-            List<Manifest.RunEntry> runs = new ArrayList<>();
-            for (Run run : shard.view.runs()) {
-                runs.add(new Manifest.RunEntry(run));
-            }
-            if (shard.hasLostRun) {
-                runs.add(new Manifest.RunEntry(RunReference.LOST, CheckpointId.INITIAL));
-            }
-            return runs;
+            return shard.unopenedEntry != null
+                    ? shard.unopenedEntry.runs()
+                    : Arrays.stream(shard.view.runs())
+                            .map(Manifest.RunEntry::new)
+                            .toList();
         }
     }
 
@@ -142,6 +144,9 @@ final class Committer implements BackgroundTask {
         context.disk().syncData();
         context.disk().replaceManifest(manifest.encode());
         context.runs().releaseRuns(releasedRuns);
+        if (manifest.shards().stream().noneMatch(Manifest.ShardEntry::hasUnopenedRun)) {
+            context.file().releaseWithheldSpace();
+        }
         try (var unused = lock.acquire()) {
             states.forEach(
                     state -> state.shard().durablePosition = state.entry().position());
@@ -150,7 +155,7 @@ final class Committer implements BackgroundTask {
     }
 
     /**
-     * Both copies of the manifest must agree, and record any lost run, before free space is reused. If they already do, a
+     * Both copies of the manifest must agree, and record any unopened run, before free space is reused. If they already do, a
      * failure is ignored: a node can trim its log on a full disk only while its store is open.
      */
     void commitLoadedState() {
@@ -160,7 +165,7 @@ final class Committer implements BackgroundTask {
             List<byte[]> copies = context.disk().readManifests();
             if (copies.size() < 2
                     || !Arrays.equals(copies.get(0), copies.get(1))
-                    || context.shards().listShards().stream().anyMatch(shard -> shard.hasLostRun)) {
+                    || context.shards().listShards().stream().anyMatch(shard -> shard.unopenedEntry != null)) {
                 throw e;
             }
         }

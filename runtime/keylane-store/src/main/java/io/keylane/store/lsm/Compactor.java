@@ -30,7 +30,7 @@ final class Compactor {
 
     private static final Duration MAX_STEP_LAG = Duration.ofMillis(10);
 
-    record Merge(Shard shard, List<Run> inputs, Run[] olderRuns, long watermark, boolean isLarge, boolean isPurge) {}
+    record Merge(Shard shard, List<Run> inputs, Run[] olderRuns, boolean isLarge, boolean isPurge) {}
 
     private final StoreContext context;
     private final StoreLock lock;
@@ -210,13 +210,7 @@ final class Compactor {
         boolean isLarge = isLarge(inputs);
         largeMergeCount += isLarge ? 1 : 0;
         smallMergeCount += isLarge ? 0 : 1;
-        return new Merge(
-                shard,
-                inputs,
-                Arrays.copyOfRange(runs, choice.end(), runs.length),
-                shard.flushedPosition.watermark(),
-                isLarge,
-                isPurge);
+        return new Merge(shard, inputs, Arrays.copyOfRange(runs, choice.end(), runs.length), isLarge, isPurge);
     }
 
     void installOutput(Merge merge, @Nullable Run output) {
@@ -226,7 +220,7 @@ final class Compactor {
                 CheckpointId end = inputs.get(0).getEndCheckpoint();
                 if (output != null) {
                     output.setEndCheckpoint(end);
-                    output.setInputRuns(inputs);
+                    output.raiseReclaimedExpiry(inputs.get(0).getReclaimedExpiry());
                 }
                 merge.shard().view = merge.shard().view.replaceRuns(inputs, output);
                 // The merge may have taken only some runs of an import.

@@ -5,6 +5,7 @@ import io.keylane.store.lsm.FlushQueue.SealedMemtable;
 import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.Run;
 import io.micrometer.core.instrument.Counter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +114,14 @@ final class Flusher {
      */
     void installRun(SealedMemtable sealed, List<Run> replacedRuns, @Nullable Run run) {
         Shard shard = sealed.shard();
-        shard.view = shard.view.replaceOldestMemtable(replacedRuns.size(), run);
+        if (sealed.position().watermark() < shard.flushedPosition.watermark()) {
+            shard.raiseReclaimedExpiry(shard.flushedPosition.watermark());
+        }
+        ShardView view = shard.view.replaceOldestMemtable(replacedRuns.size(), run);
+        Arrays.stream(view.runs())
+                .forEach(viewRun ->
+                        viewRun.raiseReclaimedExpiry(sealed.position().watermark()));
+        shard.view = view;
         shard.flushedPosition = sealed.position();
         shard.extendNewestRun();
         shard.isMergeLocal = false;

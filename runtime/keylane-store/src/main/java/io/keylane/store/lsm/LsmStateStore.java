@@ -191,6 +191,18 @@ public final class LsmStateStore implements StateStore {
     }
 
     @Override
+    public void markDivergent(long shardId) {
+        try (var unused = lock.acquire()) {
+            Shard shard = shards.findShard(shardId);
+            if (shard != null) {
+                shard.markDivergent();
+                committer.recordChange(List.of());
+                committer.waitForCommit();
+            }
+        }
+    }
+
+    @Override
     public void applySegment(long shardId, ShardPosition position, byte[] entries) {
         // The limit keeps the addresses of a memtable within 31 bits.
         if (entries.length > Segment.MAX_ENTRIES_BYTES) {
@@ -323,7 +335,7 @@ public final class LsmStateStore implements StateStore {
         ReadEpochs.Epoch epoch = context.readEpochs().beginRead();
         try {
             Shard shard = shards.findShard(shardId);
-            return shard == null || RangeScanner.scanPage(shard.getReadableView(), range, entries);
+            return shard == null || RangeScanner.scanShard(shard, range, entries);
         } finally {
             context.readEpochs().endRead(epoch);
         }

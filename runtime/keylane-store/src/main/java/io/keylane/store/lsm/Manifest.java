@@ -19,24 +19,30 @@ import java.util.Optional;
  *
  * <pre>
  * magic, format version (4 bytes each), hash seed (8 bytes), shard count, shards, import count, imports, checksum
- * shard: id, attempt, epoch, watermark, run count, runs
- * run:   directory address, directory length, salt, attempt and epoch of its end
+ * shard: id, attempt, epoch, watermark, flags (1 byte), run count, runs
+ * run:   directory address, directory length, salt, attempt and epoch of its end, reclaimed expiry time
  * import: shard id, run count, runs, part count; with parts: run id, directory length, parts
  * part:  distance from the previous part's address, length
  * </pre>
  *
- * The version covers the formats of the data file too. Version 3 has no imports.
+ * Version 4 has no flags and no reclaimed expiry times, and version 3 no imports either.
  */
 record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry> imports) {
     private static final int MAGIC = 0x4b4c534d;
-    static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
     private static final int MIN_FORMAT_VERSION = 3;
+    private static final int DIVERGENT_FLAG = 1;
+    private static final int UNOPENED_RUN_FLAG = 2;
 
-    record ShardEntry(long id, ShardPosition position, List<RunEntry> runs) {}
+    /** The last version that changed the formats of the data file. */
+    static final int RUN_FORMAT_VERSION = 4;
 
-    record RunEntry(RunReference reference, CheckpointId endCheckpoint) {
+    record ShardEntry(
+            long id, ShardPosition position, boolean isDivergent, boolean hasUnopenedRun, List<RunEntry> runs) {}
+
+    record RunEntry(RunReference reference, CheckpointId endCheckpoint, long reclaimedExpiry) {
         RunEntry(Run run) {
-            this(run.getReference(), run.getEndCheckpoint());
+            this(run.getReference(), run.getEndCheckpoint(), run.getReclaimedExpiry());
         }
     }
 
@@ -57,6 +63,8 @@ record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry> import
             writer.writeInt(shard.position().checkpoint().attempt());
             writer.writeVarLong(shard.position().checkpoint().epoch());
             writer.writeLong(shard.position().watermark());
+            writer.writeByte(
+                    (shard.isDivergent() ? DIVERGENT_FLAG : 0) | (shard.hasUnopenedRun() ? UNOPENED_RUN_FLAG : 0));
             writeRuns(writer, shard.runs());
         }
         writer.writeVarLong(imports.size());
@@ -78,15 +86,17 @@ record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry> import
             writer.writeInt(run.salt());
             writer.writeVarLong(entry.endCheckpoint().attempt());
             writer.writeVarLong(entry.endCheckpoint().epoch());
+            writer.writeLong(entry.reclaimedExpiry());
         }
     }
 
-    private static List<RunEntry> readRuns(ByteReader reader) {
+    private static List<RunEntry> readRuns(ByteReader reader, int version) {
         List<RunEntry> runs = new ArrayList<>();
         for (int runCount = reader.readVarInt(); runCount > 0; runCount--) {
             runs.add(new RunEntry(
                     new RunReference(reader.readVarLong(), reader.readVarInt(), reader.readInt()),
-                    new CheckpointId(reader.readVarInt(), reader.readVarLong())));
+                    new CheckpointId(reader.readVarInt(), reader.readVarLong()),
+                    version < FORMAT_VERSION ? Long.MIN_VALUE : reader.readLong()));
         }
         return runs;
     }
@@ -146,13 +156,19 @@ record Manifest(long hashSeed, List<ShardEntry> shards, List<ImportEntry> import
             long id = reader.readVarLong();
             ShardPosition position =
                     new ShardPosition(new CheckpointId(reader.readInt(), reader.readVarLong()), reader.readLong());
-            shards.add(new ShardEntry(id, position, readRuns(reader)));
+            int flags = version < FORMAT_VERSION ? 0 : reader.readByte();
+            shards.add(new ShardEntry(
+                    id,
+                    position,
+                    (flags & DIVERGENT_FLAG) != 0,
+                    (flags & UNOPENED_RUN_FLAG) != 0,
+                    readRuns(reader, version)));
         }
         List<ImportEntry> imports = new ArrayList<>();
         for (int importCount = version == MIN_FORMAT_VERSION ? 0 : reader.readVarInt();
                 importCount > 0;
                 importCount--) {
-            imports.add(new ImportEntry(reader.readVarLong(), readRuns(reader), readPartialRun(reader)));
+            imports.add(new ImportEntry(reader.readVarLong(), readRuns(reader, version), readPartialRun(reader)));
         }
         return new Manifest(hashSeed, shards, imports);
     }

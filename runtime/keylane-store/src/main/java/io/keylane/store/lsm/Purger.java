@@ -54,9 +54,13 @@ final class Purger implements BackgroundTask {
         }
     }
 
+    /** The result is false while free space is withheld for a damaged shard. */
     CompletableFuture<Boolean> overwriteFreeSpace() {
         try (var unused = lock.acquire()) {
             return addFinalSteps(() -> {
+                if (context.file().hasWithheldSpace()) {
+                    return false;
+                }
                 context.file().overwriteFreeSpace(lock::checkRunning);
                 return true;
             });

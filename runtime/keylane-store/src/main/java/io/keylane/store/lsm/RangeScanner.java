@@ -6,21 +6,39 @@ import io.keylane.store.ScanRange;
 import io.keylane.store.key.CursorMerger;
 import io.keylane.store.key.SortedCursor;
 import io.keylane.store.memtable.Memtable;
+import io.keylane.store.run.Run;
 import io.keylane.store.run.RunCursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** Reads one page of a range from the memtables and runs of a view. */
 final class RangeScanner {
     private RangeScanner() {}
 
-    /** Returns whether the range has no more entries. The caller is in a read epoch. */
-    static boolean scanPage(ShardView view, ScanRange range, ByteWriter entries) {
+    /** Returns whether the range has no more entries. The caller is in a read epoch, as for the next method. */
+    static boolean scanShard(Shard shard, ScanRange range, ByteWriter entries) {
+        long reclaimedExpiry = shard.position.watermark();
+        ShardView view = shard.getReadableView();
         List<SortedCursor> sources = new ArrayList<>();
         for (Memtable memtable : view.memtables()) {
-            sources.add(memtable.openCursor(range.fromKey(), range.toKey()));
+            reclaimedExpiry = Math.max(reclaimedExpiry, memtable.getReclaimedExpiry());
+            sources.add(memtable.openCursor(range.fromKey(), range.toKey()).raiseReclaimedExpiry(reclaimedExpiry));
         }
-        sources.addAll(RunCursor.openCursors(view.runs(), range.fromKey(), range.toKey()));
+        for (RunCursor cursor : RunCursor.openCursors(view.runs(), range.fromKey(), range.toKey())) {
+            sources.add(cursor.raiseReclaimedExpiry(
+                    Math.max(reclaimedExpiry, cursor.getRun().getReclaimedExpiry())));
+        }
+        return scanPage(sources, range, entries);
+    }
+
+    static boolean scanRuns(Run[] runs, ToLongFunction<Run> reclaimedExpiries, ScanRange range, ByteWriter entries) {
+        List<RunCursor> cursors = RunCursor.openCursors(runs, range.fromKey(), range.toKey());
+        cursors.forEach(cursor -> cursor.raiseReclaimedExpiry(reclaimedExpiries.applyAsLong(cursor.getRun())));
+        return scanPage(cursors, range, entries);
+    }
+
+    private static boolean scanPage(List<? extends SortedCursor> sources, ScanRange range, ByteWriter entries) {
         CursorMerger merger = new CursorMerger(sources);
         byte[] toKey = range.toKey();
         int startSize = entries.getSize();
@@ -29,7 +47,7 @@ final class RangeScanner {
             if (toKey.length > 0 && entry.compareKeyTo(toKey, 0, toKey.length) >= 0) {
                 break;
             }
-            if (!entry.isTombstone()) {
+            if (entry.isPresent()) {
                 if (range.isPageFull(entryCount++, entries.getSize() - startSize)) {
                     return false;
                 }

@@ -1,54 +1,63 @@
 package io.keylane.store.lsm;
 
-import io.keylane.protocol.format.EntryCursor;
 import io.keylane.store.key.CursorMerger;
 import io.keylane.store.key.KeyHasher;
+import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
+import io.keylane.store.memtable.Memtable;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunCursor;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks, in steps, that a copied run gives each read the same result as the local runs that it would replace. Otherwise
- * one replica's wrong entry would reach all three, where no scrub could find it. Not thread-safe.
+ * Checks, in steps, that a copied run gives each read the same result as the local memtable and runs that it would
+ * replace. Otherwise one replica's wrong entry would reach all three, where no scrub could find it. Not thread-safe.
  */
 final class RunComparison {
     enum Result {
         UNFINISHED,
         EQUAL,
-        DIFFERENT
+        DIFFERENT,
+        /** The comparison would cost more than the local work, or cannot continue. */
+        UNVERIFIED
     }
 
-    /** Without filters in memory, each dropped tombstone would cost a device read per older run. Later ones are trusted. */
-    private static final int MAX_LOOKUP_COUNT = 4;
+    /** Without filters in memory, each dropped tombstone costs a device read per older run. */
+    private static final int KEYS_PER_LOOKUP = 64;
+
+    private static final int INITIAL_LOOKUP_COUNT = 16;
 
     private final KeyHasher hasher;
-    /** The highest committed watermark that the runs record. A later attempt may commit a lower one. */
-    private final long runWatermark;
-
-    private final CursorMerger localEntries;
-    private final CursorMerger copiedEntries;
+    private final long reclaimedExpiry;
+    private final @Nullable Memtable memtable;
+    private final List<SortedCursor> localSources;
+    private final SortedCursor copiedEntries;
+    private @Nullable CursorMerger localEntries;
     private @Nullable SortedCursor nextLocal;
     private @Nullable SortedCursor nextCopied;
-    private int lookupCount;
+    private long comparedKeyCount;
+    private long lookupCount;
 
-    /** The caller keeps all runs allocated until the last step. */
-    RunComparison(KeyHasher hasher, List<Run> localRuns, Run copiedRun) {
+    /**
+     * Reads nothing yet. The caller keeps the memtable and all runs allocated during each step.
+     *
+     * @param reclaimedExpiry the watermark that applies to the newest local entries, and so to the copied run
+     */
+    RunComparison(
+            KeyHasher hasher, @Nullable Memtable memtable, List<Run> localRuns, Run copiedRun, long reclaimedExpiry) {
         this.hasher = hasher;
-        runWatermark = localRuns.stream()
-                .mapToLong(run -> run.getStatistics().endWatermark())
-                .reduce(copiedRun.getStatistics().endWatermark(), Math::max);
-        localEntries = new CursorMerger(localRuns.stream().map(Run::openCursor).toList());
-        copiedEntries = new CursorMerger(List.of(copiedRun.openCursor()));
-        nextLocal = localEntries.findNext();
-        nextCopied = copiedEntries.findNext();
+        this.memtable = memtable;
+        this.reclaimedExpiry = reclaimedExpiry;
+        localSources = new ArrayList<>(localRuns.stream().map(Run::openCursor).toList());
+        copiedEntries = copiedRun.openCursor().raiseReclaimedExpiry(reclaimedExpiry);
     }
 
-    /** Either side may lack entries that are expired at {@code reclaimedExpiry} or {@code runWatermark}, and tombstones that hide nothing in {@code olderRuns}. */
-    Result compareNextKeys(int keyCount, List<Run> olderRuns, long reclaimedExpiry) {
-        long watermark = Math.max(runWatermark, reclaimedExpiry);
+    /** Either side may lack deleted and reclaimed entries that hide nothing in {@code olderRuns}. */
+    Result compareNextKeys(int keyCount, List<Run> olderRuns) {
+        CursorMerger merger = localEntries == null ? openLocalEntries() : localEntries;
         for (int index = 0; index < keyCount; index++) {
             int order = compareKeys(nextLocal, nextCopied);
             SortedCursor first = order <= 0 ? nextLocal : nextCopied;
@@ -56,15 +65,34 @@ final class RunComparison {
                 return Result.EQUAL;
             }
             boolean isEqual = (order == 0 && nextCopied != null)
-                    ? haveEqualValues(first, nextCopied, watermark)
-                    : !isLive(first, watermark) && !hasLiveValue(olderRuns, first, watermark);
+                    ? haveEqualValues(first, nextCopied)
+                    : !first.isPresent() && !hasValue(olderRuns, first);
             if (!isEqual) {
                 return Result.DIFFERENT;
             }
-            nextLocal = order <= 0 ? localEntries.findNext() : nextLocal;
-            nextCopied = order >= 0 ? copiedEntries.findNext() : nextCopied;
+            if (lookupCount > INITIAL_LOOKUP_COUNT + ++comparedKeyCount / KEYS_PER_LOOKUP) {
+                return Result.UNVERIFIED;
+            }
+            nextLocal = order <= 0 ? merger.findNext() : nextLocal;
+            nextCopied = order >= 0 ? findNextCopied() : nextCopied;
         }
         return Result.UNFINISHED;
+    }
+
+    private CursorMerger openLocalEntries() {
+        if (memtable != null) {
+            localSources.add(0, memtable.openCursor(Keys.EMPTY, Keys.EMPTY));
+        }
+        localSources.forEach(source -> source.raiseReclaimedExpiry(reclaimedExpiry));
+        CursorMerger merger = new CursorMerger(localSources);
+        localEntries = merger;
+        nextLocal = merger.findNext();
+        nextCopied = findNextCopied();
+        return merger;
+    }
+
+    private @Nullable SortedCursor findNextCopied() {
+        return copiedEntries.advance() ? copiedEntries : null;
     }
 
     /** Null follows all keys. */
@@ -74,25 +102,20 @@ final class RunComparison {
                 : left.compareKeyTo(right.getKeyArray(), right.getKeyOffset(), right.getKeyLength());
     }
 
-    private static boolean haveEqualValues(SortedCursor left, SortedCursor right, long watermark) {
-        return Arrays.equals(
-                        left.getCellArray(),
-                        left.getCellOffset(),
-                        left.getCellOffset() + left.getCellLength(),
-                        right.getCellArray(),
-                        right.getCellOffset(),
-                        right.getCellOffset() + right.getCellLength())
-                || (!isLive(left, watermark) && !isLive(right, watermark));
-    }
-
-    private static boolean isLive(SortedCursor entry, long watermark) {
-        return !entry.isTombstone() && EntryCursor.isUnexpired(entry.getExpiry(), watermark);
-    }
-
-    private boolean hasLiveValue(List<Run> runs, SortedCursor entry, long watermark) {
-        if (lookupCount == MAX_LOOKUP_COUNT) {
-            return false;
+    private static boolean haveEqualValues(SortedCursor left, SortedCursor right) {
+        if (!left.isPresent() || !right.isPresent()) {
+            return left.isPresent() == right.isPresent();
         }
+        return Arrays.equals(
+                left.getCellArray(),
+                left.getCellOffset(),
+                left.getCellOffset() + left.getCellLength(),
+                right.getCellArray(),
+                right.getCellOffset(),
+                right.getCellOffset() + right.getCellLength());
+    }
+
+    private boolean hasValue(List<Run> runs, SortedCursor entry) {
         byte[] key = Arrays.copyOfRange(
                 entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyOffset() + entry.getKeyLength());
         long hash = hasher.hashKey(key, 0, key.length);
@@ -100,7 +123,10 @@ final class RunComparison {
                 .filter(run -> run.mayContainKey(key, 0, key.length, hash))
                 .toArray(Run[]::new);
         lookupCount += candidates.length > 0 ? 1 : 0;
-        SortedCursor found = new CursorMerger(RunCursor.openCursors(candidates, key, key)).findNext();
-        return found != null && compareKeys(found, entry) == 0 && isLive(found, watermark);
+        List<RunCursor> cursors = RunCursor.openCursors(candidates, key, key);
+        cursors.forEach(cursor -> cursor.raiseReclaimedExpiry(
+                Math.max(reclaimedExpiry, cursor.getRun().getReclaimedExpiry())));
+        SortedCursor found = new CursorMerger(cursors).findNext();
+        return found != null && compareKeys(found, entry) == 0 && found.isPresent();
     }
 }

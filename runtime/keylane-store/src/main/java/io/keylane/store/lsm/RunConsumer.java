@@ -9,14 +9,13 @@ import io.keylane.store.StoreException;
 import io.keylane.store.lsm.FlushQueue.SealedMemtable;
 import io.keylane.store.run.Run;
 import io.keylane.store.run.RunCopy;
-import io.keylane.store.run.RunParts;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies runs from other replicas. Each copy replaces the memtable and runs of its {@link RunSpan}. Local
- * flushes and merges do not know of a copy in progress; one that no longer fits is dropped when it is complete. A merged
- * run whose inputs were not the local runs must first pass a {@link RunComparison}.
+ * flushes and merges do not know of a copy in progress; one that no longer fits is dropped when it is complete. Each
+ * copy must first pass a {@link RunComparison} with what it replaces.
  *
  * <p>Thread ownership: the caller of the {@link io.keylane.store.RunExchange}.
  */
@@ -34,27 +33,29 @@ final class RunConsumer {
     private static final Logger LOG = LoggerFactory.getLogger(RunConsumer.class);
 
     /** A comparison advances by this many merge steps at once, because it does so only with each request. */
-    private static final int COMPARISON_STEP_COUNT = 16;
+    private static final int COMPARISON_STEP_COUNT = 64;
 
     /** The time limit of those steps, because the same thread answers the peers' requests. */
-    private static final long MAX_COMPARISON_NANOS = Duration.ofMillis(3).toNanos();
+    private static final long MAX_COMPARISON_NANOS = Duration.ofMillis(10).toNanos();
 
-    private record Transfer(Shard shard, RunSpan span, long runId, RunCopy copy, boolean needsComparison) {
+    private record Transfer(Shard shard, RunSpan span, long runId, RunCopy copy) {
         /** The caller holds the lock. */
         boolean replacesMemtable() {
             return span.end().isAfter(shard.flushedPosition.checkpoint());
         }
     }
 
-    /** A complete copy that waits for its comparison with {@code localRuns}. It holds a reference to each. */
+    /** A complete copy that waits for its comparison with {@code sealed} and {@code localRuns}. It holds a reference to each run. */
     private static final class UnconfirmedRun {
         final Run run;
         final List<Run> localRuns;
+        final @Nullable SealedMemtable sealed;
 
         @Nullable
         RunComparison comparison;
 
-        UnconfirmedRun(Run run, List<Run> localRuns) {
+        UnconfirmedRun(Run run, @Nullable SealedMemtable sealed, List<Run> localRuns) {
+            this.sealed = sealed;
             this.run = run;
             this.localRuns = localRuns;
             localRuns.forEach(Run::addReference);
@@ -197,30 +198,39 @@ final class RunConsumer {
             Run run = RunPages.finishCopy(
                     context, transfer.copy(), transfer.span().end());
             copiedBytes.increment((double) run.getStatistics().dataBytes());
-            if (transfer.needsComparison()) {
-                try (var unused = context.lock().acquire()) {
-                    // The runs of a deleted shard may be free.
-                    Run[] runs = transfer.shard().isDeleted
-                            ? new Run[0]
-                            : transfer.shard().view.runs();
-                    unconfirmedRuns.put(
-                            transfer, new UnconfirmedRun(run, transfer.span().selectRuns(runs)));
-                }
-                continueComparison(transfer);
-            } else {
-                finishTransfer(transfer, run, true);
+            try (var unused = context.lock().acquire()) {
+                // The runs of a deleted shard may be free.
+                Run[] runs = transfer.shard().isDeleted
+                        ? new Run[0]
+                        : transfer.shard().view.runs();
+                unconfirmedRuns.put(
+                        transfer,
+                        new UnconfirmedRun(
+                                run, findMemtable(transfer), transfer.span().selectRuns(runs)));
             }
+            continueComparison(transfer);
         }
     }
 
-    private void finishTransfer(Transfer transfer, Run run, boolean isAccepted) {
+    /** Returns the waiting memtable that the copy would replace. The caller holds the lock. */
+    private @Nullable SealedMemtable findMemtable(Transfer transfer) {
+        return transfer.replacesMemtable() ? flushQueue.findWaitingMemtable(transfer.shard()) : null;
+    }
+
+    /** Returns the watermark at which the newest entries of a span are reclaimed. */
+    private static long getReclaimedExpiry(@Nullable SealedMemtable sealed, List<Run> localRuns) {
+        return sealed != null
+                ? sealed.position().watermark()
+                : localRuns.isEmpty() ? Long.MIN_VALUE : localRuns.get(0).getReclaimedExpiry();
+    }
+
+    private void finishTransfer(Transfer transfer, UnconfirmedRun unconfirmed, boolean isAccepted) {
+        Run run = unconfirmed.run;
         if (!isAccepted || !installRun(transfer.shard(), transfer.span(), run)) {
             context.runs().releaseRuns(List.of(run));
         }
-        UnconfirmedRun unconfirmed = unconfirmedRuns.remove(transfer);
-        if (unconfirmed != null) {
-            context.runs().releaseRuns(unconfirmed.localRuns);
-        }
+        unconfirmedRuns.remove(transfer);
+        context.runs().releaseRuns(unconfirmed.localRuns);
         removeTransfer(transfer);
     }
 
@@ -239,30 +249,38 @@ final class RunConsumer {
             }
         }
         if (result != RunComparison.Result.UNFINISHED) {
-            finishTransfer(transfer, unconfirmed.run, result == RunComparison.Result.EQUAL);
+            finishTransfer(transfer, unconfirmed, result == RunComparison.Result.EQUAL);
         }
-        if (result == RunComparison.Result.DIFFERENT) {
-            stopWaiting(transfer.shard().id, true);
+        if (result == RunComparison.Result.DIFFERENT || result == RunComparison.Result.UNVERIFIED) {
+            stopWaiting(transfer.shard().id, unconfirmed.sealed == null || !unconfirmed.localRuns.isEmpty());
         }
     }
 
-    /** A copy that no longer fits counts as different, and so does damage, which the local merge then reports. */
+    /** The local merge reports any damage that this finds. */
     private RunComparison.Result compareNextKeys(Transfer transfer, UnconfirmedRun unconfirmed) {
         Shard shard = transfer.shard();
         ReadEpochs.Epoch epoch = context.readEpochs().beginRead();
         try {
             List<Run> olderRuns;
             try (var unused = context.lock().acquire()) {
-                if (shard.isDeleted || !hasBoundaries(shard, transfer.span())) {
-                    return RunComparison.Result.DIFFERENT;
+                // A memtable that no longer waits may be recycled.
+                if (shard.isDeleted
+                        || !hasBoundaries(shard, transfer.span())
+                        || !Objects.equals(findMemtable(transfer), unconfirmed.sealed)) {
+                    return RunComparison.Result.UNVERIFIED;
                 }
                 olderRuns = new RunSpan(CheckpointId.INITIAL, transfer.span().start()).selectRuns(shard.view.runs());
+                if (unconfirmed.comparison == null) {
+                    unconfirmed.comparison = new RunComparison(
+                            context.hasher(),
+                            unconfirmed.sealed == null ? null : unconfirmed.sealed.memtable(),
+                            unconfirmed.localRuns,
+                            unconfirmed.run,
+                            getReclaimedExpiry(unconfirmed.sealed, unconfirmed.localRuns));
+                }
             }
-            if (unconfirmed.comparison == null) {
-                unconfirmed.comparison = new RunComparison(context.hasher(), unconfirmed.localRuns, unconfirmed.run);
-            }
-            RunComparison.Result result = unconfirmed.comparison.compareNextKeys(
-                    context.getSizes().stepEntryCount(), olderRuns, shard.reclaimedExpiry.get());
+            RunComparison.Result result =
+                    unconfirmed.comparison.compareNextKeys(context.getSizes().stepEntryCount(), olderRuns);
             if (result == RunComparison.Result.DIFFERENT) {
                 LOG.warn("Refused another replica's run of shard={}: its entries differ from the local ones", shard.id);
                 divergentCopies.increment();
@@ -272,7 +290,7 @@ final class RunConsumer {
             if (!exception.isCorruption()) {
                 throw exception;
             }
-            return RunComparison.Result.DIFFERENT;
+            return RunComparison.Result.UNVERIFIED;
         } finally {
             context.readEpochs().endRead(epoch);
         }
@@ -288,7 +306,7 @@ final class RunConsumer {
         RunSpan span = new RunSpan(page.start(), page.end());
         Transfer transfer;
         try (var unused = context.lock().acquire()) {
-            transfer = new Transfer(shard, span, page.runId(), copy, !hasInputs(shard, span, page.inputRunIds()));
+            transfer = new Transfer(shard, span, page.runId(), copy);
             // After a purge, an older run may hold erased entries, so none of it must reach the disk.
             if (!hasBoundaries(shard, transfer.span())) {
                 return null;
@@ -301,14 +319,9 @@ final class RunConsumer {
             }
             // The producer may be ahead, and have removed entries that are live at the position to which a restart
             // returns.
-            SealedMemtable sealed = transfer.replacesMemtable() ? flushQueue.findWaitingMemtable(shard) : null;
-            if ((sealed == null ? shard.flushedPosition : sealed.position()).watermark() < page.minWatermark()) {
+            SealedMemtable sealed = findMemtable(transfer);
+            if (getReclaimedExpiry(sealed, span.selectRuns(shard.view.runs())) < page.minWatermark()) {
                 stopWaiting(shardId, sealed == null);
-                return null;
-            }
-            // Only runs are compared, so the memtable must become one first.
-            if (sealed != null && transfer.needsComparison()) {
-                stopWaiting(shardId, false);
                 return null;
             }
             shard.raiseReclaimedExpiry(page.minWatermark());
@@ -316,13 +329,6 @@ final class RunConsumer {
         }
         transfers.add(transfer);
         return transfer;
-    }
-
-    /** Returns whether the local runs of {@code span} are {@code inputRunIds}, apart from the flush of a waiting memtable. */
-    private static boolean hasInputs(Shard shard, RunSpan span, long[] inputRunIds) {
-        long[] localRunIds = RunParts.getRunIds(span.selectRuns(shard.view.runs()));
-        int start = inputRunIds.length > 0 && span.end().isAfter(shard.flushedPosition.checkpoint()) ? 1 : 0;
-        return Arrays.equals(localRunIds, 0, localRunIds.length, inputRunIds, start, inputRunIds.length);
     }
 
     private void removeTransfer(Transfer transfer) {
@@ -356,6 +362,7 @@ final class RunConsumer {
             if (sealed != null) {
                 flusher.installRun(sealed, replacedRuns, run);
             } else {
+                run.raiseReclaimedExpiry(getReclaimedExpiry(null, replacedRuns));
                 shard.view = shard.view.replaceRuns(replacedRuns, run);
                 committer.recordChange(replacedRuns);
                 compactor.addCandidate(shard);
@@ -375,7 +382,7 @@ final class RunConsumer {
     private void abortTransfer(Transfer transfer) {
         UnconfirmedRun unconfirmed = unconfirmedRuns.get(transfer);
         if (unconfirmed != null) {
-            finishTransfer(transfer, unconfirmed.run, false);
+            finishTransfer(transfer, unconfirmed, false);
         } else {
             transfer.copy().abortRun();
             removeTransfer(transfer);

@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
  * the snapshot's later runs. The monitor of {@code copies} guards the mutable state, and is taken before the lock.
  */
 final class RunImport implements ShardImport {
-    /** Merges and flushes may move the end that a run itself records. */
-    private record BaseRun(Run run, CheckpointId end) {}
+    /**
+     * Merges and flushes may move the end that a run itself records. The later runs may lack the tombstones of
+     * entries that are expired at {@code reclaimedExpiry}.
+     */
+    private record BaseRun(Run run, CheckpointId end, long reclaimedExpiry) {}
 
     private final StoreContext context;
     private final Committer committer;
@@ -63,8 +66,11 @@ final class RunImport implements ShardImport {
         for (int index = ownRuns.length - 1; index >= newestIndex; index--) {
             Run run = ownRuns[index];
             run.addReference();
+            RunSummary lastShared = runs.get(sharedCount - 1);
             baseRuns.add(new BaseRun(
-                    run, index == newestIndex ? runs.get(sharedCount - 1).end() : run.getEndCheckpoint()));
+                    run,
+                    index == newestIndex ? lastShared.end() : run.getEndCheckpoint(),
+                    lastShared.reclaimedExpiry()));
         }
     }
 
@@ -191,16 +197,18 @@ final class RunImport implements ShardImport {
         return rewrite.takeRuns();
     }
 
-    /** Gives each run its end, and returns them newest first. */
+    /** Gives each run its end and its reclaimed expiry time, and returns them newest first. */
     private Run[] listRuns() {
         ArrayDeque<Run> runs = new ArrayDeque<>();
         for (BaseRun base : baseRuns) {
             base.run().setEndCheckpoint(base.end());
+            base.run().raiseReclaimedExpiry(base.reclaimedExpiry());
             runs.addFirst(base.run());
         }
         for (RunSummary summary : laterRuns) {
             Run run = Objects.requireNonNull(copies.findRun(summary.runId()), () -> "The import lacks " + summary);
             run.setEndCheckpoint(summary.end());
+            run.raiseReclaimedExpiry(summary.reclaimedExpiry());
             runs.addFirst(run);
         }
         return runs.toArray(new Run[0]);

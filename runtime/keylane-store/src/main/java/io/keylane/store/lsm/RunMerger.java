@@ -1,7 +1,6 @@
 package io.keylane.store.lsm;
 
 import io.keylane.api.serialization.ByteWriter;
-import io.keylane.api.state.State;
 import io.keylane.store.key.CursorMerger;
 import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
@@ -35,9 +34,6 @@ final class RunMerger {
     private final long startWatermark;
     private final long endWatermark;
 
-    /** It is durable whenever the new run is. */
-    private final long watermark;
-
     private final Scratch scratch;
     private final RunWriter writer;
     private final CursorMerger merger;
@@ -52,14 +48,13 @@ final class RunMerger {
             Run[] olderRuns,
             long startWatermark,
             long endWatermark,
-            long watermark,
             Scratch scratch) {
         this.context = context;
         this.shard = shard;
         this.olderRuns = olderRuns;
         this.startWatermark = startWatermark;
         this.endWatermark = endWatermark;
-        this.watermark = watermark;
+
         this.scratch = scratch;
 
         merger = new CursorMerger(sources);
@@ -76,18 +71,11 @@ final class RunMerger {
     static RunMerger createFlush(
             StoreContext context, FlushQueue.SealedMemtable sealed, long previousWatermark, Scratch scratch) {
         long watermark = sealed.position().watermark();
-        List<SortedCursor> sources = List.of(sealed.memtable().openCursor(Keys.EMPTY, Keys.EMPTY));
+        List<SortedCursor> sources =
+                List.of(sealed.memtable().openCursor(Keys.EMPTY, Keys.EMPTY).raiseReclaimedExpiry(watermark));
         long startWatermark = previousWatermark == RunStatistics.UNKNOWN_WATERMARK ? watermark : previousWatermark;
         return new RunMerger(
-                context,
-                sealed.shard(),
-                sources,
-                0,
-                sealed.shard().view.runs(),
-                startWatermark,
-                watermark,
-                watermark,
-                scratch);
+                context, sealed.shard(), sources, 0, sealed.shard().view.runs(), startWatermark, watermark, scratch);
     }
 
     static RunMerger createMerge(StoreContext context, Compactor.Merge merge, Scratch scratch) {
@@ -103,7 +91,6 @@ final class RunMerger {
                 merge.olderRuns(),
                 TimePartitions.findStartWatermark(inputs),
                 inputs.get(0).endWatermark(),
-                merge.watermark(),
                 scratch);
     }
 
@@ -156,7 +143,7 @@ final class RunMerger {
         long hash = context.hasher().hashKey(entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
 
         long expiry = entry.getExpiry();
-        if (!entry.isTombstone() && (expiry > watermark || expiry == State.NO_EXPIRY)) {
+        if (entry.isPresent()) {
             int entryBytes = writer.addEntry(entry, hash, expiry);
             workBytes += entryBytes;
             if (KeySample.getWeight(hash, entry.getCellLength(), 0) != 0) {

@@ -55,16 +55,18 @@ final class RunProducer {
             if (shard == null || shard.corruption != null) {
                 return RunPage.createEmpty(Availability.UNAVAILABLE);
             }
-            minWatermark = shard.reclaimedExpiry.get();
+
             match = findMatch(shard.view.runs(), query);
             if (match.isEmpty()) {
                 return RunPage.createEmpty(isPending(shard, query) ? Availability.PENDING : Availability.UNAVAILABLE);
             }
+            // A replica that has reached the end of the run knows what the earlier watermarks have reclaimed.
+            minWatermark =
+                    Math.min(shard.reclaimedExpiry.get(), match.get().run().getReclaimedExpiry());
         }
         return maxBytes <= 0
                 ? RunPage.createEmpty(Availability.PENDING)
-                : readPage(match.get(), query, maxBytes)
-                        .withOrigin(minWatermark, match.get().run().getInputRunIds());
+                : readPage(match.get(), query, maxBytes).withMinWatermark(minWatermark);
     }
 
     private static Optional<Match> findMatch(Run[] runs, RunQuery query) {

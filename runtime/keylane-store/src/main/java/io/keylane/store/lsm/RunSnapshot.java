@@ -14,7 +14,10 @@ import io.keylane.store.run.RunParts;
 import io.keylane.store.run.RunVerifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +33,10 @@ final class RunSnapshot implements ShardSnapshot {
     private Run @Nullable [] runs;
     private boolean isClosed;
 
-    /** As of the capture, because later merges and flushes may move the ends of the runs. */
+    /** As of the capture, because later merges and flushes may move the ends of the runs, and reclaim more. */
     private final List<RunSummary> summaries = new ArrayList<>();
+
+    private final Map<Run, Long> reclaimedExpiries = new HashMap<>();
 
     RunSnapshot(StoreContext context, Shard shard) {
         this.context = context;
@@ -45,12 +50,14 @@ final class RunSnapshot implements ShardSnapshot {
             runs = shard.view.runs();
             for (Run run : runs) {
                 run.addReference();
+                reclaimedExpiries.put(run, run.getReclaimedExpiry());
                 summaries.add(
                         0,
                         new RunSummary(
                                 RunParts.getRunId(run),
                                 run.getEndCheckpoint(),
-                                run.getStatistics().dataBytes()));
+                                run.getStatistics().dataBytes(),
+                                run.getReclaimedExpiry()));
             }
         }
     }
@@ -62,8 +69,8 @@ final class RunSnapshot implements ShardSnapshot {
 
     @Override
     public boolean scanEntries(ScanRange range, ByteWriter entries) {
-        return readRuns(captured ->
-                RangeScanner.scanPage(new ShardView(ShardView.EMPTY.memtables(), captured), range, entries));
+        return readRuns(captured -> RangeScanner.scanRuns(
+                captured, run -> Objects.requireNonNull(reclaimedExpiries.get(run)), range, entries));
     }
 
     @Override

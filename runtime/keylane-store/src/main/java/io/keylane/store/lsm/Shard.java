@@ -11,7 +11,11 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The state of one shard. Changes hold the {@link StoreLock}; readers use only the volatile fields. */
+/**
+ * The state of one shard. Changes hold the {@link StoreLock}; readers use only the volatile fields.
+ * They read {@code cacheVersion}, {@code position} and {@code view} in this order, so that one which sees a decreased
+ * watermark also sees what the earlier one has reclaimed.
+ */
 final class Shard {
     static final long NO_EPOCH = Long.MAX_VALUE;
 
@@ -63,10 +67,13 @@ final class Shard {
     /** The inputs of running compactions. */
     final Set<Run> compactingRuns = new HashSet<>();
 
-    /** Whether a run could not be opened. The manifest records it, because the other runs alone would appear intact. */
-    boolean hasLostRun;
+    /** The manifest's entry if a run could not be opened. It stays there, because a later start may succeed. */
+    Manifest.@Nullable ShardEntry unopenedEntry;
 
-    /** Damage that the store itself has found. Reads and writes report it, so that the node replaces the shard. */
+    /** Whether the entries are known to be wrong although their checksums match. The manifest records it. */
+    boolean isDivergent;
+
+    /** Damage that the store knows of. Reads and writes report it, so that the node replaces the shard. */
     volatile @Nullable StoreException corruption;
 
     /** The lookups and scans since the last memtable was sealed. A hint, so races between readers are harmless. */
@@ -75,7 +82,10 @@ final class Shard {
     /** Whether the shard had few reads per write while its last sealed memtable was active. */
     boolean isRarelyRead;
 
-    /** At least the expiry time of each expired entry that a flush or merge has removed, here or before a copy. */
+    /**
+     * At least the expiry time of each expired entry that a flush or merge has removed, here or before a copy,
+     * and each flushed watermark that a lower one has followed.
+     */
     final AtomicLong reclaimedExpiry = new AtomicLong(Long.MIN_VALUE);
 
     final LookupDemand demand = new LookupDemand();
@@ -94,11 +104,15 @@ final class Shard {
 
     /** Initializes a new shard with {@code runs}, which represent {@code runPosition}. */
     void setRuns(Run[] runs, ShardPosition runPosition) {
+        raiseReclaimedExpiry(runPosition.watermark());
+        for (Run run : runs) {
+            run.raiseReclaimedExpiry(reclaimedExpiry.get());
+            raiseReclaimedExpiry(run.getReclaimedExpiry());
+        }
         view = new ShardView(ShardView.EMPTY.memtables(), runs);
         position = runPosition;
         sealedPosition = runPosition;
         flushedPosition = runPosition;
-        raiseReclaimedExpiry(runPosition.watermark());
     }
 
     void raiseReclaimedExpiry(long expiry) {
@@ -115,6 +129,11 @@ final class Shard {
     /** Selects the hits of the table cache that enter the entry cache, which holds a frequent key in less memory. */
     boolean drawTableCacheSample() {
         return ++tableCacheHitCount % TABLE_CACHE_SAMPLING_INTERVAL == 0;
+    }
+
+    void markDivergent() {
+        isDivergent = true;
+        corruption = StoreException.createCorruption("the entries differ from those of the other replicas");
     }
 
     void checkIntact() {

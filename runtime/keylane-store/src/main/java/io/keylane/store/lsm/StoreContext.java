@@ -76,7 +76,7 @@ record StoreContext(
     }
 
     RunFormat getRunFormat() {
-        return new RunFormat(hasher.seed(), Manifest.FORMAT_VERSION);
+        return new RunFormat(hasher.seed(), Manifest.RUN_FORMAT_VERSION);
     }
 
     /** Has the metadata of a run that the shard has just got loaded without delay. The caller holds the lock. */

@@ -7,13 +7,15 @@ import io.keylane.store.key.KeyHasher;
 import io.keylane.store.run.Run;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Restores the shards of the durable manifest. Whatever else the data file holds is free space. A run that cannot be
- * opened damages only its shard.
+ * opened damages only its shard. Its extents are unknown, so no free space is reused until that shard is replaced, and
+ * each start tries again.
  */
 final class StoreLoader {
     private static final Logger LOG = LoggerFactory.getLogger(StoreLoader.class);
@@ -25,10 +27,16 @@ final class StoreLoader {
         Manifest manifest = readOrCreateManifest(disk, hashSeed);
         StoreContext context = StoreContext.create(disk, new KeyHasher(manifest.hashSeed()), budget, runtime, meters);
         try (var unused = context.lock().acquire()) {
-            manifest.shards().forEach(entry -> loadShard(context, entry));
+            // If the file was truncated, newer runs may overlap an unopened one, and they take precedence.
+            manifest.shards().stream()
+                    .sorted(Comparator.comparing(Manifest.ShardEntry::hasUnopenedRun))
+                    .forEach(entry -> loadShard(context, entry));
         }
         manifest.imports()
                 .forEach(entry -> context.imports().put(entry.shardId(), ImportedRuns.loadRuns(context, entry)));
+        if (context.shards().listShards().stream().anyMatch(shard -> shard.unopenedEntry != null)) {
+            context.file().withholdFreeSpace();
+        }
         return context;
     }
 
@@ -43,17 +51,21 @@ final class StoreLoader {
                     throw e;
                 }
                 LOG.error("Cannot open a run of shard={}: {}", entry.id(), e.getMessage());
-                shard.hasLostRun = true;
+                shard.unopenedEntry = entry;
                 shard.corruption = e;
             }
         }
         shard.setRuns(runs.toArray(new Run[0]), entry.position());
         shard.durablePosition = entry.position();
+        if (entry.isDivergent()) {
+            shard.markDivergent();
+        }
     }
 
     static Run openRun(StoreContext context, Manifest.RunEntry entry) {
         Run run = Run.openRun(context.file(), context.indexes(), entry.reference());
         run.setEndCheckpoint(entry.endCheckpoint());
+        run.raiseReclaimedExpiry(entry.reclaimedExpiry());
         context.runs().registerRun(run);
         return run;
     }

@@ -93,6 +93,9 @@ final class WriteBuffer {
             lock.waitUntil(() -> flushQueue.getMemoryBytes() < awaitedBytes);
             stallSeconds.increment((context.runtime().getNanos() - startNanos) / 1e9);
         }
+        if (position.watermark() < shard.position.watermark()) {
+            preserveReclamation(shard);
+        }
         Memtable memtable = getActiveMemtable(shard);
         long previousBytes = memtable.getMemoryBytes();
         memtable.appendSegment(entries, segment);
@@ -107,6 +110,12 @@ final class WriteBuffer {
         } else if (memoryBytes > maxShardBytes - maxShardBytes / 4) {
             requestSeal(shard);
         }
+    }
+
+    /** Keeps the entries deleted that are expired at the shard's watermark, which is about to decrease. */
+    private void preserveReclamation(Shard shard) {
+        sealMemtable(shard);
+        shard.cacheVersion = CachedLookups.Version.UNCACHED;
     }
 
     private void addActiveBytes(Shard shard, long byteCount) {
@@ -268,6 +277,7 @@ final class WriteBuffer {
         shard.isDue = false;
         shard.sealEpoch = Shard.NO_EPOCH;
         shard.sealedPosition = shard.position;
+        memtable.setReclaimedExpiry(shard.position.watermark());
         shard.previousEntryCount = memtable.getEntryCount();
         shard.isRarelyRead = CompactionPolicy.isRarelyRead(shard.readCount, shard.previousEntryCount);
         shard.readCount = 0;

@@ -20,6 +20,7 @@ public final class Memtable {
     private volatile long[] buckets;
     private final LazySortedIndex[] partitions = new LazySortedIndex[EntryArena.PARTITION_COUNT];
     private int entryCount;
+    private volatile long reclaimedExpiry = Long.MIN_VALUE;
 
     /** Consumes the results of prefetching loads, which the compiler would otherwise remove. */
     @SuppressWarnings("UnusedVariable")
@@ -59,6 +60,15 @@ public final class Memtable {
             HashIndex.addEntry(
                     table, hashes[index], arena.appendEntry(entries, keyOffset, keyLength, cellLength, link));
         }
+    }
+
+    /** Returns the shard's watermark at the seal. It applies to these entries and to all older ones. */
+    public long getReclaimedExpiry() {
+        return reclaimedExpiry;
+    }
+
+    public void setReclaimedExpiry(long watermark) {
+        reclaimedExpiry = watermark;
     }
 
     /** The first of two steps that load what {@link #appendSegment} needs. The caller must consume the result. */

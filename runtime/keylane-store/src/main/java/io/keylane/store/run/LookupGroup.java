@@ -1,6 +1,8 @@
 package io.keylane.store.run;
 
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.format.EntryCursor;
 import io.keylane.store.key.Keys;
 import io.keylane.store.memory.EntryCache;
 import java.util.Arrays;
@@ -41,6 +43,15 @@ public final class LookupGroup {
 
     public boolean hasCell(int key) {
         return cellLengths[key] != 0;
+    }
+
+    /** Replaces the key's cell, if it has one that is expired at {@code watermark}, with a tombstone. */
+    public void deleteExpiredCell(int key, long watermark) {
+        if (hasCell(key)
+                && !EntryCursor.isUnexpired(Entries.readExpiry(cells.getArray(), cellOffsets[key]), watermark)) {
+            cells.getArray()[cellOffsets[key]] = 0;
+            cellLengths[key] = 1;
+        }
     }
 
     public void copyCell(int key, ByteWriter target) {

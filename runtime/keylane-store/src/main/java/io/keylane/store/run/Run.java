@@ -39,7 +39,8 @@ public final class Run {
     /** The lock of the store guards this, and the manifest records it. */
     private CheckpointId endCheckpoint = CheckpointId.INITIAL;
 
-    private volatile long[] inputRunIds = {};
+    /** Changes hold the lock of the store, and the manifest records it. */
+    private volatile long reclaimedExpiry = Long.MIN_VALUE;
 
     final RunDirectory directory;
     final DataFile file;
@@ -132,13 +133,16 @@ public final class Run {
         endCheckpoint = checkpoint;
     }
 
-    /** Returns the runs of which this process has merged this one, newest first. */
-    public long[] getInputRunIds() {
-        return inputRunIds;
+    /**
+     * Returns the highest watermark that the shard has flushed since this run was its newest. Entries that are expired at
+     * it count as deleted. An older run of the shard never has a lower one.
+     */
+    public long getReclaimedExpiry() {
+        return reclaimedExpiry;
     }
 
-    public void setInputRuns(List<Run> inputs) {
-        inputRunIds = RunParts.getRunIds(inputs);
+    public synchronized void raiseReclaimedExpiry(long watermark) {
+        reclaimedExpiry = Math.max(reclaimedExpiry, watermark);
     }
 
     public RunStatistics getStatistics() {
@@ -167,7 +171,7 @@ public final class Run {
     }
 
     public SortedCursor openCursor() {
-        return RunCursor.openCursor(this);
+        return RunCursor.openCursor(this).raiseReclaimedExpiry(reclaimedExpiry);
     }
 
     public long getDirectoryMemoryBytes() {

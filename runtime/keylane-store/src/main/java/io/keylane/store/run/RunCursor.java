@@ -73,6 +73,10 @@ public final class RunCursor extends SortedCursor {
         return cursor;
     }
 
+    public Run getRun() {
+        return run;
+    }
+
     private void seekInIndex(byte[] blockIndex, byte[] fromKey) {
         index = blockIndex;
         nextBlock = SparseIndex.findPart(index, fromKey, 0, fromKey.length);

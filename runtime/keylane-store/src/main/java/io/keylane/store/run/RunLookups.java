@@ -48,6 +48,9 @@ public final class RunLookups {
             tableLookups.findCells(file, indexes, keys, openKeys, tables, maxBytes);
         }
         for (int key = 0; key < keys.keyCount; key++) {
+            if (groups[key] != RunGroup.EMPTY && keys.hasCell(key)) {
+                keys.deleteExpiredCell(key, groups[key].slices[ages[key]].run.getReclaimedExpiry());
+            }
             if (groups[key] != RunGroup.EMPTY && demands.apply(key).drawSample()) {
                 groups[key].countSampledLookup();
                 demands.apply(key)

@@ -19,10 +19,6 @@ public final class RunParts {
         return (long) run.getReference().salt() << Integer.SIZE | sizeHash >>> Integer.SIZE;
     }
 
-    public static long[] getRunIds(List<Run> runs) {
-        return runs.stream().mapToLong(RunParts::getRunId).toArray();
-    }
-
     public static int getSalt(long runId) {
         return (int) (runId >> Integer.SIZE);
     }

@@ -34,7 +34,11 @@ final class MemoryImport implements ShardImport {
 
     static RunSummary describeRun(ShardSnapshot snapshot) {
         byte[] entries = readEntries(snapshot);
-        return new RunSummary(Arrays.hashCode(entries), snapshot.getPosition().checkpoint(), entries.length);
+        return new RunSummary(
+                Arrays.hashCode(entries),
+                snapshot.getPosition().checkpoint(),
+                entries.length,
+                snapshot.getPosition().watermark());
     }
 
     static RunPage readRun(ShardSnapshot snapshot, RunQuery query, long maxBytes) {

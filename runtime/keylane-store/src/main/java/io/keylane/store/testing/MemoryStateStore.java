@@ -24,7 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * A deterministic store without threads or files. It deletes an entry as soon as the contract allows. Only
+ * A deterministic store without threads or files. Only
  * {@link #requestFlush}, {@link #deleteShard} and {@link #finishImports} change what survives {@link #simulateCrash}.
  * {@link #close} does nothing, so one instance can serve as the disk of a node that restarts.
  */
@@ -32,6 +32,7 @@ public final class MemoryStateStore implements StateStore {
     private final NavigableMap<Long, Shard> shards = new TreeMap<>();
     private final NavigableMap<Long, Shard> durableShards = new TreeMap<>();
     private final Set<Long> corruptShards = new TreeSet<>();
+    private final Set<Long> divergentShards = new TreeSet<>();
     private final NavigableMap<Long, MemoryImport> imports = new TreeMap<>();
     private boolean isFailing;
     private boolean isFlushSuspended;
@@ -87,6 +88,7 @@ public final class MemoryStateStore implements StateStore {
         MemoryStateStore copy = new MemoryStateStore();
         copy.durableShards.putAll(durableShards);
         copy.corruptShards.addAll(corruptShards);
+        copy.divergentShards.addAll(divergentShards);
         copy.simulateCrash();
         return copy;
     }
@@ -129,6 +131,19 @@ public final class MemoryStateStore implements StateStore {
     @Override
     public synchronized ShardPosition getDurablePosition(long shard) {
         return durableShards.containsKey(shard) ? durableShards.get(shard).position : ShardPosition.INITIAL;
+    }
+
+    @Override
+    public synchronized boolean isDamaged(long shard) {
+        return divergentShards.contains(shard);
+    }
+
+    @Override
+    public synchronized void markDivergent(long shard) {
+        checkDisk();
+        if (durableShards.containsKey(shard)) {
+            divergentShards.add(shard);
+        }
     }
 
     @Override
@@ -185,6 +200,7 @@ public final class MemoryStateStore implements StateStore {
         shards.remove(shard);
         durableShards.remove(shard);
         corruptShards.remove(shard);
+        divergentShards.remove(shard);
         imports.remove(shard);
     }
 

@@ -62,9 +62,11 @@ final class LargeStartBenchmark implements StoreDisk {
             for (long megabytes : RUN_MEGABYTES) {
                 RunReference run = addRun(new SyntheticRun(
                         dataBytes, megabytes * 1_000_000, budget.planLayout(2L << 40, megabytes * 1_000_000)));
-                runs.add(new Manifest.RunEntry(run, new CheckpointId(1, RUN_MEGABYTES.length - runs.size())));
+                runs.add(new Manifest.RunEntry(
+                        run, new CheckpointId(1, RUN_MEGABYTES.length - runs.size()), Long.MIN_VALUE));
             }
-            shards.add(new Manifest.ShardEntry(shard, StoreFixtures.createPosition(RUN_MEGABYTES.length), runs));
+            shards.add(new Manifest.ShardEntry(
+                    shard, StoreFixtures.createPosition(RUN_MEGABYTES.length), false, false, runs));
         }
         device.syncData();
         manifest = new Manifest(1, shards, List.of()).encode();

@@ -195,6 +195,48 @@ class LsmCorruptionTest {
     }
 
     @Test
+    void opensRunAgainAfterStartsAtWhichItWasUnreadable() {
+        SimulatedStoreDisk disk = new SimulatedStoreDisk();
+        Map<String, String> expectedValues = fillStore(disk);
+        long directoryAddress = Manifest.decode(disk.readManifests().get(0))
+                .shards()
+                .get(0)
+                .runs()
+                .get(1)
+                .reference()
+                .address();
+        disk.flipBit(directoryAddress, 0);
+        for (int epoch = 1; epoch <= 2; epoch++) {
+            try (StateStore store = openStore(disk)) {
+                assertThat(store.isDamaged(0)).isTrue();
+                store.applySegment(1, createPosition(epoch), createSegment(epoch));
+                flushShard(store, 1);
+                assertThat(store.overwriteFreeSpace().join()).isFalse();
+            }
+        }
+        disk.flipBit(directoryAddress, 0);
+
+        try (StateStore store = openStore(disk)) {
+            assertThat(scanShard(store, 0)).isEqualTo(expectedValues);
+            assertThat(isIntact(store, 1)).isTrue();
+        }
+    }
+
+    @Test
+    void freesSpaceOfUnopenedRunWithItsShard() {
+        SimulatedStoreDisk disk = new SimulatedStoreDisk();
+        fillStore(disk);
+        disk.truncateData(disk.getDataBytes() - 4096);
+
+        try (StateStore store = openStore(disk)) {
+            assertThat(store.isDamaged(0)).isTrue();
+            store.deleteShard(0);
+            assertThat(store.overwriteFreeSpace().join()).isTrue();
+        }
+        assertThat(disk.getDataBytes()).isZero();
+    }
+
+    @Test
     void restoresEitherCopyOfManifestFromTheOther(@TempDir Path directory) throws IOException {
         Map<String, String> expectedValues = fillStore(new FileStoreDisk(directory));
         for (String name : List.of("manifest", "manifest.copy", "manifest")) {

@@ -26,23 +26,51 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RunComparisonTest {
     private static final KeyHasher HASHER = new KeyHasher(1);
 
-    private final DataFile file = new DataFile(new SimulatedStoreDisk(), new SimpleMeterRegistry());
+    private final SimulatedStoreDisk disk = new SimulatedStoreDisk();
+    private final DataFile file = new DataFile(disk, new SimpleMeterRegistry());
 
     @ParameterizedTest
     @CsvSource({"400, EQUAL", "401, DIFFERENT"})
     void acceptsMissingEntryOnlyIfExpiredAtEarlierHigherWatermark(long expiry, RunComparison.Result expected) {
         Run newerRun = writeRun(new Segment().put("b", "value"), 100);
         Run olderRun = writeRun(new Segment().put("a", "value", expiry), 400);
-        var comparison = new RunComparison(HASHER, List.of(newerRun, olderRun), newerRun);
+        olderRun.raiseReclaimedExpiry(400);
+        var comparison = new RunComparison(HASHER, null, List.of(newerRun, olderRun), newerRun, 100);
 
-        assertThat(comparison.compareNextKeys(10, List.of(), 100)).isEqualTo(expected);
+        assertThat(comparison.compareNextKeys(10, List.of())).isEqualTo(expected);
     }
 
-    private Run writeRun(Segment segment, long watermark) {
+    @ParameterizedTest
+    @CsvSource({"0, DIFFERENT", "10, DIFFERENT", "1000, UNVERIFIED"})
+    void neverAcceptsLostTombstoneAfterHarmlessOnes(int harmlessCount, RunComparison.Result expected) {
+        Segment tombstones = new Segment().delete("m").put("z", "value");
+        for (int index = 0; index < harmlessCount; index++) {
+            tombstones.delete("a" + index);
+        }
+        // Without its filter, the older run may contain any key.
+        Run olderRun = writeRun(new Segment().put("a", "value").put("m", "value"), 0);
+        var comparison = new RunComparison(
+                HASHER, createMemtable(tombstones), List.of(), writeRun(new Segment().put("z", "value"), 0), 0);
+
+        assertThat(comparison.compareNextKeys(2000, List.of(reopenRun(olderRun))))
+                .isEqualTo(expected);
+    }
+
+    private Run reopenRun(Run run) {
+        DataFile otherFile = new DataFile(disk, new SimpleMeterRegistry());
+        return Run.openRun(otherFile, new IndexCache(otherFile, 4096), run.getReference());
+    }
+
+    private static Memtable createMemtable(Segment segment) {
         ParsedSegment parsed = new ParsedSegment(HASHER);
         parsed.parseEntries(segment.encode());
         Memtable memtable = new Memtable(new ChunkPool(256), 0, true);
         memtable.appendSegment(segment.encode(), parsed);
+        return memtable;
+    }
+
+    private Run writeRun(Segment segment, long watermark) {
+        Memtable memtable = createMemtable(segment);
         RunLayout layout = new MemoryBudget(1 << 20, 1 << 20, 0, StoreSizes.DEFAULT).planLayout(0, 0);
         var writer = new RunWriter(file, new IndexCache(file, 4096), layout, 1, new ByteWriter(), new LongArrayList());
         for (SortedCursor entry = memtable.openCursor(Keys.EMPTY, Keys.EMPTY); entry.advance(); ) {

@@ -18,6 +18,7 @@ import io.keylane.store.StoreFixtures;
 import io.keylane.store.StoreFixtures.Segment;
 import io.keylane.store.testing.SimulatedStoreDisk;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -115,6 +116,28 @@ class RunExchangeTest {
         assertThat(consumer.getMeter("divergent.copies") == 0).isEqualTo(isEqual);
         assertThat(readValue(consumer.store(), 0, key)).isEqualTo(expectedValue);
         waitUntil(() -> (consumer.getMeter("compacted.bytes") == 0) == isEqual);
+    }
+
+    @ParameterizedTest(name = "producer: {0}={1}")
+    @CsvSource({"planted,value", "changed,other", "changed,"})
+    void refusesFlushThatDiffersFromOwnMemtable(String key, String value) {
+        epoch = 1;
+        for (ReplicaStore replica : List.of(producer, consumer)) {
+            replica.store()
+                    .applySegment(
+                            0,
+                            createPosition(epoch),
+                            new Segment().put("changed", "value").encode());
+        }
+        Segment planted = value == null ? new Segment().delete(key) : new Segment().put(key, value);
+        producer.store().applySegment(0, createPosition(epoch), planted.encode());
+        applyAndSeal(100);
+        Map<String, String> expectedValues = scanShard(consumer.store(), 0);
+
+        waitUntil(() -> consumer.fetchRuns(producer, Integer.MAX_VALUE) && consumer.getMeter("memtable.bytes") == 0);
+
+        assertThat(scanShard(consumer.store(), 0)).isEqualTo(expectedValues);
+        assertThat(consumer.getMeter("divergent.copies")).isOne();
     }
 
     @Test

@@ -170,7 +170,9 @@ final class RunDownloader implements SharedDownload.Downloader {
                 return false;
             }
             runs.add(SavedRun.create(
-                    run.runId(), Files.size(unsyncedFiles.contains(file) ? RunFile.getPartialPath(file) : file)));
+                    run.runId(),
+                    Files.size(unsyncedFiles.contains(file) ? RunFile.getPartialPath(file) : file),
+                    run.reclaimedExpiry()));
         }
         formatVersion.accumulateAndGet(Objects.requireNonNull(listing.format()).version(), Math::max);
         runsByShard.put(shard, runs);

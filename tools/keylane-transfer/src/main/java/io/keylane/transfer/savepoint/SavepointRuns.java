@@ -1,5 +1,6 @@
 package io.keylane.transfer.savepoint;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.keylane.node.PrivateFiles;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.RunMessage.RunSummary;
@@ -10,8 +11,10 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The run files of a savepoint.
@@ -20,10 +23,25 @@ import java.util.stream.Stream;
  * @param shards the runs of each shard, oldest first
  */
 public record SavepointRuns(int storeFormatVersion, List<List<SavedRun>> shards) {
-    /** {@code id} is hexadecimal, because many JSON tools round 64-bit numbers. */
-    public record SavedRun(String id, long fileBytes) {
+    /**
+     * @param id hexadecimal, because many JSON tools round 64-bit numbers
+     * @param reclaimedExpiry see {@link RunSummary}; null if nothing is reclaimed
+     */
+    public record SavedRun(
+            String id,
+            long fileBytes,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long reclaimedExpiry) {
         static SavedRun create(long runId, long fileBytes) {
-            return new SavedRun(HexFormat.of().toHexDigits(runId), fileBytes);
+            return create(runId, fileBytes, Long.MIN_VALUE);
+        }
+
+        static SavedRun create(long runId, long fileBytes, long reclaimedExpiry) {
+            return new SavedRun(
+                    HexFormat.of().toHexDigits(runId),
+                    fileBytes,
+                    reclaimedExpiry == Long.MIN_VALUE ? null : reclaimedExpiry);
         }
 
         long parseId() {
@@ -40,7 +58,11 @@ public record SavepointRuns(int storeFormatVersion, List<List<SavedRun>> shards)
     /** Returns the runs of {@code shard} as a snapshot at {@code checkpoint} lists them. */
     List<RunSummary> describeRuns(int shard, CheckpointId checkpoint) {
         return shards.get(shard).stream()
-                .map(run -> new RunSummary(run.parseId(), checkpoint, run.fileBytes()))
+                .map(run -> new RunSummary(
+                        run.parseId(),
+                        checkpoint,
+                        run.fileBytes(),
+                        Objects.requireNonNullElse(run.reclaimedExpiry(), Long.MIN_VALUE)))
                 .toList();
     }
 
