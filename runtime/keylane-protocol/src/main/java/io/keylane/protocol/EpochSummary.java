@@ -2,6 +2,7 @@ package io.keylane.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What some tasks add to a checkpoint besides their source positions and their effective watermarks.
@@ -10,8 +11,11 @@ import java.util.List;
  * @param recordCounts the totals since the start of the attempt
  */
 public record EpochSummary(
-        List<TaskWatermark> operatorWatermarks, long highestSourceWatermark, List<RecordCount> recordCounts) {
-    public static final EpochSummary EMPTY = new EpochSummary(List.of(), Long.MIN_VALUE, List.of());
+        List<TaskWatermark> operatorWatermarks,
+        long highestSourceWatermark,
+        List<RecordCount> recordCounts,
+        @Nullable ReclaimProgress reclaimProgress) {
+    public static final EpochSummary EMPTY = new EpochSummary(List.of(), Long.MIN_VALUE, List.of(), null);
 
     /** One watermark of one operator, in all key groups of {@code task}. */
     public record TaskWatermark(String operator, EventTimeState.Kind kind, int task, long watermark) {}
@@ -20,11 +24,14 @@ public record EpochSummary(
         List<TaskWatermark> watermarks = new ArrayList<>();
         long highestWatermark = Long.MIN_VALUE;
         List<RecordCount> counts = new ArrayList<>();
+        ReclaimProgress reclaimProgress = null;
         for (EpochSummary summary : summaries) {
             watermarks.addAll(summary.operatorWatermarks);
             highestWatermark = Math.max(highestWatermark, summary.highestSourceWatermark);
             counts.addAll(summary.recordCounts);
+            reclaimProgress = ReclaimProgress.selectLater(reclaimProgress, summary.reclaimProgress);
         }
-        return new EpochSummary(watermarks, highestWatermark, RecordCount.addCounts(counts, List.of()));
+        return new EpochSummary(
+                watermarks, highestWatermark, RecordCount.addCounts(counts, List.of()), reclaimProgress);
     }
 }

@@ -15,9 +15,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expiryLimit the highest watermark that any source partition has had before its end. No entry expires beyond it,
  *     so the end of bounded input deletes no state
+ * @param reclaimProgress null if the current watermarks have confirmed nothing
  */
-public record EventTimeState(List<OperatorEntry> operators, long expiryLimit) {
+public record EventTimeState(
+        List<OperatorEntry> operators,
+        long expiryLimit,
+        @Nullable ReclaimProgress reclaimProgress) {
     public static final EventTimeState INITIAL = new EventTimeState(List.of(), Long.MIN_VALUE);
+
+    public EventTimeState(List<OperatorEntry> operators, long expiryLimit) {
+        this(operators, expiryLimit, null);
+    }
 
     /** The order of the constants is stored. */
     public enum Kind {
@@ -67,12 +75,12 @@ public record EventTimeState(List<OperatorEntry> operators, long expiryLimit) {
             }
         }
         entries.add(new OperatorEntry(raised.operator, raised.kind, watermarks));
-        return new EventTimeState(List.copyOf(entries), expiryLimit);
+        return new EventTimeState(List.copyOf(entries), expiryLimit, reclaimProgress);
     }
 
     /** Returns a state in which {@code operatorNames} keep {@code keyGroupWatermarks} after the checkpoint's are reset. */
     public EventTimeState keepWatermarks(List<String> operatorNames, long[] keyGroupWatermarks) {
-        EventTimeState state = this;
+        EventTimeState state = new EventTimeState(operators, expiryLimit);
         for (String operator : operatorNames) {
             state = state.raiseWatermarks(new OperatorEntry(operator, Kind.EFFECTIVE, keyGroupWatermarks));
         }
@@ -91,7 +99,10 @@ public record EventTimeState(List<OperatorEntry> operators, long expiryLimit) {
                             .map(watermark -> watermark > maxWatermark ? replacement : watermark)
                             .toArray()));
         }
-        return new EventTimeState(List.copyOf(entries), Math.min(expiryLimit, maxWatermark));
+        return new EventTimeState(
+                List.copyOf(entries),
+                Math.min(expiryLimit, maxWatermark),
+                reclaimProgress == null ? null : reclaimProgress.lowerTo(maxWatermark));
     }
 
     /** Returns the state at a later checkpoint, which has {@code summary} and {@code keyGroupWatermarks}. */
@@ -114,7 +125,8 @@ public record EventTimeState(List<OperatorEntry> operators, long expiryLimit) {
                 raised.operators.stream()
                         .filter(entry -> entry.kind == Kind.CLEANUP || isAhead(entry, keyGroupWatermarks))
                         .toList(),
-                Math.max(expiryLimit, summary.highestSourceWatermark()));
+                Math.max(expiryLimit, summary.highestSourceWatermark()),
+                ReclaimProgress.selectLater(reclaimProgress, summary.reclaimProgress()));
     }
 
     private static boolean isAhead(OperatorEntry entry, long[] keyGroupWatermarks) {

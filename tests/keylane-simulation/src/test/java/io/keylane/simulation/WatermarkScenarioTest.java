@@ -6,6 +6,7 @@ import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.ListState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
@@ -20,6 +21,7 @@ import io.keylane.storage.runtime.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WatermarkScenarioTest {
@@ -43,28 +45,100 @@ class WatermarkScenarioTest {
         }
     }
 
+    private static final class ClearedTimes implements KeyedFunction<String, Event, String> {
+        private static final ListState<Long> TIMES =
+                ListState.declare("times", Serializers.LONG).withTtl(Duration.ofSeconds(1), time -> time);
+
+        @Override
+        public List<State<?>> getStates() {
+            return List.of(TIMES);
+        }
+
+        @Override
+        public Callback<String> processRecord(String key, Event event, StateReader reader) {
+            StateFuture<List<Long>> stored = reader.readAll(TIMES);
+            return context -> {
+                context.emit(event.text() + " " + stored.get());
+                if (event.text().equals("append")) {
+                    context.append(TIMES, event.timeMillis());
+                } else if (event.text().equals("clear")) {
+                    context.clear(TIMES);
+                }
+            };
+        }
+    }
+
     private final CustomJobCluster cluster = new CustomJobCluster(new LastTime(), 1, StorageSettings.DEFAULT);
 
     @Test
     void keepsNewStateAfterWatermarkIsLowered() {
-        cluster.startWorker("worker-0", WorkerSettings.createDefault(TaskLimits.createDefault(1 << 24)));
+        startWorker();
         sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
         sendEvent(new Event("key", 100, ""));
         sendEvent(new Event("key", 101, "before"));
 
-        SimulatedNode tool = cluster.simulation.startNode("tool");
-        var editor =
-                new StateEditor(tool, CustomJobCluster.COORDINATORS, cluster.getName(), null, ClientSettings.DEFAULT);
-        CompletableFuture<?> result = editor.startEdit()
-                .thenCompose(grant -> new WatermarkLowering(editor, grant, 50).startLowering())
-                .thenCompose(lowered -> editor.finishEdit(new long[0]));
-        cluster.runUntil(result::isDone);
-        assertThat(result).isCompleted();
+        lowerWatermark(50);
         sendEvent(new Event("key", 102, ""));
         sendEvent(new Event("key", 102, "after"));
 
         assertThat(cluster.getOutputs())
                 .contains("before read null at " + (WRONG_TIME_MILLIS - 1), "after read 102 at 101");
+    }
+
+    @Test
+    void restoresAllStateAfterEarlyRecordAndWorkerRestart() {
+        startWorker();
+        sendEvent(new Event("key", 100, ""));
+        sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
+        startWorker();
+        IntStream.range(0, 40).forEach(index -> sendEvent(new Event("other", 101 + index, "")));
+
+        assertThat(lowerWatermark(50).restoredEntryCount()).isEqualTo(2);
+
+        sendEvent(new Event("key", 150, "after"));
+        assertThat(cluster.getOutputs()).anyMatch(output -> output.startsWith("after read 100 "));
+    }
+
+    @Test
+    void reclaimsStateWhileWatermarkAdvancesAcrossWorkerRestarts() {
+        for (int index = 0; index < 60; index++) {
+            if (index % 10 == 0) {
+                startWorker();
+            }
+            sendEvent(new Event("key" + index, 1000L * index, ""));
+        }
+
+        assertThat(cluster.disks.get(0).getStore().getEntryCount()).isBetween(16, 34);
+    }
+
+    @Test
+    void keepsElementsDeletedThatWereClearedWhileExpired() {
+        cluster.function = new ClearedTimes();
+        startWorker();
+        sendEvent(new Event("key", 100, "append"));
+        sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
+        sendEvent(new Event("key", 101, "read"));
+        sendEvent(new Event("key", 102, "clear"));
+
+        lowerWatermark(50);
+
+        sendEvent(new Event("key", 103, "after"));
+        assertThat(cluster.getOutputs()).contains("read []", "after []");
+    }
+
+    private void startWorker() {
+        cluster.startWorker("worker-0", WorkerSettings.createDefault(TaskLimits.createDefault(1 << 24)));
+    }
+
+    private WatermarkLowering.Result lowerWatermark(long watermark) {
+        SimulatedNode tool = cluster.simulation.startNode("tool");
+        var editor =
+                new StateEditor(tool, CustomJobCluster.COORDINATORS, cluster.getName(), null, ClientSettings.DEFAULT);
+        CompletableFuture<WatermarkLowering.Result> result = editor.startEdit()
+                .thenCompose(grant -> new WatermarkLowering(editor, grant, watermark).startLowering())
+                .thenCompose(lowered -> editor.finishEdit(new long[0]).thenApply(checkpoint -> lowered));
+        cluster.runUntil(result::isDone);
+        return result.join();
     }
 
     private void sendEvent(Event event) {

@@ -69,7 +69,7 @@ public final class StoredFragmentWatermarks {
                 }
             }
         }
-        EventTimeState raised = new EventTimeState(state.operators(), expiryLimit);
+        EventTimeState raised = new EventTimeState(state.operators(), expiryLimit, state.reclaimProgress());
         for (Map.Entry<Integer, long[]> entry : watermarksByOperatorId.entrySet()) {
             raised = raised.raiseWatermarks(new EventTimeState.OperatorEntry(
                     catalog.schemas().get(entry.getKey()).operator(), EventTimeState.Kind.EFFECTIVE, entry.getValue()));

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariants:
  *
  * <ul>
- *   <li>{@code entries} is the current content of the loaded range, apart from expired entries.
+ *   <li>{@code entries} is the current content of the loaded range, apart from entries that are expired at {@code
+ *       droppedExpiry}.
  *   <li>{@code recentWrites} has each write after the floor of the outstanding scan and of any later scan.
  *   <li>The loaded range does not change while a scan is outstanding, so its page is adjacent.
  * </ul>
@@ -40,6 +41,9 @@ public final class CollectionView {
     boolean isQueued;
 
     boolean wasRead;
+
+    /** The highest expiry time of the entries that readers have dropped from the loaded range. */
+    long droppedExpiry = Long.MIN_VALUE;
 
     /** The size of the last scan. It doubles while a reader goes through the collection. */
     int scanEntryCount;
@@ -88,6 +92,7 @@ public final class CollectionView {
     /** Makes the loaded range empty at {@code key}, or unloads the view if it is null. */
     void resetRange(byte @Nullable [] key) {
         entries.clear();
+        droppedExpiry = Long.MIN_VALUE;
         entryBytes = 0;
         fromKey = key;
         toKey = key;

@@ -35,7 +35,10 @@ public final class RangeReader {
             return true;
         }
         CollectionView view = cache.getView(id);
-        if (view.reachesKey(nextKey)) {
+        if (view.droppedExpiry > watermark && !view.isScanning) {
+            cache.changeView(view, () -> view.resetRange(null));
+        }
+        if (view.droppedExpiry <= watermark && view.reachesKey(nextKey)) {
             visitLoadedEntries(view, watermark);
         }
         if (neededCount == 0) {
@@ -56,10 +59,12 @@ public final class RangeReader {
 
     private void visitLoadedEntries(CollectionView view, long watermark) {
         List<byte[]> expiredKeys = new ArrayList<>();
+        long maxExpiry = view.droppedExpiry;
         for (Map.Entry<byte[], Cell> entry :
                 (nextKey.length == 0 ? view.entries : view.entries.tailMap(nextKey)).entrySet()) {
             if (!entry.getValue().isLive(watermark)) {
                 expiredKeys.add(entry.getKey());
+                maxExpiry = Math.max(maxExpiry, entry.getValue().expiry());
                 continue;
             }
             neededCount = visitor.visitEntry(entry.getKey(), entry.getValue());
@@ -67,8 +72,9 @@ public final class RangeReader {
                 break;
             }
         }
-        // Until the input ends, the watermark of a key never decreases, so no later read needs these entries.
+        // Until the input ends, the watermark of a key never decreases, so only a later clearing needs these entries.
         if (!expiredKeys.isEmpty() && !cache.keepsExpiredEntries()) {
+            view.droppedExpiry = maxExpiry;
             cache.changeView(view, () -> expiredKeys.forEach(key -> view.setEntry(key, null)));
         }
         byte[] toKey = view.getToKey();

@@ -11,18 +11,20 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lowers all watermarks of a job, which makes entries readable again that had expired. Each replica has reclaimed other
- * ones of them, and may be about to reclaim more. So each such entry that any replica still has is first written again,
- * and the last commit lowers the watermarks. Until then, the edit changes nothing that the job can read.
+ * Lowers all watermarks of a job, which makes the entries readable again that had expired and are not reclaimed. The
+ * replicas have the same ones, unless release 0.2.0 or earlier has reclaimed some, or one is divergent. So the majority
+ * first decides on each that a replica lacks. The last commit lowers the watermarks; until then, the edit changes
+ * nothing that the job can read.
  *
  * <p>Thread ownership: the editor's loop.
  */
@@ -102,11 +104,12 @@ public final class WatermarkLowering {
                 .map(page -> range.continueAfter(page.entries()))
                 .min(Comparator.comparing(ShardRange::fromKey, Arrays::compareUnsigned))
                 .orElse(null);
-        Set<ByteBuffer> writtenKeys = new HashSet<>();
+        Map<ByteBuffer, List<ByteBuffer>> entriesByKey = new LinkedHashMap<>();
         for (Page page : pages) {
-            copyExpiredEntries(range.shard(), page.entries(), remainder, writtenKeys);
+            collectExpiredEntries(page.entries(), remainder, entriesByKey);
             scannedBytes.addAndGet(page.entries().length);
         }
+        entriesByKey.forEach((key, entries) -> reconcileReplicas(range.shard(), key.array(), entries));
         if (remainder != null) {
             unreadRanges.addFirst(remainder);
         }
@@ -121,20 +124,37 @@ public final class WatermarkLowering {
         openRanges();
     }
 
-    private void copyExpiredEntries(
-            int shard, byte[] page, @Nullable ShardRange remainder, Set<ByteBuffer> writtenKeys) {
+    private void collectExpiredEntries(
+            byte[] page, @Nullable ShardRange remainder, Map<ByteBuffer, List<ByteBuffer>> entriesByKey) {
         EntryCursor entry = new EntryCursor();
         for (ByteReader reader = new ByteReader(page); reader.getRemainingBytes() > 0; ) {
             int start = reader.getPosition();
             entry.readEntry(reader);
             if (entry.isLive(watermark) && !entry.isLive(oldExpiryLimit)) {
                 byte[] key = Arrays.copyOfRange(page, entry.getKeyOffset(), entry.getCellOffset());
-                if ((remainder == null || Arrays.compareUnsigned(key, remainder.fromKey()) < 0)
-                        && writtenKeys.add(ByteBuffer.wrap(key))) {
-                    writes.getWriter(shard).writeBytes(page, start, reader.getPosition() - start);
-                    entryCount++;
+                if (remainder == null || Arrays.compareUnsigned(key, remainder.fromKey()) < 0) {
+                    entriesByKey
+                            .computeIfAbsent(ByteBuffer.wrap(key), unused -> new ArrayList<>())
+                            .add(ByteBuffer.wrap(page, start, reader.getPosition() - start));
                 }
             }
+        }
+    }
+
+    /** {@code entries} has one element for each replica that has {@code key}. */
+    private void reconcileReplicas(int shard, byte[] key, List<ByteBuffer> entries) {
+        ByteBuffer entry =
+                Collections.max(entries, Comparator.comparingInt(other -> Collections.frequency(entries, other)));
+        int replicaCount = Collections.frequency(entries, entry);
+        if (replicaCount < Placement.WRITE_QUORUM) {
+            // It may be a value that the job has removed, whose tombstone the other replicas have dropped.
+            Entries.writeKey(writes.getWriter(shard), key, 0, key.length);
+            Entries.writeAbsentCell(writes.getWriter(shard));
+            return;
+        }
+        entryCount++;
+        if (replicaCount < Placement.REPLICA_COUNT) {
+            writes.getWriter(shard).writeBytes(entry.array(), entry.position(), entry.remaining());
         }
     }
 }

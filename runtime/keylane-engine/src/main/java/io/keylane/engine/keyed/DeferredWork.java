@@ -134,7 +134,10 @@ final class DeferredWork implements Callback<Object> {
 
     private boolean completeClears(WriteSet writeSet) {
         while (!clears.isEmpty()) {
-            long watermark = Math.min(invocation.expiryWatermark, services.watermarks.getExpiryLimit());
+            // An element that has expired, but is not reclaimed, would return if the watermark is lowered.
+            long watermark = Math.min(
+                    invocation.expiryWatermark,
+                    services.watermarks.getReclaimProgress().limit());
             if (!clears.get(clears.size() - 1).writeDeletes(writeSet, watermark, this::finishWait)) {
                 invocation.outstandingReadCount++;
                 return false;

@@ -126,7 +126,12 @@ final class TaskComponents {
                 onProgress);
         TaskClock clock = new TaskClock(environment.wallClockMillis());
         epochs = new EpochQueue(
-                completedEpoch, shards, cache, timers, watermarks::getExpiryLimit, this::acknowledgeEpoch);
+                completedEpoch,
+                shards,
+                cache,
+                timers,
+                () -> watermarks.advanceReclaimLimit(loop.getNanos()),
+                this::acknowledgeEpoch);
         if (fragment != null) {
             epochs.setOutboxFilter(fragment::splitOutbox);
         }
@@ -211,7 +216,8 @@ final class TaskComponents {
         var summary = new EpochSummary(
                 watermarks.describeWatermarks(operators, cursor, isLastFragment),
                 epoch.getHighestSourceWatermark(),
-                counter.finishEpoch(epoch));
+                counter.finishEpoch(epoch),
+                watermarks.getReclaimProgress());
         listener.acknowledgeEpoch(new TaskCheckpoint(
                 epoch.getNumber(),
                 epoch.getPositions(),

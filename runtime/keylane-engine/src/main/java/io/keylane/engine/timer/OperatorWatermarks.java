@@ -3,11 +3,13 @@ package io.keylane.engine.timer;
 import io.keylane.api.graph.Operation;
 import io.keylane.protocol.EpochSummary;
 import io.keylane.protocol.EventTimeState;
+import io.keylane.protocol.ReclaimProgress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -24,12 +26,20 @@ public final class OperatorWatermarks {
     private final Map<String, Long> lowestRestoredWatermarks = new HashMap<>();
     private long expiryLimit;
 
+    /** Unlike {@code expiryLimit}, it does not start at the highest watermark of any partition. */
+    private long inputWatermark = Long.MIN_VALUE;
+
+    private ReclaimProgress reclaimProgress;
+    private boolean hasStagedEpoch;
+    private long candidateNanos;
+
     public OperatorWatermarks(int taskIndex, int[] keyGroupOwners, long[] keyGroupWatermarks, EventTimeState restored) {
         this.taskIndex = taskIndex;
         this.keyGroupOwners = keyGroupOwners;
         this.keyGroupWatermarks = keyGroupWatermarks;
         this.restored = restored;
         expiryLimit = restored.expiryLimit();
+        reclaimProgress = Objects.requireNonNullElse(restored.reclaimProgress(), ReclaimProgress.INITIAL);
     }
 
     /** Returns the restored watermarks of {@code operator} by key group. */
@@ -50,6 +60,25 @@ public final class OperatorWatermarks {
 
     public void raiseExpiryLimit(long watermark) {
         expiryLimit = Math.max(expiryLimit, watermark);
+        inputWatermark = Math.max(inputWatermark, watermark);
+    }
+
+    public ReclaimProgress getReclaimProgress() {
+        return reclaimProgress;
+    }
+
+    /** Returns the highest watermark at which storage may reclaim entries with the epoch that is being staged. */
+    public long advanceReclaimLimit(long nowNanos) {
+        long candidate = reclaimProgress.candidate();
+        reclaimProgress = reclaimProgress.advanceTo(inputWatermark);
+        if (!hasStagedEpoch || reclaimProgress.candidate() != candidate) {
+            hasStagedEpoch = true;
+            candidateNanos = nowNanos;
+        } else if (nowNanos - candidateNanos >= ReclaimProgress.MAX_DELAY.toNanos()) {
+            reclaimProgress = reclaimProgress.confirmCandidate();
+            candidateNanos = nowNanos;
+        }
+        return reclaimProgress.limit();
     }
 
     /**

@@ -1,0 +1,68 @@
+package io.keylane.protocol;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets storage reclaim entries only up to a watermark that later input has confirmed, so that an operator can still lower
+ * a wrong one. The {@code candidate} is confirmed when the watermark has advanced in {@link #MIN_ADVANCE_COUNT} further
+ * epochs, and by as much as the largest step that led to it. After a record that is far ahead, it does neither.
+ *
+ * @param limit the confirmed watermark
+ * @param confirmingWatermark what the watermark must reach to confirm {@code candidate}
+ * @param watermark the job's highest watermark
+ * @param advanceCount the advances since {@code candidate}, up to {@link #MIN_ADVANCE_COUNT}
+ * @param maxStepMillis the largest of these advances, up to {@link #MAX_DELAY}
+ */
+public record ReclaimProgress(
+        long limit, long candidate, long confirmingWatermark, long watermark, int advanceCount, long maxStepMillis) {
+    public static final ReclaimProgress INITIAL = startAt(Long.MIN_VALUE);
+    public static final int MIN_ADVANCE_COUNT = 16;
+
+    /** The longest wait for a confirmation, in event time and in processing time. */
+    public static final Duration MAX_DELAY = Duration.ofDays(1);
+
+    private static ReclaimProgress startAt(long limit) {
+        return new ReclaimProgress(limit, limit, limit, limit, 0, 0);
+    }
+
+    /** Returns the progress after an epoch in which the job's watermark was {@code newWatermark}. */
+    public ReclaimProgress advanceTo(long newWatermark) {
+        if (newWatermark <= watermark) {
+            return this;
+        }
+        // The difference may exceed Long.MAX_VALUE.
+        long stepMillis = watermark == Long.MIN_VALUE
+                ? 0
+                : (long) Math.min(MAX_DELAY.toMillis(), (double) newWatermark - (double) watermark);
+        var advanced = new ReclaimProgress(
+                limit,
+                candidate,
+                confirmingWatermark,
+                newWatermark,
+                Math.min(MIN_ADVANCE_COUNT, advanceCount + 1),
+                Math.max(maxStepMillis, stepMillis));
+        return advanced.advanceCount == MIN_ADVANCE_COUNT && newWatermark >= confirmingWatermark
+                ? advanced.confirmCandidate()
+                : advanced;
+    }
+
+    /** Makes {@code candidate} the limit, and the current watermark the next candidate. */
+    public ReclaimProgress confirmCandidate() {
+        return new ReclaimProgress(candidate, watermark, watermark + maxStepMillis, watermark, 0, 0);
+    }
+
+    /** Returns the progress after all watermarks were lowered to {@code maxWatermark}. */
+    public ReclaimProgress lowerTo(long maxWatermark) {
+        return startAt(Math.min(limit, maxWatermark));
+    }
+
+    /** Returns the further of two tasks' progress. Both follow the same watermark, so either is valid for the job. */
+    public static @Nullable ReclaimProgress selectLater(
+            @Nullable ReclaimProgress left, @Nullable ReclaimProgress right) {
+        if (left == null || right == null) {
+            return left == null ? right : left;
+        }
+        return (left.limit == right.limit ? left.watermark > right.watermark : left.limit > right.limit) ? left : right;
+    }
+}

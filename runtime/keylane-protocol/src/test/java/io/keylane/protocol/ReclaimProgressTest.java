@@ -1,0 +1,58 @@
+package io.keylane.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReclaimProgressTest {
+    private static final long START_MILLIS = 1_000_000_000_000L;
+    private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+
+    private static ReclaimProgress advanceInSteps(ReclaimProgress start, int stepCount, long stepMillis) {
+        ReclaimProgress progress = start;
+        for (int step = 0; step < stepCount; step++) {
+            progress = progress.advanceTo(progress.watermark() + stepMillis);
+        }
+        return progress;
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 50, 1_000_000_000})
+    void trailsSteadyWatermarkByFewEpochsAtAnySpeed(long stepMillis) {
+        ReclaimProgress progress = advanceInSteps(ReclaimProgress.INITIAL.advanceTo(START_MILLIS), 1000, stepMillis);
+
+        assertThat((progress.watermark() - progress.limit()) / stepMillis).isBetween(16L, 32L);
+    }
+
+    @Test
+    void holdsLimitBeforeJumpUntilWatermarkHasAdvancedAsFarAgain() {
+        for (int stepCount = 0; stepCount < 50; stepCount++) {
+            ReclaimProgress before = advanceInSteps(ReclaimProgress.INITIAL.advanceTo(START_MILLIS), stepCount, 1000);
+
+            ReclaimProgress held = advanceInSteps(before.advanceTo(before.watermark() + HOUR_MILLIS), 3599, 1000);
+
+            assertThat(held.limit()).isLessThanOrEqualTo(before.watermark());
+            assertThat(advanceInSteps(held, 17, 1000).limit()).isGreaterThan(before.watermark());
+        }
+    }
+
+    @Test
+    void holdsLimitBeforeFewEarlyRecordsThatAreFarApart() {
+        ReclaimProgress before = advanceInSteps(ReclaimProgress.INITIAL.advanceTo(START_MILLIS), 46, 1000);
+
+        assertThat(advanceInSteps(before, 16, 1000 * HOUR_MILLIS).limit()).isLessThanOrEqualTo(before.watermark());
+    }
+
+    @Test
+    void forgetsWrongCandidateWhenLowered() {
+        ReclaimProgress wrong =
+                ReclaimProgress.INITIAL.advanceTo(2 * START_MILLIS).confirmCandidate();
+
+        ReclaimProgress lowered = wrong.lowerTo(START_MILLIS).advanceTo(START_MILLIS);
+
+        assertThat(advanceInSteps(lowered, 100, 1).limit()).isBetween(START_MILLIS, START_MILLIS + 100);
+    }
+}
