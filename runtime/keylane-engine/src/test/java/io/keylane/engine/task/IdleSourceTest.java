@@ -92,7 +92,7 @@ class IdleSourceTest {
     }
 
     private long getWatermark() {
-        return cluster.storage.getWatermark(0);
+        return cluster.getExpiryWatermark(0);
     }
 
     private JobGraph buildGraph() {

@@ -203,6 +203,11 @@ final class TaskCluster {
         }
     }
 
+    /** Returns the watermark at which the entries of {@code shard} are expired in the last checkpoint. */
+    long getExpiryWatermark(int shard) {
+        return Math.min(keyGroupWatermarks[shard], eventTime.expiryLimit());
+    }
+
     private long[] getKeyGroupWatermarks() {
         return keyGroupWatermarks.clone();
     }

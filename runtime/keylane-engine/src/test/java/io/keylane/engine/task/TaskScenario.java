@@ -100,7 +100,7 @@ final class TaskScenario {
     void commitInput() {
         runUntil(() -> cluster.getPositions().get(0).offset() == input.getEndOffset(0)
                 && IntStream.range(0, KEY_GROUP_COUNT)
-                        .allMatch(shard -> cluster.storage.getWatermark(shard)
+                        .allMatch(shard -> cluster.getExpiryWatermark(shard)
                                 == cluster.getPositions().get(0).watermark()));
     }
 

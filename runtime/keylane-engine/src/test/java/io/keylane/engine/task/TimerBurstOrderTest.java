@@ -72,7 +72,7 @@ class TimerBurstOrderTest {
         scenario.sendEvent("probe", 0, "");
         scenario.cluster.simulation.runFor(Duration.ofSeconds(1));
 
-        assertThat(scenario.cluster.storage.getWatermark(0)).isEqualTo(4);
+        assertThat(scenario.cluster.getExpiryWatermark(0)).isEqualTo(4);
         assertThat(scenario.outputs).contains("probe 999");
     }
 
