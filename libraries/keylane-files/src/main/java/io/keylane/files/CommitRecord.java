@@ -18,28 +18,37 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequenceNumber counts the stream's transactions, from 1
  * @param files the staged files that the transaction publishes
+ * @param partName the name of each of them in its subdirectory; version 1 lacks it
  */
-record CommitRecord(long sequenceNumber, byte[] progress, List<StagedFile> files) {
-    private static final byte VERSION = 1;
+record CommitRecord(long sequenceNumber, byte[] progress, List<StagedFile> files, String partName) {
+    private static final byte VERSION = 2;
     private static final Serializer<CommitRecord> SERIALIZER = Serializers.forStrictRecord(CommitRecord.class);
 
     /** A file in the owner's directory, and the subdirectory of the output that receives it. */
     record StagedFile(String name, String subdirectory) {}
 
+    record Version1(long sequenceNumber, byte[] progress, List<StagedFile> files) {}
+
     /** Returns null if {@code file} is missing from its directory. */
-    static @Nullable CommitRecord readFile(Path file) throws IOException {
+    static @Nullable CommitRecord readFile(Path file, PartNames names) throws IOException {
         if (!DurableFiles.listDirectory(file.resolveSibling("")).contains(file)) {
             return null;
         }
         byte[] bytes = Files.readAllBytes(file);
         int length = bytes.length - Integer.BYTES;
         if (length < 1
-                || bytes[0] != VERSION
+                || (bytes[0] != 1 && bytes[0] != VERSION)
                 || ByteBuffer.wrap(bytes).getInt(length) != computeChecksum(bytes, length)) {
             throw new ConnectorException(
-                    "The commit record %s is corrupt or not of version=%d".formatted(file, VERSION));
+                    "The commit record %s is corrupt or not of version=1 to %d".formatted(file, VERSION));
         }
-        return SERIALIZER.read(new ByteReader(bytes, 1, length - 1));
+        var reader = new ByteReader(bytes, 1, length - 1);
+        if (bytes[0] == VERSION) {
+            return SERIALIZER.read(reader);
+        }
+        Version1 commit = Serializers.forStrictRecord(Version1.class).read(reader);
+        return new CommitRecord(
+                commit.sequenceNumber, commit.progress, commit.files, names.createVersion1Name(commit.sequenceNumber));
     }
 
     ByteWriter encodeRecord() {

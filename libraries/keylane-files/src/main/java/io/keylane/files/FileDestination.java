@@ -2,7 +2,6 @@ package io.keylane.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
@@ -10,31 +9,23 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An output directory. Its subdirectory {@code .keylane} holds the progress of each output stream. */
 record FileDestination(Path directory) implements Destination {
-    private static final String PART_PREFIX = "part-";
     private static final String PROGRESS_DIRECTORY = ".keylane";
     private static final int JOB_TAG_LENGTH = 8;
+    private static final Pattern STREAM_PATTERN = Pattern.compile("([0-9a-f]{8})-([0-9]+)");
 
     @Override
     public StreamWriter openStream(String jobInstanceId, int streamIndex) {
         String jobTag = createJobTag(jobInstanceId);
-        String jobPrefix = PART_PREFIX + jobTag + "-";
         try {
-            if (!Files.isDirectory(getAdmissionMarker(jobTag))) {
-                requireNoOtherOutput(jobPrefix);
-                DurableFiles.createDirectories(getAdmissionMarker(jobTag));
-            }
-            Path streamDirectory = getStreamDirectory(jobTag, streamIndex);
-            return new FileStreamWriter(
-                    directory,
-                    "%s%03d-".formatted(jobPrefix, streamIndex),
-                    StreamOwnership.takeOwnership(streamDirectory));
+            new DirectoryAdmission(this, jobTag).checkAdmission();
+            return takeStream(new PartNames(jobTag, streamIndex));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -42,11 +33,13 @@ record FileDestination(Path directory) implements Destination {
 
     @Override
     public @Nullable StreamSnapshot inspectStream(String jobInstanceId, int streamIndex) {
-        Path streamDirectory = getStreamDirectory(createJobTag(jobInstanceId), streamIndex);
+        var names = new PartNames(createJobTag(jobInstanceId), streamIndex);
+        Path streamDirectory = getStreamDirectory(names);
         try {
             CommitRecord commit = Files.exists(streamDirectory)
                     ? CommitRecord.readFile(
-                            StreamOwnership.findOwner(streamDirectory).resolve(FileStreamWriter.COMMIT_FILE_NAME))
+                            StreamOwnership.findOwner(streamDirectory).resolve(FileStreamWriter.COMMIT_FILE_NAME),
+                            names)
                     : null;
             return commit == null ? null : new StreamSnapshot(commit.progress(), false, StreamSnapshot.Overlap.SHARED);
         } catch (IOException exception) {
@@ -57,7 +50,7 @@ record FileDestination(Path directory) implements Destination {
     @Override
     public void acceptExistingOutput(String jobInstanceId) {
         try {
-            DurableFiles.createDirectories(getAdmissionMarker(createJobTag(jobInstanceId)));
+            new DirectoryAdmission(this, createJobTag(jobInstanceId)).acceptExistingOutput();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -72,30 +65,26 @@ record FileDestination(Path directory) implements Destination {
         return UUID.nameUUIDFromBytes(jobInstanceId.getBytes(UTF_8)).toString().substring(0, JOB_TAG_LENGTH);
     }
 
-    private Path getStreamDirectory(String jobTag, int streamIndex) {
-        return directory.resolve(PROGRESS_DIRECTORY).resolve(jobTag + "-" + streamIndex);
+    Path getProgressDirectory() {
+        return directory.resolve(PROGRESS_DIRECTORY);
     }
 
-    /** Returns the empty directory that exists once a job may write here, whatever output other jobs have or add. */
-    private Path getAdmissionMarker(String jobTag) {
-        return directory.resolve(PROGRESS_DIRECTORY).resolve(jobTag + "-admitted");
+    /** Afterwards the other jobs' committed files are in the output, and their present writers can add none. */
+    void fenceOtherJobs(String jobTag) throws IOException {
+        for (Path entry : DurableFiles.listDirectory(getProgressDirectory())) {
+            Matcher stream = STREAM_PATTERN.matcher(entry.getFileName().toString());
+            if (stream.matches() && !stream.group(1).equals(jobTag)) {
+                takeStream(new PartNames(stream.group(1), Integer.parseInt(stream.group(2))))
+                        .close();
+            }
+        }
     }
 
-    /** A job that starts anew on the output of an earlier run would show each record twice. */
-    private void requireNoOtherOutput(String jobPrefix) throws IOException {
-        List<Path> entries = new ArrayList<>(DurableFiles.listDirectory(directory));
-        for (Path entry : List.copyOf(entries)) {
-            if (Files.isDirectory(entry) && Files.isReadable(entry)) {
-                entries.addAll(DurableFiles.listDirectory(entry));
-            }
-        }
-        for (Path entry : entries) {
-            String name = entry.getFileName().toString();
-            if (name.startsWith(PART_PREFIX) && !name.startsWith(jobPrefix)) {
-                throw new ConnectorException(("The output directory %s holds %s, which another job or an earlier run"
-                                + " wrote. Delete that output, or choose another directory.")
-                        .formatted(directory, directory.relativize(entry)));
-            }
-        }
+    private StreamWriter takeStream(PartNames names) throws IOException {
+        return new FileStreamWriter(this, names, StreamOwnership.takeOwnership(getStreamDirectory(names)));
+    }
+
+    private Path getStreamDirectory(PartNames names) {
+        return getProgressDirectory().resolve(names.jobTag() + "-" + names.streamIndex());
     }
 }

@@ -25,17 +25,22 @@ final class FileStreamWriter implements StreamWriter {
     private static final String NEW_COMMIT_PREFIX = "new-commit-";
 
     private final Path outputDirectory;
-    private final String partPrefix;
+    private final PartNames names;
+    private final DirectoryAdmission admission;
     private final Path ownerDirectory;
     private @Nullable CommitRecord lastCommit;
 
-    FileStreamWriter(Path outputDirectory, String partPrefix, Path ownerDirectory) throws IOException {
-        this.outputDirectory = outputDirectory;
-        this.partPrefix = partPrefix;
+    /** 0 until this writer has staged a file. */
+    private int generation;
+
+    FileStreamWriter(FileDestination destination, PartNames names, Path ownerDirectory) throws IOException {
+        this.outputDirectory = destination.directory();
+        this.names = names;
+        this.admission = new DirectoryAdmission(destination, names.jobTag());
         this.ownerDirectory = ownerDirectory;
         // A former owner may be inside its rename, with the path resolved. Without its source, that rename fails.
         deleteFiles(name -> name.startsWith(NEW_COMMIT_PREFIX));
-        lastCommit = CommitRecord.readFile(ownerDirectory.resolve(COMMIT_FILE_NAME));
+        lastCommit = CommitRecord.readFile(ownerDirectory.resolve(COMMIT_FILE_NAME), names);
         if (lastCommit != null) {
             // A former owner that was killed may not have made its commit durable.
             DurableFiles.syncDirectory(ownerDirectory);
@@ -54,7 +59,15 @@ final class FileStreamWriter implements StreamWriter {
         long sequenceNumber = lastCommit == null ? 1 : lastCommit.sequenceNumber() + 1;
         String transactionName = ownerDirectory.getFileName() + "-" + sequenceNumber;
         try {
-            CommitRecord commit = new CommitRecord(sequenceNumber, progress, stageFiles(records, transactionName));
+            List<CommitRecord.StagedFile> files = stageFiles(records, transactionName);
+            if (generation == 0 && !files.isEmpty()) {
+                generation = admission.acquireGeneration();
+            }
+            var commit = new CommitRecord(
+                    sequenceNumber,
+                    progress,
+                    files,
+                    names.createName(generation, records.getAttempt(), sequenceNumber));
             Path newCommitFile = ownerDirectory.resolve(NEW_COMMIT_PREFIX + transactionName);
             DurableFiles.writeFile(newCommitFile, commit.encodeRecord());
             // The staged files must have durable names before a commit record names them.
@@ -100,8 +113,7 @@ final class FileStreamWriter implements StreamWriter {
             Path directory = outputDirectory.resolve(file.subdirectory());
             DurableFiles.createDirectories(directory);
             if (remainingFiles.contains(stagedFile)) {
-                DurableFiles.renameFile(
-                        stagedFile, directory.resolve("%s%012d.jsonl".formatted(partPrefix, commit.sequenceNumber())));
+                DurableFiles.renameFile(stagedFile, directory.resolve(commit.partName()));
             }
             DurableFiles.syncDirectory(directory);
         }

@@ -22,9 +22,12 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -145,6 +148,89 @@ class JsonLinesSinkTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesEarlierRunOnceAnotherHasPublished(boolean hadOutput) throws IOException {
+        StreamWriter earlierRun = openWriter();
+        if (hadOutput) {
+            publishNumber(earlierRun, 7);
+            deleteOutput();
+        }
+        publishNumber(new FileDestination(directory).openStream("other", 0), 0);
+
+        assertThatThrownBy(() -> publishNumber(earlierRun, 0))
+                .isInstanceOfAny(ConnectorException.class, UncheckedIOException.class);
+        assertThatThrownBy(this::openWriter).hasMessageContaining("another job or an earlier run");
+        assertNumbersBelow(1);
+        deleteOutput();
+        publishNumber(openWriter(), 0);
+        assertNumbersBelow(1);
+    }
+
+    @RepeatedTest(20)
+    void letsAtMostOneOfConcurrentRunsPublish() throws IOException {
+        List<StreamWriter> writers = IntStream.range(0, 3)
+                .mapToObj(index -> new FileDestination(directory).openStream("run-" + index, 0))
+                .toList();
+        writers.stream()
+                .map(writer -> CompletableFuture.runAsync(
+                                () -> publishNumber(writer, 0), action -> new Thread(action).start())
+                        .exceptionally(refusal -> null))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        try (Stream<Path> paths = Files.walk(directory)) {
+            assertThat(paths.map(path -> path.getFileName().toString())
+                            .filter(name -> name.startsWith("part-"))
+                            .distinct())
+                    .hasSizeLessThan(2);
+        }
+    }
+
+    @Test
+    void ordersFileNamesAcrossWorkersAndRestores() throws IOException {
+        FileDestination destination = new FileDestination(directory);
+        int number = 0;
+        for (String job : List.of("a", "b", "c", "d")) {
+            if (number > 0) {
+                destination.acceptExistingOutput(job);
+            }
+            for (int attempt = 9; attempt < 12; attempt++) {
+                StreamWriter writer = destination.openStream(job, 11 - attempt);
+                publishNumber(writer, attempt, number++);
+                publishNumber(writer, attempt, number++);
+            }
+        }
+
+        assertNumbersBelow(number);
+    }
+
+    @Test
+    void completesCommitOfVersion1AndNamesLaterFilesAfterIt() throws IOException {
+        assertThat(openWriter().readProgress()).isNull();
+        Path stream = DurableFiles.listDirectory(directory.resolve(".keylane")).get(0);
+        Path owner = StreamOwnership.findOwner(stream);
+        List<CommitRecord.StagedFile> files = new ArrayList<>();
+        for (String subdirectory : SUBDIRECTORIES) {
+            Files.writeString(owner.resolve(subdirectory), "0\n");
+            files.add(new CommitRecord.StagedFile(subdirectory, subdirectory));
+        }
+        ByteWriter commit = new ByteWriter();
+        commit.writeByte(1);
+        Serializers.forStrictRecord(CommitRecord.Version1.class)
+                .write(new CommitRecord.Version1(5, Serializers.INTEGER.toBytes(1), files), commit);
+        CRC32C checksum = new CRC32C();
+        checksum.update(commit.toByteArray());
+        commit.writeInt((int) checksum.getValue());
+        Files.write(owner.resolve("commit"), commit.toByteArray());
+
+        StreamWriter writer = openWriter();
+        publishNumber(writer, readNextNumber(writer));
+        assertThat(directory.resolve("first/part-%s00-000000000005.jsonl".formatted(stream.getFileName())))
+                .exists();
+        assertNumbersBelow(2);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"", "..", "a/b", ".keylane"})
     void refusesASubdirectoryThatIsNoPlainName(String name) {
         assertThatThrownBy(() -> JsonLinesSink.create(directory, name, FORMAT))
@@ -161,12 +247,34 @@ class JsonLinesSinkTest {
     }
 
     private void publishNumber(StreamWriter writer, int number) {
-        EncodedRecords records = consumer -> SUBDIRECTORIES.forEach(subdirectory -> {
-            ByteWriter encoded = new ByteWriter();
-            JsonLinesSink.create(directory, subdirectory, FORMAT).encodeRecord(number, encoded);
-            consumer.accept(new ByteReader(encoded.toByteArray()));
-        });
+        publishNumber(writer, 1, number);
+    }
+
+    private void publishNumber(StreamWriter writer, int attempt, int number) {
+        var records = new EncodedRecords() {
+            @Override
+            public void forEachRecord(Consumer<ByteReader> consumer) {
+                for (String subdirectory : SUBDIRECTORIES) {
+                    ByteWriter encoded = new ByteWriter();
+                    JsonLinesSink.create(directory, subdirectory, FORMAT).encodeRecord(number, encoded);
+                    consumer.accept(new ByteReader(encoded.toByteArray()));
+                }
+            }
+
+            @Override
+            public int getAttempt() {
+                return attempt;
+            }
+        };
         writer.publishRecords(records, Serializers.INTEGER.toBytes(number + 1));
+    }
+
+    private void deleteOutput() throws IOException {
+        for (String subdirectory : SUBDIRECTORIES) {
+            for (Path file : DurableFiles.listDirectory(directory.resolve(subdirectory))) {
+                Files.delete(file);
+            }
+        }
     }
 
     private void assertNumbersBelow(int endNumber) throws IOException {

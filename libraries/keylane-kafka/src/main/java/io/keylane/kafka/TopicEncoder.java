@@ -1,12 +1,15 @@
 package io.keylane.kafka;
 
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.kafka.client.ClusterMonitor;
+import io.keylane.kafka.client.ClusterView;
 import io.keylane.kafka.publish.TopicCatalog;
 import io.keylane.kafka.publish.TopicSettings;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import org.apache.kafka.clients.producer.Partitioner;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,29 +28,38 @@ final class TopicEncoder {
     private final TopicCatalog catalog;
     private final int maxRequestBytes;
     private final @Nullable Partitioner userPartitioner;
+    private final ClusterMonitor monitor;
 
-    private volatile RecordPartitioner partitioner;
+    /** The partitioner for one incarnation of the topic, and the last view that was compared with it. */
+    private record Target(ClusterView view, Uuid topicId, RecordPartitioner partitioner) {}
+
+    /** Its writes and {@code countsByTarget} are guarded by this object's lock. */
+    private volatile Target target;
+
+    private Map<String, Integer> countsByTarget = Map.of();
 
     TopicEncoder(String topic, SharedClients clients) {
         this.topic = topic;
         topicBytes = topic.getBytes(StandardCharsets.UTF_8);
         catalog = clients.catalog;
+        monitor = clients.monitor;
         maxRequestBytes = clients.producerConfig.getInt(ProducerConfig.MAX_REQUEST_SIZE_CONFIG);
         userPartitioner = RecordPartitioner.createUserPartitioner(clients.producerConfig);
-        partitioner = new RecordPartitioner(topic, catalog.getSettings(topic).partitionCount(), userPartitioner);
+        target = createTarget(monitor.peekView());
     }
 
     /** A recreated topic is another target, which may have fewer partitions. */
     static String getTargetName(TopicSettings settings) {
-        return settings.name() + "/" + settings.id();
+        return getTargetName(settings.name(), settings.id());
     }
 
-    void setPartitionCounts(Map<String, Integer> countsByTarget) {
-        TopicSettings settings = catalog.getSettings(topic);
-        partitioner = new RecordPartitioner(
-                topic,
-                countsByTarget.getOrDefault(getTargetName(settings), settings.partitionCount()),
-                userPartitioner);
+    private static String getTargetName(String topic, Uuid topicId) {
+        return topic + "/" + topicId;
+    }
+
+    synchronized void setPartitionCounts(Map<String, Integer> newCountsByTarget) {
+        countsByTarget = newCountsByTarget;
+        target = createTarget(monitor.peekView());
     }
 
     <T> void encodeRecord(T record, KafkaEncoder<? super T> encoder, ByteWriter output) {
@@ -55,7 +67,39 @@ final class TopicEncoder {
         KafkaRecordWriter writer = new KafkaRecordWriter(topicBytes, output);
         encoder.encodeRecord(record, writer);
         checkRecord(writer, catalog.getSettings(topic));
-        writer.writePartition(partitioner.selectPartition(writer.viewRecord()));
+        Target current = target;
+        if (!isSameView(current.view, monitor.peekView())) {
+            current = updateTarget();
+        }
+        writer.writePartition(current.partitioner.selectPartition(writer.viewRecord()));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A view is immutable and large.
+    private static boolean isSameView(ClusterView first, ClusterView second) {
+        return first == second;
+    }
+
+    /** Added partitions wait for the next attempt, but the count of a deleted topic does not apply to its successor. */
+    private synchronized Target updateTarget() {
+        ClusterView view = monitor.peekView();
+        ClusterView.Topic current = view.topics().get(topic);
+        target = current == null || current.id().equals(target.topicId)
+                ? new Target(view, target.topicId, target.partitioner)
+                : createTarget(view);
+        return target;
+    }
+
+    /** The view is newer than the catalog, which each worker reads at another time. */
+    private Target createTarget(ClusterView view) {
+        ClusterView.Topic current = view.topics().get(topic);
+        TopicSettings settings = catalog.getSettings(topic);
+        Uuid topicId = current == null ? settings.id() : current.id();
+        int partitionCount = countsByTarget.getOrDefault(
+                getTargetName(topic, topicId),
+                current == null
+                        ? settings.partitionCount()
+                        : current.partitions().size());
+        return new Target(view, topicId, new RecordPartitioner(topic, partitionCount, userPartitioner));
     }
 
     private void checkRecord(KafkaRecordWriter record, TopicSettings settings) {

@@ -16,6 +16,7 @@ import io.keylane.api.serialization.Serializers;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -31,6 +32,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KafkaSinkTest extends BrokerFixture {
     private KafkaSink<String> sink;
@@ -244,6 +247,28 @@ class KafkaSinkTest extends BrokerFixture {
             reader.pollUntil(() -> reader.records.size() == 2);
             assertThat(reader.records).extracting(ConsumerRecord::partition).containsExactly(0, 1);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void usesPartitionCountOfRecreatedTopicBeforeOwnDiscovery(boolean startsAttempt) throws Exception {
+        sink = KafkaSink.create(cluster, topic, (text, writer) -> writer.writeKey(text));
+        sink.open();
+        Map<String, Integer> counts = new HashMap<>(sink.discoverPartitionCounts());
+        sink.setPartitionCounts(Map.copyOf(counts));
+        broker.recreateTopic(cluster, topic, 3);
+        if (startsAttempt) {
+            KafkaCluster otherWorker =
+                    createClusterBuilder(broker.getProxy().getAddress()).build();
+            counts.putAll(openSink(otherWorker, topic).discoverPartitionCounts());
+            sink.setPartitionCounts(counts);
+        }
+        ByteWriter stored = new ByteWriter();
+        sink.encodeRecord("a", stored);
+
+        var decoder = new RecordDecoder();
+        decoder.decodeRecord(new ByteReader(stored.toByteArray()));
+        assertThat(decoder.getPartition()).isEqualTo(1);
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -20,13 +21,20 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sequences of several faults: transactions with different outcomes in their partitions, crashed takeovers and compaction. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RepeatedTakeoverTest extends BrokerFixture {
+    private KafkaCluster proxiedCluster;
     private KafkaSink<String> sink;
     private TopicPartition progressPartition;
 
@@ -36,8 +44,8 @@ class RepeatedTakeoverTest extends BrokerFixture {
         broker.createTopic(
                 progressPartition.topic(),
                 Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0", "segment.ms", "600000"));
-        sink = TestOutput.openSink(
-                createClusterBuilder(broker.getProxy().getAddress()).build(), topic);
+        proxiedCluster = createClusterBuilder(broker.getProxy().getAddress()).build();
+        sink = TestOutput.openSink(proxiedCluster, topic);
         try (StreamWriter writer = openStream()) {
             writer.startAttempt(new byte[1]);
         }
@@ -139,6 +147,119 @@ class RepeatedTakeoverTest extends BrokerFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void publishesToRecreatedTopicUnlessTransactionHasCommitted(boolean isCommitted) throws Exception {
+        endTransaction(isCommitted);
+        broker.recreateTopic(proxiedCluster, topic, 1);
+
+        assertProgressAtEachTakeover(isCommitted ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresAbortOfNextTransactionAfterMarkerWasDeleted(boolean isCommitted) throws Exception {
+        endTransaction(isCommitted);
+        deleteOutput();
+        try (var next = broker.openProducer("keylane-" + topic + "-0")) {
+            next.beginTransaction();
+            next.send(new ProducerRecord<>(topic, "without a progress record")).get();
+
+            assertProgressAtEachTakeover(isCommitted ? 1 : 0);
+        }
+    }
+
+    @Test
+    void remembersUncommittedPartitionAfterItsMarkerWasDeleted() throws Exception {
+        commitExceptIn(new TopicPartition(topic, 0), this::publishValue);
+        writeAbortMarker(new TopicPartition(topic, 0), 0, 1000);
+        assertProgressAtEachTakeover(0);
+        deleteOutput();
+        broker.expireProducerStates(new TopicPartition(topic, 0));
+
+        assertProgressAtEachTakeover(0);
+    }
+
+    @Test
+    void stopsIfMarkerWasDeletedAndOthersDisagree() throws Exception {
+        sink = KafkaSink.create(proxiedCluster, topic, (text, writer) -> writer.writeKey(text));
+        sink.open();
+        addPartitions(sink, 2);
+        sink.setPartitionCounts(sink.discoverPartitionCounts());
+        commitExceptIn(
+                progressPartition, writer -> TestOutput.publishRecords(sink, writer, List.of("a", "b", "c", "d"), 1));
+        deleteOutput();
+        broker.expireProducerStates(new TopicPartition(topic, 0));
+
+        for (int count = 0; count < 2; count++) {
+            try (StreamWriter takeover = openStream()) {
+                assertThatThrownBy(takeover::readProgress)
+                        .isInstanceOf(ConnectorException.class)
+                        .hasMessageContaining("Cannot tell");
+            }
+        }
+    }
+
+    /** It runs last, because the restart raises the coordinator epoch of the other tests' markers. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void continuesOnReplicaWhoseProducerStatePrecedesCompactedTransaction() throws Exception {
+        var partition = new TopicPartition(topic + "-compacted", 0);
+        broker.createTopic(
+                partition.topic(),
+                Map.of(
+                        "cleanup.policy", "compact",
+                        "min.cleanable.dirty.ratio", "0",
+                        "delete.retention.ms", "0",
+                        "segment.ms", "1"));
+        sink = KafkaSink.create(proxiedCluster, partition.topic(), (text, writer) -> {
+            writer.writeKey(text);
+            writer.writeValue(text.equals("removed") ? null : text.getBytes(UTF_8));
+        });
+        sink.open();
+        try (StreamWriter former = openStream();
+                StreamWriter running = sink.getDestination().openStream(topic, 1)) {
+            TestOutput.publishRecords(sink, former, List.of("first"), 1);
+            TestOutput.publishRecords(sink, running, List.of("second"), 1);
+            TestOutput.publishRecords(sink, former, List.of("removed"), 2);
+            TestOutput.publishRecords(sink, running, List.of("removed"), 2);
+            long endOffset;
+            do {
+                endOffset = broker.produceRecords(List.of(new ProducerRecord<>(partition.topic(), "other", "")));
+            } while (countBatches(partition, endOffset, batch -> LogScanner.isMarker(batch, ControlRecordType.COMMIT))
+                    > 2);
+            broker.rebuildProducerStates(partition);
+
+            TestOutput.publishRecords(sink, running, List.of("third"), 3);
+        }
+        try (StreamWriter takeover = openStream()) {
+            assertThat(takeover.readProgress()).containsExactly(2);
+            TestOutput.publishRecords(sink, takeover, List.of("last"), 3);
+        }
+        assertProgressAtEachTakeover(3);
+    }
+
+    /** Leaves a transaction with a marker in each partition. */
+    private void endTransaction(boolean isCommitted) throws Exception {
+        RequestProxy.HeldRequest commit = crashBeforeCommit(this::publishValue);
+        if (isCommitted) {
+            commit.deliverRequest();
+        }
+        openStream().close();
+    }
+
+    private void deleteOutput() {
+        broker.deleteRecords(new TopicPartition(topic, 0), -1);
+    }
+
+    private void assertProgressAtEachTakeover(int expectedProgress) {
+        for (int count = 0; count < 2; count++) {
+            try (StreamWriter takeover = openStream()) {
+                assertThat(takeover.readProgress()).containsExactly(expectedProgress);
+            }
+        }
+    }
+
     private StreamWriter openStream() {
         return sink.getDestination().openStream(topic, 0);
     }
@@ -179,20 +300,22 @@ class RepeatedTakeoverTest extends BrokerFixture {
         long timestamp = System.currentTimeMillis() + Duration.ofMinutes(30).toMillis();
         long endOffset = broker.produceRecords(
                 List.of(new ProducerRecord<>(progressPartition.topic(), 0, timestamp, "roll", "")));
-        var clients = SharedClients.forProperties(cluster.getProperties());
-        AtomicInteger recordCount = new AtomicInteger();
-        while (recordCount.getAndSet(0) != 1) {
+        Predicate<RecordBatch> isProgressRecord =
+                batch -> batch.isTransactional() && !batch.isControlBatch() && batch.countOrNull() > 0;
+        while (countBatches(progressPartition, endOffset, isProgressRecord) != 1) {
             Thread.sleep(20);
-            clients.runRequests("count progress records", retries -> {
-                retries.getClient().watchTopic(progressPartition.topic());
-                LogScanner.scanBatches(retries, progressPartition, 0, endOffset, batch -> {
-                    if (batch.isTransactional() && !batch.isControlBatch()) {
-                        recordCount.addAndGet(batch.countOrNull());
-                    }
-                    return true;
-                });
-                return recordCount;
-            });
         }
+    }
+
+    private int countBatches(TopicPartition partition, long endOffset, Predicate<RecordBatch> filter) {
+        return SharedClients.forProperties(cluster.getProperties()).runRequests("count batches", retries -> {
+            AtomicInteger batchCount = new AtomicInteger();
+            retries.getClient().watchTopic(partition.topic());
+            LogScanner.scanBatches(retries, partition, 0, endOffset, batch -> {
+                batchCount.addAndGet(filter.test(batch) ? 1 : 0);
+                return true;
+            });
+            return batchCount.get();
+        });
     }
 }

@@ -25,6 +25,7 @@ import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
@@ -119,6 +120,36 @@ final class TestBroker implements AutoCloseable {
             session.sendRequest(admin -> admin.createTopics(List.of(topic)).all());
             session.describeTopic(topic.name());
         }
+    }
+
+    /** Returns once {@code cluster} has metadata of the new topic. */
+    void recreateTopic(KafkaCluster cluster, String topic, int partitionCount) throws InterruptedException {
+        Uuid topicId;
+        try (AdminSession session = openAdmin()) {
+            session.sendRequest(admin -> admin.deleteTopics(List.of(topic)).all());
+            topicId = session.sendRequest(
+                    admin -> admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1)))
+                            .topicId(topic));
+        }
+        var monitor = SharedClients.forProperties(cluster.getProperties()).monitor;
+        while (monitor.getView().topics().values().stream()
+                .noneMatch(found -> found.id().equals(topicId))) {
+            Thread.sleep(20);
+        }
+    }
+
+    /** Restarts the broker so that it builds the producer states of {@code partition} from the log, as a new replica does. */
+    void rebuildProducerStates(TopicPartition partition) throws IOException {
+        stopServer();
+        Path directory = Path.of(properties.getProperty("log.dirs"), partition.toString());
+        try (var snapshots = Files.newDirectoryStream(directory, "*.snapshot")) {
+            for (Path snapshot : snapshots) {
+                Files.delete(snapshot);
+            }
+        }
+        Files.delete(directory.resolveSibling("recovery-point-offset-checkpoint"));
+        Files.delete(directory.resolveSibling(".kafka_cleanshutdown"));
+        startServer();
     }
 
     /** Returns once the broker reports the new value. */

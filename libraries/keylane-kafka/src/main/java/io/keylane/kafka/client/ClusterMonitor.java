@@ -52,6 +52,11 @@ public final class ClusterMonitor {
         return view;
     }
 
+    /** Returns the last view. Unlike {@link #getView}, it never throws, and does not keep the thread running. */
+    public ClusterView peekView() {
+        return view;
+    }
+
     /** Returns which part of the cluster this process cannot reach, or an empty string. */
     public String describeOutage() {
         startThread();

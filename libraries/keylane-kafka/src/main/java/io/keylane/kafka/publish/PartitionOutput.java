@@ -188,7 +188,9 @@ final class PartitionOutput {
 
     /** A new or restarted leader may lack confirmed records, which only a lookup shows. */
     void observeLeader(ClusterView view) {
-        if (view.responsiveBrokers().isEmpty()) {
+        ClusterView.Topic topic = view.topics().get(partition.topic());
+        // Kafka 4.0 identifies a batch's topic by name, so it would accept the batch for a recreated one.
+        if (view.responsiveBrokers().isEmpty() || (topic != null && !topic.id().equals(topicId))) {
             invalidatePosition();
         }
         ClusterView.Partition replicas = view.findPartition(partition);
@@ -242,7 +244,7 @@ final class PartitionOutput {
                     && (state.producerEpoch() <= transactionEpoch
                             || (state.producerEpoch() <= producer.epoch && confirmedCount > sequenceBase));
         }
-        if (isLost) {
+        if (isLost && (state == null || !openHistory(retries, states).wasCompacted(state, confirmedOffset))) {
             throw createLossException(partition);
         }
         searchOffset = Math.min(searchOffset, states.endOffset());
@@ -332,7 +334,10 @@ final class PartitionOutput {
 
     private int findLastSequence(ProducerStates states) {
         var state = states.findState(producer.producerId);
-        return state != null && state.producerEpoch() == producer.epoch
+        // A state below the confirmed records was built from a compacted log, and tells as little as none.
+        return state != null
+                        && state.producerEpoch() == producer.epoch
+                        && toRecordCount(state.lastSequence()) >= confirmedCount
                 ? state.lastSequence()
                 : RecordBatch.NO_SEQUENCE;
     }

@@ -40,6 +40,13 @@ final class ProgressLog {
         boolean isCommitted() {
             return marker != null && marker.isCommit();
         }
+
+        /** A marker with a later epoch belongs to a later transaction, since Kafka has omitted that of this one. */
+        boolean isAborted() {
+            return marker != null
+                    && marker.type() == TransactionMarker.Type.ABORT
+                    && marker.producerEpoch() == producerEpoch + 1;
+        }
     }
 
     private final TopicPartition partition;

@@ -1,21 +1,17 @@
 package io.keylane.kafka.publish;
 
 import io.keylane.api.connector.ConnectorException;
-import io.keylane.api.connector.StreamWriter;
 import io.keylane.kafka.client.ClusterAdmin;
 import io.keylane.kafka.client.ClusterView;
-import io.keylane.kafka.client.LogScanner;
 import io.keylane.kafka.client.ProducerStates;
 import io.keylane.kafka.client.RetryLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -54,18 +50,10 @@ final class StreamRecovery {
         ProgressRecord record = ProgressRecord.decodeRecord(entry == null ? new byte[0] : entry.value());
         Map<String, Uuid> topicIds = lookUpTopics(topics, record);
 
-        Set<TopicPartition> uncommitted = new HashSet<>();
-        for (ProgressRecord.Topic topic : record.topics()) {
-            if (entry != null && !topic.usesSequences() && topic.id().equals(topicIds.get(topic.name()))) {
-                checkUnlistedPartitions(entry, topic);
-                for (ProgressRecord.Position position : topic.positions()) {
-                    var partition = new TopicPartition(topic.name(), position.partition());
-                    if (!checkTransactions(entry, partition, position)) {
-                        uncommitted.add(partition);
-                    }
-                }
-            }
-        }
+        Set<TopicPartition> uncommitted = entry == null
+                ? Set.of()
+                : new TransactionAudit(retries, log.getPartition().topic(), entry, states)
+                        .findUncommittedPartitions(record, topicIds);
         boolean hasSameProducer = entry != null && entry.producerId() == session.getProducer().producerId;
 
         List<ProgressRecord.Topic> resolvedTopics = new ArrayList<>();
@@ -84,7 +72,11 @@ final class StreamRecovery {
 
         boolean isUncommitted =
                 entry != null && !entry.isCommitted() && !record.topics().isEmpty();
-        if (entry != null && isUncommitted && (entry.marker() == null || hasCommittedOutput(record, uncommitted))) {
+        // Without a replacement, a commit marker of the entry would outlast the evidence of the aborts below.
+        if (entry != null
+                && (isUncommitted
+                        ? !entry.isAborted() || hasCommittedOutput(record, uncommitted)
+                        : !uncommitted.isEmpty())) {
             committer.storeReplacement(
                     entry, resolved, getStates(log.getPartition()).endOffset());
         }
@@ -134,90 +126,6 @@ final class StreamRecovery {
         });
         lookUpStates(partitions);
         return topicIds;
-    }
-
-    /**
-     * Returns false if the transaction of {@code entry} has records for the partition that are not committed there.
-     *
-     * @throws ConnectorException if Kafka has lost an earlier transaction, or the progress record of a later one
-     */
-    private boolean checkTransactions(
-            ProgressLog.Entry entry, TopicPartition partition, ProgressRecord.Position position) {
-        ProducerHistory history = openHistory(entry, partition);
-        var state = getStates(partition).findState(entry.producerId());
-        if (state == null
-                ? position.confirmedOffset() >= 0 && history.hasOnlyOtherProducers(position.confirmedOffset())
-                : state.producerEpoch() <= position.transactionEpoch()) {
-            throw PartitionOutput.createLossException(partition);
-        }
-        int markerEpoch = entry.producerEpoch() + 1;
-        TransactionMarker marker = entry.marker();
-        if (state == null) {
-            if (!position.isInTransaction()) {
-                return true;
-            } else if (history.hasOnlyOtherProducers(position.searchOffset())) {
-                return false;
-            } else if (entry.isCommitted()) {
-                // The state has expired.
-                return true;
-            }
-        } else if (state.producerEpoch() <= markerEpoch && !position.isInTransaction()) {
-            return true;
-        } else if (state.producerEpoch() < markerEpoch) {
-            return false;
-        } else if (new TransactionMarker(state.producerEpoch(), state.coordinatorEpoch(), true).equals(marker)) {
-            // One coordinator has written both markers. Two may disagree (KAFKA-21349).
-            return true;
-        }
-        List<TransactionMarker> markers = listMarkers(
-                entry, partition, position.searchOffset(), state == null ? markerEpoch : state.producerEpoch());
-        if (markers.isEmpty() && marker == null && state == null) {
-            throw history.createDeletionException(position.searchOffset());
-        }
-        return !position.isInTransaction()
-                || (markers.isEmpty() ? entry.isCommitted() : markers.get(0).isCommit());
-    }
-
-    /** Looks for later transactions in the partitions of {@code topic} that the stream had not written at {@code entry}. */
-    private void checkUnlistedPartitions(ProgressLog.Entry entry, ProgressRecord.Topic topic) {
-        Set<Integer> listed = topic.positions().stream()
-                .map(ProgressRecord.Position::partition)
-                .collect(Collectors.toSet());
-        states.forEach((partition, partitionStates) -> {
-            var state = partition.topic().equals(topic.name()) && !listed.contains(partition.partition())
-                    ? partitionStates.findState(entry.producerId())
-                    : null;
-            if (state != null && state.producerEpoch() > entry.producerEpoch() + 1) {
-                long startOffset =
-                        LogScanner.findOffset(retries, partition, Math.min(entry.timestamp(), state.lastTimestamp()));
-                if (startOffset >= 0) {
-                    listMarkers(entry, partition, startOffset, state.producerEpoch());
-                }
-            }
-        });
-    }
-
-    private ProducerHistory openHistory(ProgressLog.Entry entry, TopicPartition partition) {
-        return new ProducerHistory(
-                retries, partition, entry.producerId(), getStates(partition).endOffset());
-    }
-
-    /**
-     * Returns the markers of the transaction of {@code entry} and of later ones, through {@code lastEpoch}.
-     *
-     * @throws ConnectorException if a later transaction has committed
-     */
-    private List<TransactionMarker> listMarkers(
-            ProgressLog.Entry entry, TopicPartition partition, long startOffset, int lastEpoch) {
-        List<TransactionMarker> markers =
-                openHistory(entry, partition).listMarkers(startOffset, entry.producerEpoch() + 1, lastEpoch);
-        if (markers.stream()
-                .anyMatch(marker -> marker.isCommit() && marker.producerEpoch() > entry.producerEpoch() + 1)) {
-            throw new ConnectorException(
-                    "Kafka has lost the last records of progress topic '%s': partition %s has later output. %s"
-                            .formatted(log.getPartition().topic(), partition, StreamWriter.LOST_OUTPUT_REMEDY));
-        }
-        return markers;
     }
 
     /** A writer of version 1 did not wait for markers, so its committed records may be the only copy. They are never aborted. */

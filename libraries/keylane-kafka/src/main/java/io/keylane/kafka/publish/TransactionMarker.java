@@ -6,16 +6,28 @@ import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** The control record that has ended a transaction in one partition. */
-record TransactionMarker(int producerEpoch, int coordinatorEpoch, boolean isCommit) {
+record TransactionMarker(int producerEpoch, int coordinatorEpoch, Type type) {
     private static final int UNKNOWN_EPOCH = -1;
 
-    /** Compaction empties {@code controlBatch} only after it has removed all records of the transaction. */
+    enum Type {
+        COMMIT,
+        ABORT,
+
+        /** Compaction empties a control batch after it has removed all records of the transaction. */
+        EMPTY
+    }
+
     static TransactionMarker parseBatch(RecordBatch controlBatch) {
-        boolean isCommit = LogScanner.isMarker(controlBatch, ControlRecordType.COMMIT);
-        int coordinatorEpoch = isCommit
-                ? EndTransactionMarker.deserialize(controlBatch.iterator().next())
-                        .coordinatorEpoch()
-                : UNKNOWN_EPOCH;
-        return new TransactionMarker(controlBatch.producerEpoch(), coordinatorEpoch, isCommit);
+        if (LogScanner.isMarker(controlBatch, ControlRecordType.COMMIT)) {
+            var marker =
+                    EndTransactionMarker.deserialize(controlBatch.iterator().next());
+            return new TransactionMarker(controlBatch.producerEpoch(), marker.coordinatorEpoch(), Type.COMMIT);
+        }
+        boolean isAbort = LogScanner.isMarker(controlBatch, ControlRecordType.ABORT);
+        return new TransactionMarker(controlBatch.producerEpoch(), UNKNOWN_EPOCH, isAbort ? Type.ABORT : Type.EMPTY);
+    }
+
+    boolean isCommit() {
+        return type == Type.COMMIT;
     }
 }

@@ -97,13 +97,17 @@ public final class Publisher {
                 completedEpoch,
                 (isFinal, onStored) -> streams.get(0).storeProgress(isFinal, onStored),
                 listener::handlePublisherProgress);
-        startMarker = new StreamProgress(assignment.attempt(), completedEpoch + 1, 0);
+        startMarker = new StreamProgress(assignment.attempt(), completedEpoch + 1, 0, getStreamCount(assignment));
         queue = new OutputQueue(startMarker, settings.maxTransactionBytes());
+    }
+
+    static int getStreamCount(ControlMessage.Assignment assignment) {
+        return Math.max(assignment.workers().size(), assignment.takeover().streamCount());
     }
 
     public void start() {
         int workerCount = assignment.workers().size();
-        int streamCount = Math.max(workerCount, assignment.takeover().streamCount());
+        int streamCount = getStreamCount(assignment);
         int[] streamIndexes = IntStream.iterate(workerIndex, index -> index < streamCount, index -> index + workerCount)
                 .toArray();
         unopenedStreamCount = streamIndexes.length;

@@ -9,25 +9,34 @@ import java.util.zip.CRC32C;
  * How far an output stream is published: all records before record {@code recordIndex} of {@code epoch}.
  *
  * <pre>
- * version (1 byte), attempt (4), epoch (8), record index (8), CRC-32C of the preceding bytes (4); big-endian
+ * version (1 byte), attempt (4), epoch (8), record index (8), stream count (4), CRC-32C of the preceding bytes (4); big-endian
  * </pre>
  *
  * @param attempt the attempt that produced the records, which may differ from the one that published them
+ * @param streamCount in a start marker, the streams that the job has had; otherwise, and in version 1, which lacks it, 0
  */
-public record StreamProgress(int attempt, long epoch, long recordIndex) {
-    private static final int VERSION = 1;
-    private static final int CHECKED_BYTES = 1 + Integer.BYTES + 2 * Long.BYTES;
+public record StreamProgress(int attempt, long epoch, long recordIndex, int streamCount) {
+    private static final int VERSION = 2;
+    private static final int VERSION_1_CHECKED_BYTES = 1 + Integer.BYTES + 2 * Long.BYTES;
 
-    /** @throws ConnectorException if {@code bytes} are not a progress record of this version */
+    public StreamProgress(int attempt, long epoch, long recordIndex) {
+        this(attempt, epoch, recordIndex, 0);
+    }
+
+    /** @throws ConnectorException if {@code bytes} are not a progress record of a known version */
     public static StreamProgress decodeProgress(byte[] bytes) {
-        if (bytes.length != CHECKED_BYTES + Integer.BYTES
-                || bytes[0] != VERSION
-                || new ByteReader(bytes, CHECKED_BYTES, Integer.BYTES).readInt() != computeChecksum(bytes)) {
-            throw new ConnectorException("An output progress record of length=%d is corrupt or not of version=%d"
+        int version = bytes.length == 0 ? 0 : bytes[0];
+        int checkedBytes = VERSION_1_CHECKED_BYTES + (version == 1 ? 0 : Integer.BYTES);
+        if (bytes.length != checkedBytes + Integer.BYTES
+                || (version != 1 && version != VERSION)
+                || new ByteReader(bytes, checkedBytes, Integer.BYTES).readInt()
+                        != computeChecksum(bytes, checkedBytes)) {
+            throw new ConnectorException("An output progress record of length=%d is corrupt or not of version=1 to %d"
                     .formatted(bytes.length, VERSION));
         }
-        ByteReader reader = new ByteReader(bytes, 1, CHECKED_BYTES - 1);
-        return new StreamProgress(reader.readInt(), reader.readLong(), reader.readLong());
+        ByteReader reader = new ByteReader(bytes, 1, checkedBytes - 1);
+        return new StreamProgress(
+                reader.readInt(), reader.readLong(), reader.readLong(), version == 1 ? 0 : reader.readInt());
     }
 
     public byte[] encodeProgress() {
@@ -36,13 +45,14 @@ public record StreamProgress(int attempt, long epoch, long recordIndex) {
         writer.writeInt(attempt);
         writer.writeLong(epoch);
         writer.writeLong(recordIndex);
-        writer.writeInt(computeChecksum(writer.getArray()));
+        writer.writeInt(streamCount);
+        writer.writeInt(computeChecksum(writer.getArray(), writer.getSize()));
         return writer.toByteArray();
     }
 
-    private static int computeChecksum(byte[] bytes) {
+    private static int computeChecksum(byte[] bytes, int length) {
         CRC32C checksum = new CRC32C();
-        checksum.update(bytes, 0, CHECKED_BYTES);
+        checksum.update(bytes, 0, length);
         return (int) checksum.getValue();
     }
 }

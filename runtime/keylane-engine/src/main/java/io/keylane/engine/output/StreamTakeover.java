@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * stream must have been fenced before its progress was read. Thread ownership: the main loop.
  */
 final class StreamTakeover {
+    private static final String OLDER_STATE_REMEDY =
+            "If the job's data is an older copy, put the newer one back, or export and"
+                    + " import the state with --replace --repeat-output to publish the later results again.";
+
     private final ControlMessage.Assignment assignment;
     private final CheckpointId parent;
     private final int streamIndex;
@@ -76,8 +80,25 @@ final class StreamTakeover {
     private @Nullable String findConflict(@Nullable StreamProgress progress) {
         if (progress != null && (progress.attempt() >= assignment.attempt() || isBeyondParent(progress))) {
             return ("Output stream %d is at attempt=%d epoch=%d, ahead of attempt=%d with parent checkpoint %s. Either"
-                            + " this worker was replaced, or the coordinators have lost part of their log.")
-                    .formatted(streamIndex, progress.attempt(), progress.epoch(), assignment.attempt(), parent);
+                            + " this worker was replaced, or the coordinators have lost part of their log. %s")
+                    .formatted(
+                            streamIndex,
+                            progress.attempt(),
+                            progress.epoch(),
+                            assignment.attempt(),
+                            parent,
+                            OLDER_STATE_REMEDY);
+        }
+        if (progress != null && progress.streamCount() > Publisher.getStreamCount(assignment)) {
+            return ("Output stream %d is at attempt=%d with streamCount=%d, but the job knows only %d streams, and the others may"
+                            + " have output after checkpoint %s. The coordinators have lost part of their log. %s")
+                    .formatted(
+                            streamIndex,
+                            progress.attempt(),
+                            progress.streamCount(),
+                            Publisher.getStreamCount(assignment),
+                            parent,
+                            OLDER_STATE_REMEDY);
         }
         if (shards.length > 0 && (progress == null || progress.attempt() < parent.attempt())) {
             return ("Output stream %d has no progress record of attempt=%d, which completed checkpoint %s. The record"
@@ -102,9 +123,12 @@ final class StreamTakeover {
                         <= Math.min(publishedEpoch, streams.get(streamIndex).getRequiredEpoch(publishedEpoch));
     }
 
+    /** No attempt after the parent's has completed a checkpoint, so the only progress that it can have is its start marker. */
     private boolean isBeyondParent(StreamProgress progress) {
         long lastTouchedEpoch = progress.recordIndex() > 0 ? progress.epoch() : progress.epoch() - 1;
-        return progress.attempt() == parent.attempt() && lastTouchedEpoch > parent.epoch();
+        return progress.attempt() > parent.attempt()
+                ? progress.epoch() != parent.epoch() + 1 || progress.recordIndex() > 0
+                : lastTouchedEpoch > parent.epoch();
     }
 
     private void publishFrom(StreamProgress start) {

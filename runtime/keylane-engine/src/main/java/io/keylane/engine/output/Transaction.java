@@ -15,6 +15,11 @@ record Transaction(List<Slice> slices, StreamProgress progress) implements Encod
     }
 
     @Override
+    public int getAttempt() {
+        return progress.attempt();
+    }
+
+    @Override
     public void forEachRecord(Consumer<ByteReader> consumer) {
         for (Slice slice : slices) {
             ByteReader sliceReader = new ByteReader(slice.outbox(), slice.offset(), slice.length());

@@ -18,12 +18,14 @@ import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.testing.NetworkConditions;
 import io.keylane.protocol.testing.SimulatedCluster;
 import io.keylane.protocol.testing.SimulatedNode;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +170,31 @@ class PublisherTest {
         startSingleWorker(2, new CheckpointId(1, 1));
 
         assertSingleFailure(true, "lost part of their log");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0, 0", "2, 1, 0", "3, 0, 3", "1, 0, 3", "2, 0, 4"})
+    void keepsFailingAtEachAttemptIfStateIsOlderThanOutput(long epoch, long recordIndex, int streamCount) {
+        startFirstAttempt();
+        destination.progressByStream.put(1, new StreamProgress(3, epoch, recordIndex, streamCount).encodeProgress());
+
+        for (int attempt = 2; attempt < 6; attempt++) {
+            failures.clear();
+            assertThat(startSingleWorker(attempt, new CheckpointId(1, 1)).isTakeoverComplete())
+                    .isFalse();
+            assertSingleFailure(true, "lost part of their log");
+        }
+    }
+
+    @Test
+    void readsProgressOfVersion1() {
+        var bytes = ByteBuffer.allocate(25).put((byte) 1).putInt(3).putLong(40).putLong(5);
+        var checksum = new CRC32C();
+        checksum.update(bytes.array(), 0, bytes.position());
+
+        assertThat(StreamProgress.decodeProgress(
+                        bytes.putInt((int) checksum.getValue()).array()))
+                .isEqualTo(new StreamProgress(3, 40, 5));
     }
 
     @Test
