@@ -124,14 +124,23 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
     /** Holds the schema in Parsing Canonical Form, so a change of documentation or of a default's value is no new format. */
     @Override
     public String getFormat() {
-        return new ResolvingFormat(
-                        ENCODING, AvroStructure.describeSchema(schema), SchemaNormalization.toParsingForm(schema))
-                .toFormat();
+        return describeFormat(false);
+    }
+
+    /** Adds the fields' aliases, by which Avro reads stored fields of another name. */
+    @Override
+    public String getValueFormat() {
+        return describeFormat(true);
+    }
+
+    private String describeFormat(boolean describesAliases) {
+        String structure = AvroStructure.describeSchema(schema, describesAliases);
+        return new ResolvingFormat(ENCODING, structure, SchemaNormalization.toParsingForm(schema)).toFormat();
     }
 
     @Override
     public Serializer<T> withFormatHistory(List<String> formats) {
-        FormatHistory history = FormatHistory.findFormat(formats, getFormat());
+        FormatHistory history = FormatHistory.findFormat(formats, this);
         return new VersionedSerializer<>(
                 this,
                 history,

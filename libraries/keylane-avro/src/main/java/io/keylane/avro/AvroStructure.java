@@ -1,8 +1,10 @@
 package io.keylane.avro;
 
+import io.keylane.api.serialization.FormatAnnotations;
 import io.keylane.api.serialization.ResolvingFormat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
@@ -12,10 +14,14 @@ import org.apache.avro.Schema;
 final class AvroStructure {
     private final List<String> enclosingRecords = new ArrayList<>();
 
-    private AvroStructure() {}
+    private final boolean describesAliases;
 
-    static String describeSchema(Schema schema) {
-        return new AvroStructure().describeType(schema);
+    private AvroStructure(boolean describesAliases) {
+        this.describesAliases = describesAliases;
+    }
+
+    static String describeSchema(Schema schema, boolean describesAliases) {
+        return new AvroStructure(describesAliases).describeType(schema);
     }
 
     private String describeType(Schema schema) {
@@ -38,10 +44,17 @@ final class AvroStructure {
         }
         enclosingRecords.add(name);
         String fields = schema.getFields().stream()
-                .map(field -> field.name() + ":" + describeType(field.schema()) + (field.hasDefaultValue() ? "" : "!"))
+                .map(field -> field.name() + ":" + describeField(field) + (field.hasDefaultValue() ? "" : "!"))
                 .collect(Collectors.joining(","));
         enclosingRecords.remove(name);
         return "%s<record(%s)>".formatted(name, fields);
+    }
+
+    private String describeField(Schema.Field field) {
+        String type = describeType(field.schema());
+        return describesAliases && !field.aliases().isEmpty()
+                ? FormatAnnotations.annotateType(type, FormatAnnotations.ALIASES, "", new TreeSet<>(field.aliases()))
+                : type;
     }
 
     /** Avro would read a timestamp or decimal of another unit without an error, so the logical type is included. */

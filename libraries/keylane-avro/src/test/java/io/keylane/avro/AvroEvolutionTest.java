@@ -48,6 +48,26 @@ class AvroEvolutionTest {
                 .hasMessageContaining("index=1");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'type': 'long', 'logicalType': 'timestamp-millis'} | {'type': 'long', 'logicalType': 'timestamp-micros'} | false
+            'long' | 'double'         | false
+            'long' | 'int'            | false
+            'int'  | 'long'           | true
+            'int'  | ['long', 'null'] | true
+            """)
+    void acceptsAliasOnlyIfItKeepsTheStoredValues(String storedType, String declaredType, boolean isAccepted) {
+        var stored = createFormat("{'name': 'old', 'type': %s}".formatted(storedType));
+        var declared =
+                createFormat("{'name': 'new', 'type': %s, 'default': 0, 'aliases': ['old']}".formatted(declaredType));
+
+        String conflict = FormatEvolution.findConflict(stored.getValueFormat(), declared.getValueFormat());
+
+        assertThat(conflict == null ? "none" : conflict).contains(isAccepted ? "none" : "field='new (alias old)'");
+        assertThat(FormatEvolution.findConflict(declared.getFormat(), declared.getValueFormat()))
+                .isNull();
+    }
+
     @Test
     void convertsOldValuesToAGeneratedClassWithLogicalTypes() {
         AvroFormat<Order> declared = AvroFormat.forClass(Order.class);

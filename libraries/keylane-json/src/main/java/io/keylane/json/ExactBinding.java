@@ -12,19 +12,20 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.KeyDeserializer;
-import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.deser.BeanDeserializer;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
 import com.fasterxml.jackson.databind.deser.std.NumberDeserializers;
+import com.fasterxml.jackson.databind.deser.std.StringDeserializer;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.ArrayType;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import com.fasterxml.jackson.databind.type.MapType;
+import com.fasterxml.jackson.databind.type.ReferenceType;
 import com.fasterxml.jackson.databind.util.StdDateFormat;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -49,7 +50,6 @@ final class ExactBinding extends BeanDeserializerModifier {
                 .enable(
                         DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
                         DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
-                .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
                 .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
                 .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
                 .withCoercionConfig(LogicalType.Textual, coercions -> coercions
@@ -90,11 +90,13 @@ final class ExactBinding extends BeanDeserializerModifier {
     public JsonDeserializer<?> modifyDeserializer(
             DeserializationConfig config, BeanDescription description, JsonDeserializer<?> deserializer) {
         Class<?> type = description.getBeanClass();
-        if (deserializer instanceof BeanDeserializer && type != Time.class) {
-            return FieldNameCheck.wrapDeserializer(deserializer, description);
+        if (deserializer instanceof BeanDeserializerBase && type != Time.class) {
+            return new FieldNameCheck(deserializer);
         } else if (!isFromJackson(deserializer)) {
             // The application's own deserializer decides what it accepts.
             return deserializer;
+        } else if (deserializer instanceof StringDeserializer) {
+            return new StoredTextDeserializer();
         } else if (TimeDeserializer.isTimeClass(type)) {
             return new TimeDeserializer(deserializer, type);
         } else if (deserializer instanceof FromStringDeserializer
@@ -102,6 +104,17 @@ final class ExactBinding extends BeanDeserializerModifier {
             return new TextDeserializer(deserializer);
         }
         return ScalarDeserializer.isScalar(type) ? new ScalarDeserializer(deserializer, type) : deserializer;
+    }
+
+    @Override
+    public JsonDeserializer<?> modifyReferenceDeserializer(
+            DeserializationConfig config,
+            ReferenceType type,
+            BeanDescription description,
+            JsonDeserializer<?> deserializer) {
+        return isFromJackson(deserializer) && ScalarDeserializer.isScalar(type.getRawClass())
+                ? new ScalarDeserializer(deserializer, type.getRawClass())
+                : deserializer;
     }
 
     @Override
@@ -120,7 +133,8 @@ final class ExactBinding extends BeanDeserializerModifier {
     private static final class UntypedNumberDeserializer extends JsonDeserializer<Number> {
         @Override
         public Number deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-            if (!parser.currentToken().isNumeric()) {
+            boolean isWrittenText = parser.hasToken(JsonToken.VALUE_STRING) && StoredJsonDecoder.isStored(context);
+            if (!parser.currentToken().isNumeric() && !isWrittenText) {
                 return (Number) context.handleUnexpectedToken(Number.class, parser);
             }
             String text = parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) ? parser.getText() : null;

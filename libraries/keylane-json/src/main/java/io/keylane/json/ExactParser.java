@@ -14,16 +14,18 @@ final class ExactParser extends JsonParserDelegate {
     private static final int FLOAT_DIGIT_COUNT = 6;
 
     private final Class<?> scalarClass;
+    private final boolean declaresType;
 
-    ExactParser(JsonParser parser, Class<?> scalarClass) {
+    ExactParser(JsonParser parser, Class<?> scalarClass, boolean declaresType) {
         super(parser);
+        this.declaresType = declaresType;
         this.scalarClass = scalarClass;
     }
 
     @Override
     public JsonToken nextToken() throws IOException {
         JsonToken token = delegate.nextToken();
-        ScalarDeserializer.checkToken(delegate, scalarClass);
+        ScalarDeserializer.checkToken(delegate, scalarClass, declaresType);
         return token;
     }
 

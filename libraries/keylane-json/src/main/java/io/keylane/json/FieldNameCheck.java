@@ -1,26 +1,24 @@
 package io.keylane.json;
 
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
-import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
-import com.fasterxml.jackson.databind.util.ClassUtil;
 import java.io.IOException;
-import java.lang.reflect.AccessibleObject;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses an object that leaves a field null while an ignored field probably holds its value. In input, that is a field
- * with a similar name. In state, it is one that no format of the state describes, so that no check at start covered it.
+ * Refuses an object that lacks a primitive or required field, or lacks any field while an ignored one probably holds its
+ * value. In input, that is a field with a similar name. In state, it is any field of a class that no check at start covered.
  */
 final class FieldNameCheck extends DelegatingDeserializer {
     /** Collects the ignored fields of the objects that are being read, the innermost last. */
@@ -44,66 +42,108 @@ final class FieldNameCheck extends DelegatingDeserializer {
 
     private static final long serialVersionUID = 1;
 
-    private final transient Map<String, AnnotatedMember> accessorsByName;
+    /** Is set on first use, when Jackson has resolved the properties. Threads that race compute equal values. */
+    private transient volatile @Nullable BeanFields fields;
 
-    private FieldNameCheck(JsonDeserializer<?> delegate, Map<String, AnnotatedMember> accessorsByName) {
+    FieldNameCheck(JsonDeserializer<?> delegate) {
         super(delegate);
-        this.accessorsByName = accessorsByName;
-    }
-
-    static FieldNameCheck wrapDeserializer(JsonDeserializer<?> delegate, BeanDescription description) {
-        Map<String, AnnotatedMember> accessors = new LinkedHashMap<>();
-        for (BeanPropertyDefinition property : description.findProperties()) {
-            AnnotatedMember accessor = property.getAccessor();
-            if (accessor != null && ((AccessibleObject) accessor.getMember()).trySetAccessible()) {
-                accessors.put(property.getName(), accessor);
-            }
-        }
-        return new FieldNameCheck(delegate, accessors);
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-        return new FieldNameCheck(delegate, accessorsByName);
+        return new FieldNameCheck(delegate);
     }
 
     @Override
     public @Nullable Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-        int outerCount = getIgnoredNames(context).size();
+        if (!(_delegatee instanceof BeanDeserializerBase deserializer) || parser.currentToken() == null) {
+            return _delegatee.deserialize(parser, context);
+        } else if (parser.currentToken().isScalarValue()) {
+            // Jackson passes a fraction to a constructor's double parameter without a deserializer.
+            boolean isRounded = parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && !StoredJsonDecoder.isStored(context);
+            return _delegatee.deserialize(
+                    isRounded && deserializer.getValueInstantiator().canCreateFromDouble()
+                            ? new ExactParser(parser, double.class, false)
+                            : parser,
+                    context);
+        }
+        BeanFields declared = fields;
+        if (declared == null) {
+            declared = BeanFields.listFields(deserializer, context);
+            fields = declared;
+        }
+        return parser.isExpectedStartArrayToken()
+                ? readArray(parser, declared, context)
+                : readObject(FieldTracker.wrapParser(parser), declared, context);
+    }
+
+    private @Nullable Object readArray(JsonParser parser, BeanFields declared, DeserializationContext context)
+            throws IOException {
+        JsonStreamContext array = parser.getParsingContext();
         Object bean = _delegatee.deserialize(parser, context);
-        List<String> names = getIgnoredNames(context);
-        while (bean != null && names.size() > outerCount) {
-            String name = names.remove(names.size() - 1);
-            for (var field : accessorsByName.entrySet()) {
-                if (mayReplace(name, field.getKey(), context)
-                        && !accessorsByName.containsKey(name)
-                        && isUnset(field.getValue(), bean)) {
-                    throw new RefusedValueException(
-                            parser,
-                            "the field '%s' is missing, and the unknown field '%s' seems to replace it"
-                                    .formatted(field.getKey(), name));
+        if (declared.isArray()) {
+            for (SettableBeanProperty property : declared.mandatoryProperties()) {
+                if (declared.properties().indexOf(property) >= array.getEntryCount()) {
+                    checkOptional(property, parser, context);
                 }
             }
         }
         return bean;
     }
 
+    private @Nullable Object readObject(FieldTracker parser, BeanFields declared, DeserializationContext context)
+            throws IOException {
+        int outerCount = getIgnoredNames(context).size();
+        Object bean = _delegatee.deserialize(parser, context);
+        boolean isComplete = parser.hasToken(JsonToken.END_OBJECT);
+        List<String> ignoredNames = getIgnoredNames(context);
+        while (ignoredNames.size() > outerCount) {
+            String name = ignoredNames.remove(ignoredNames.size() - 1);
+            for (SettableBeanProperty property : declared.properties()) {
+                if (isComplete && mayReplace(name, property, declared, context) && !isPresent(property, parser)) {
+                    throw new RefusedValueException(
+                            parser,
+                            "the field '%s' is missing, and the unknown field '%s' seems to replace it"
+                                    .formatted(property.getName(), name));
+                }
+            }
+        }
+        for (SettableBeanProperty property : declared.mandatoryProperties()) {
+            if (isComplete && !isPresent(property, parser)) {
+                checkOptional(property, parser, context);
+            }
+        }
+        return bean;
+    }
+
+    private boolean isPresent(SettableBeanProperty property, FieldTracker parser) {
+        List<String> names = parser.getClosedObjectNames();
+        // A name may also be an alias, or differ in case.
+        return names.contains(property.getName())
+                || names.stream()
+                        .map(((BeanDeserializerBase) _delegatee)::findProperty)
+                        .anyMatch(found -> found != null && found.getName().equals(property.getName()));
+    }
+
+    private void checkOptional(SettableBeanProperty property, JsonParser parser, DeserializationContext context)
+            throws JsonMappingException {
+        if (!StoredJsonDecoder.isStored(context)
+                && (property.isRequired() || context.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES))) {
+            var refusal = new RefusedValueException(parser, "the value is missing or null");
+            refusal.prependPath(handledType(), property.getName());
+            throw refusal;
+        }
+    }
+
     private static List<String> getIgnoredNames(DeserializationContext context) {
         return context.getAttribute(IgnoredFields.class) instanceof IgnoredFields fields ? fields.names() : List.of();
     }
 
-    private static boolean isUnset(AnnotatedMember accessor, Object bean) {
-        Object value = accessor.getValue(bean);
-        return value == null
-                || value.equals(
-                        accessor.getRawType().isPrimitive()
-                                ? ClassUtil.defaultValue(accessor.getRawType())
-                                : Optional.empty());
-    }
-
-    private static boolean mayReplace(String ignoredName, String declaredName, DeserializationContext context) {
-        return context.getAttribute(StoredJsonDecoder.class) instanceof StoredJsonDecoder<?> decoder
-                ? !decoder.isDescribed(ignoredName)
-                : FieldNames.areSimilar(ignoredName, declaredName);
+    private static boolean mayReplace(
+            String ignoredName, SettableBeanProperty property, BeanFields declared, DeserializationContext context) {
+        return (context.getAttribute(StoredJsonDecoder.class) instanceof StoredJsonDecoder<?> decoder
+                        ? decoder.isUnchecked(declared.valueClass(), ignoredName)
+                        : FieldNames.areSimilar(ignoredName, property.getName()))
+                && !declared.writtenNames().contains(ignoredName);
     }
 }

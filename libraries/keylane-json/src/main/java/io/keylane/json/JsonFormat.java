@@ -19,6 +19,8 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.FormatHistory;
 import io.keylane.api.serialization.JsonMapping;
+import io.keylane.api.serialization.KeyFormats;
+import io.keylane.api.serialization.Layout;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.ResolvingFormat;
 import io.keylane.api.serialization.Serializer;
@@ -27,6 +29,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Converts values to one line of UTF-8 JSON and back, with Jackson. Creating one is slow: keep it in a constant. */
@@ -37,6 +42,19 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
     private final ObjectMapper mapper;
     private final ObjectReader objectReader;
     private final ObjectWriter objectWriter;
+    private final ObjectReader storedReader;
+
+    /** Reads back each written value, so that none is stored that cannot be read. Null for input and output. */
+    private final @Nullable Function<ByteReader, T> storedDecoder;
+
+    private JsonFormat(JsonFormat<T> declared, ObjectWriter objectWriter, Function<ByteReader, T> storedDecoder) {
+        this.valueClass = declared.valueClass;
+        this.mapper = declared.mapper;
+        this.objectReader = declared.objectReader;
+        this.storedReader = declared.storedReader;
+        this.objectWriter = objectWriter;
+        this.storedDecoder = storedDecoder;
+    }
 
     private JsonFormat(Class<T> valueClass, ObjectMapper mapper) {
         this.valueClass = valueClass;
@@ -52,6 +70,8 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
                 ? reader.with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                 : reader.withAttribute(DuplicateFieldCheck.class, new DuplicateFieldCheck(repeatedNames));
         this.objectWriter = mapper.writer().without(SerializationFeature.INDENT_OUTPUT);
+        this.storedReader = StoredJsonDecoder.createReader(mapper, objectReader);
+        this.storedDecoder = null;
     }
 
     /** Returns the format of {@code valueClass} with the mapper of {@link #createMapperBuilder}. */
@@ -75,7 +95,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
                         .build())
                 .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
                 .build();
-        return ExactBinding.configureMapper(JsonMapper.builder(factory))
+        return ExactBinding.configureMapper(new MapperBuilder(factory))
                 .addModules(new JavaTimeModule(), new Jdk8Module())
                 .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
                 .disable(
@@ -90,8 +110,23 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @Override
     public void write(T value, ByteWriter writer) {
+        byte[] bytes = writeJson(value);
+        if (storedDecoder != null) {
+            try {
+                Objects.requireNonNull(storedDecoder.apply(new ByteReader(bytes)));
+            } catch (MalformedBytesException exception) {
+                throw new IllegalArgumentException(
+                        "Cannot store %s, since its JSON cannot be read back: %s"
+                                .formatted(valueClass.getName(), exception.getMessage()),
+                        exception);
+            }
+        }
+        writer.writeBytes(bytes);
+    }
+
+    private byte[] writeJson(T value) {
         try {
-            writer.writeBytes(objectWriter.writeValueAsBytes(value));
+            return objectWriter.writeValueAsBytes(value);
         } catch (IOException exception) {
             throw new IllegalArgumentException(
                     "Cannot write %s as JSON: %s"
@@ -106,6 +141,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @Override
     public T read(ByteReader reader) {
+        TextEncoding.checkBytes(reader.getArray(), reader.getPosition(), reader.getRemainingBytes());
         return readValue(objectReader, reader);
     }
 
@@ -122,7 +158,11 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         int length = reader.getRemainingBytes();
         int offset = reader.skipBytes(length);
         try {
-            if (objectReader.getAttributes().getAttribute(DuplicateFieldCheck.class)
+            if (objectReader.getAttributes().getAttribute(JsonFactory.class) instanceof JsonFactory storedFactory) {
+                try (JsonParser parser = storedFactory.createParser(reader.getArray(), offset, length)) {
+                    return JsonErrors.requireValue(objectReader.readValue(parser));
+                }
+            } else if (objectReader.getAttributes().getAttribute(DuplicateFieldCheck.class)
                     instanceof DuplicateFieldCheck check) {
                 try (JsonParser parser =
                         check.wrapParser(objectReader.createParser(reader.getArray(), offset, length))) {
@@ -141,15 +181,37 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         return describeFormat().toFormat();
     }
 
+    /** Adds the declarations that give stored JSON its meaning, such as the pattern of a date. */
+    @Override
+    public String getValueFormat() {
+        return new ResolvingFormat("json", JsonShape.describeAnnotatedType(mapper, valueClass, false), "").toFormat();
+    }
+
+    @Override
+    public String getKeyFormat() {
+        return new ResolvingFormat("json", JsonShape.describeAnnotatedType(mapper, valueClass, true), "").toFormat();
+    }
+
+    @Override
+    public Serializer<T> withStoredKeyFormat(String storedFormat) {
+        ObjectWriter keyWriter = KeyFormats.hasFirstReleaseBytes(storedFormat)
+                ? MapperBuilder.toFirstReleaseWriter(mapper, objectWriter)
+                : objectWriter;
+        return new JsonFormat<>(this, keyWriter, this::read);
+    }
+
     @Override
     public Serializer<T> withFormatHistory(List<String> formats) {
-        ResolvingFormat format = describeFormat();
-        FormatHistory history = FormatHistory.findFormat(formats, format.toFormat());
+        FormatHistory history = FormatHistory.findFormat(formats, this);
+        Layout structure = describeFormat().parseStructure();
+        JsonShape.Coverage coverage = JsonShape.findCoverage(mapper, valueClass);
+        IntFunction<Function<ByteReader, T>> decoderFactory =
+                index -> new StoredJsonDecoder<>(storedReader, structure, coverage, history, index);
         return new VersionedSerializer<>(
-                this,
+                new JsonFormat<>(this, objectWriter, decoderFactory.apply(history.declaredIndex())),
                 history,
                 VersionedSerializer.Prefix.OPTIONAL_INDEX,
-                index -> new StoredJsonDecoder<>(objectReader, format.parseStructure(), history, index));
+                decoderFactory);
     }
 
     private ResolvingFormat describeFormat() {
@@ -167,12 +229,26 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @Override
     public String toJson(T value) {
-        return new String(toBytes(value), StandardCharsets.UTF_8);
+        return new String(writeJson(value), StandardCharsets.UTF_8);
     }
 
+    /** Accepts valid input, and the exact text that {@link #toJson} gives for a stored value. */
     @Override
     public T fromJson(String json) {
-        return fromBytes(json.getBytes(StandardCharsets.UTF_8));
+        byte[] bytes = json.getBytes(StandardCharsets.UTF_8);
+        try {
+            return fromBytes(bytes);
+        } catch (MalformedBytesException refusal) {
+            try {
+                T value = readValue(storedReader, new ByteReader(bytes));
+                if (toJson(value).equals(json)) {
+                    return value;
+                }
+            } catch (MalformedBytesException | IllegalArgumentException alsoRefused) {
+                // The first cause is the more precise one.
+            }
+            throw refusal;
+        }
     }
 
     /** Returns a parser for one value per line of {@code input}. */

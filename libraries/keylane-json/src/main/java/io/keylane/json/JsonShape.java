@@ -2,6 +2,7 @@ package io.keylane.json;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -30,8 +31,37 @@ final class JsonShape {
     private boolean hasSet;
     private final Set<String> typeProperties = new HashSet<>();
 
+    private final Set<Class<?>> describedClasses = new HashSet<>();
+    private final @Nullable JsonRepresentation representation;
+
+    /** The classes whose fields a structure describes, and the properties that hold type ids. */
+    record Coverage(Set<Class<?>> classes, Set<String> typeProperties) {}
+
     private JsonShape(ObjectMapper mapper) {
+        this(mapper, null);
+    }
+
+    private JsonShape(ObjectMapper mapper, @Nullable JsonRepresentation representation) {
         this.mapper = mapper;
+        this.representation = representation;
+    }
+
+    static String describeAnnotatedType(ObjectMapper mapper, Class<?> valueClass, boolean isKey) {
+        var representation = new JsonRepresentation(mapper.getSerializationConfig(), isKey);
+        return representation.annotateRoot(
+                new JsonShape(mapper, representation).describeShape(mapper.constructType(valueClass), null));
+    }
+
+    static Coverage findCoverage(ObjectMapper mapper, Class<?> valueClass) {
+        JsonShape shape = new JsonShape(mapper);
+        shape.describeShape(mapper.constructType(valueClass), null);
+        return new Coverage(shape.describedClasses, shape.typeProperties);
+    }
+
+    static String getTypeProperty(JsonTypeInfo typeInfo) {
+        return typeInfo.property().isEmpty()
+                ? Objects.requireNonNullElse(typeInfo.use().getDefaultPropertyName(), "")
+                : typeInfo.property();
     }
 
     static String describeType(ObjectMapper mapper, Class<?> valueClass) {
@@ -55,6 +85,13 @@ final class JsonShape {
 
     /** {@code member} is the property of that type, whose annotations may list subtypes. */
     private String describeShape(JavaType type, @Nullable AnnotatedMember member) {
+        String shape = describeStructure(type, member);
+        return representation == null || type.isReferenceType()
+                ? shape
+                : representation.annotateType(shape, type, member);
+    }
+
+    private String describeStructure(JavaType type, @Nullable AnnotatedMember member) {
         hasSet |= type.isTypeOrSubTypeOf(Set.class);
         if (type.isMapLikeType()) {
             return "Map<%s,%s>"
@@ -73,9 +110,11 @@ final class JsonShape {
             return "#" + enclosingTypes.indexOf(type);
         }
         enclosingTypes.add(type);
-        Stream<String> properties = mapper.getSerializationConfig().introspect(type).findProperties().stream()
+        describedClasses.add(type.getRawClass());
+        BeanDescription bean = mapper.getSerializationConfig().introspect(type);
+        Stream<String> properties = bean.findProperties().stream()
                 .filter(BeanPropertyDefinition::couldSerialize)
-                .map(this::describeProperty);
+                .map(property -> describeProperty(bean, property));
         String shape = Stream.concat(properties, describeSubtypes(type, member))
                 .collect(Collectors.joining(",", "record(", ")"));
         enclosingTypes.remove(type);
@@ -92,7 +131,7 @@ final class JsonShape {
             return Stream.empty();
         }
         if (typeInfo.include() == JsonTypeInfo.As.PROPERTY || typeInfo.include() == JsonTypeInfo.As.EXTERNAL_PROPERTY) {
-            typeProperties.add(typeInfo.property());
+            typeProperties.add(getTypeProperty(typeInfo));
         }
         Map<Class<?>, NamedType> subtypes = new HashMap<>();
         addPermittedSubclasses(type.getRawClass(), subtypes);
@@ -127,9 +166,10 @@ final class JsonShape {
         };
     }
 
-    private String describeProperty(BeanPropertyDefinition property) {
+    private String describeProperty(BeanDescription bean, BeanPropertyDefinition property) {
+        String shape = describeShape(property.getPrimaryType(), property.getPrimaryMember());
         return ResolvingFormat.escapeName(property.getName()) + ":"
-                + describeShape(property.getPrimaryType(), property.getPrimaryMember())
+                + (representation == null ? shape : representation.annotateProperty(shape, bean, property))
                 + (property.isRequired() ? "!" : "");
     }
 
@@ -138,7 +178,7 @@ final class JsonShape {
         return ResolvingFormat.escapeName(json.isTextual() ? json.textValue() : json.toString());
     }
 
-    private static boolean isLibraryClass(Class<?> type) {
+    static boolean isLibraryClass(Class<?> type) {
         return type.getName().startsWith("java.") || type.getName().startsWith("com.fasterxml.jackson.");
     }
 }

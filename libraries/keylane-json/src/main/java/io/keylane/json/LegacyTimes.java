@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("JavaUtilDate")
 final class LegacyTimes extends BeanSerializerModifier {
+    /** A writer's attribute: all values have Jackson's text, as in release 0.1.0. */
+    static final String DROPS_PARTS = "keylane.drops-time-parts";
+
     private static final long serialVersionUID = 1;
     private static final int NANOS_PER_MILLI = 1_000_000;
     private static final DateTimeFormatter DATE_TIME = new DateTimeFormatterBuilder()
@@ -151,7 +154,7 @@ final class LegacyTimes extends BeanSerializerModifier {
 
         @Override
         public void serialize(Object value, JsonGenerator generator, SerializerProvider provider) throws IOException {
-            String text = formatTime(value, provider.getTimeZone());
+            String text = provider.getAttribute(DROPS_PARTS) != null ? null : formatTime(value, provider.getTimeZone());
             if (text == null) {
                 delegate.serialize(value, generator, provider);
             } else if (isKey) {

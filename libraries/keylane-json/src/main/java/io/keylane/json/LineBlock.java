@@ -77,7 +77,8 @@ public final class LineBlock<T> {
         ObjectReader sequenceReader = lineCount > 1 ? format.findSequenceReader() : null;
         if (sequenceReader != null
                 && charset.equals(StandardCharsets.UTF_8)
-                && bytes.getSize() <= LineReader.MAX_LINE_BYTES) {
+                && bytes.getSize() <= LineReader.MAX_LINE_BYTES
+                && TextEncoding.isValid(charset, bytes.getArray(), 0, bytes.getSize())) {
             parseValidPrefix(sequenceReader);
         }
         while (values.size() < lineCount) {

@@ -1,13 +1,6 @@
 package io.keylane.json;
 
-import com.fasterxml.jackson.core.ErrorReportConfiguration;
 import com.fasterxml.jackson.core.JsonEncoding;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamWriteConstraints;
-import com.fasterxml.jackson.core.io.ContentReference;
-import com.fasterxml.jackson.core.io.IOContext;
-import com.fasterxml.jackson.core.json.ByteSourceJsonBootstrapper;
-import com.fasterxml.jackson.core.util.BufferRecycler;
 import io.keylane.api.serialization.ByteWriter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,7 +37,7 @@ final class LineReader {
     LineReader(InputStream input) throws IOException {
         this.input = input;
         limit = input.readNBytes(buffer, 0, BUFFER_BYTES);
-        JsonEncoding encoding = detectEncoding(buffer, limit);
+        JsonEncoding encoding = TextEncoding.detectEncoding(buffer, 0, limit);
         charset = Charset.forName(encoding.getJavaName());
         unitBytes = encoding.bits() / Byte.SIZE;
         isBigEndian = encoding.isBigEndian();
@@ -134,17 +127,5 @@ final class LineReader {
             limit = input.readNBytes(buffer, 0, BUFFER_BYTES);
         }
         return position < limit;
-    }
-
-    private static JsonEncoding detectEncoding(byte[] bytes, int length) throws IOException {
-        try (var context = new IOContext(
-                StreamReadConstraints.defaults(),
-                StreamWriteConstraints.defaults(),
-                ErrorReportConfiguration.defaults(),
-                new BufferRecycler(),
-                ContentReference.unknown(),
-                false)) {
-            return new ByteSourceJsonBootstrapper(context, bytes, 0, length).detectEncoding();
-        }
     }
 }

@@ -68,7 +68,7 @@ final class MapKeyCheck extends DelegatingDeserializer {
         public Object deserializeKey(String text, DeserializationContext context) throws IOException {
             JsonParser parser = context.getParser();
             Object time = TimeDeserializer.isTimeClass(keyClass)
-                    ? TimeDeserializer.checkAndParseText(text, keyClass, parser, context)
+                    ? TimeDeserializer.checkAndParseText(text, keyClass, context.getTimeZone(), parser, context)
                     : null;
             Object key = time == null ? delegate.deserializeKey(text, context) : time;
             if ((key instanceof Byte || key instanceof Float || key instanceof Double)

@@ -11,7 +11,14 @@ import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import java.io.IOException;
 import java.lang.invoke.MethodType;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a number, boolean, character or primitive array only from JSON of its own type, and only without a loss. */
@@ -19,14 +26,31 @@ final class ScalarDeserializer extends DelegatingDeserializer {
     private static final long serialVersionUID = 1;
     private static final Set<String> NON_FINITE_NUMBERS = Set.of("NaN", "Infinity", "-Infinity");
 
+    private static final Map<Class<?>, Class<?>> HELD_TYPES = Map.of(
+            OptionalInt.class, int.class,
+            OptionalLong.class, long.class,
+            OptionalDouble.class, double.class,
+            AtomicBoolean.class, boolean.class,
+            AtomicInteger.class, int.class,
+            AtomicLong.class, long.class);
+
     private final Class<?> scalarClass;
     private final boolean mayChangeValue;
 
+    /** Whether the property declares another JSON type: a string, or a number for a boolean. */
+    private final boolean declaresType;
+
     ScalarDeserializer(JsonDeserializer<?> delegate, Class<?> valueClass) {
+        this(delegate, valueClass, false);
+    }
+
+    private ScalarDeserializer(JsonDeserializer<?> delegate, Class<?> valueClass, boolean declaresType) {
         super(delegate);
+        this.declaresType = declaresType;
         scalarClass = valueClass.isArray()
                 ? valueClass.getComponentType()
-                : MethodType.methodType(valueClass).unwrap().returnType();
+                : HELD_TYPES.getOrDefault(
+                        valueClass, MethodType.methodType(valueClass).unwrap().returnType());
         mayChangeValue = scalarClass == byte.class || scalarClass == float.class || scalarClass == double.class;
     }
 
@@ -34,12 +58,22 @@ final class ScalarDeserializer extends DelegatingDeserializer {
         return type.isPrimitive()
                 || type == Boolean.class
                 || type == Character.class
+                || HELD_TYPES.containsKey(type)
                 || (Number.class.isAssignableFrom(type) && type.getName().startsWith("java."));
     }
 
     /** Leaves null, objects and arrays to Jackson. */
-    static void checkToken(JsonParser parser, Class<?> scalarClass) throws IOException {
+    static void checkToken(JsonParser parser, Class<?> scalarClass, boolean declaresType) throws IOException {
         JsonToken token = parser.currentToken();
+        if (declaresType && token == JsonToken.VALUE_STRING && scalarClass != char.class) {
+            checkText(parser, scalarClass, parser.getText().strip());
+            return;
+        } else if (declaresType
+                && token == JsonToken.VALUE_NUMBER_INT
+                && scalarClass == boolean.class
+                && Set.of("0", "1").contains(parser.getText())) {
+            return;
+        }
         if (token == JsonToken.VALUE_STRING
                 && scalarClass != char.class
                 && !NON_FINITE_NUMBERS.contains(parser.getText())) {
@@ -57,31 +91,52 @@ final class ScalarDeserializer extends DelegatingDeserializer {
         }
     }
 
-    @Override
-    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-        return new ScalarDeserializer(delegate, scalarClass);
+    /** Jackson reads "" and "null" as a missing value, and a number in quotes with whatever rounding it needs. */
+    private static void checkText(JsonParser parser, Class<?> scalarClass, String text) throws IOException {
+        try {
+            if (text.isEmpty() || text.equals("null")) {
+                throw new RefusedValueException(
+                        parser,
+                        "the value is not a valid %s: its string has no value".formatted(scalarClass.getSimpleName()));
+            } else if (scalarClass == byte.class && Integer.parseInt(text) > Byte.MAX_VALUE) {
+                throw new RefusedValueException(parser, "the number is out of the range of byte");
+            } else if (scalarClass == float.class && !NON_FINITE_NUMBERS.contains(text)) {
+                ExactParser.checkDigits(parser, text, Float.parseFloat(text));
+            } else if (scalarClass == double.class && !NON_FINITE_NUMBERS.contains(text)) {
+                ExactParser.checkDigits(parser, text, Double.parseDouble(text));
+            }
+        } catch (NumberFormatException quotesValue) {
+            throw new RefusedValueException(parser, "the value is not a valid " + scalarClass);
+        }
     }
 
-    /** A property that declares its own JSON type is not checked. */
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
+        return new ScalarDeserializer(delegate, scalarClass, declaresType);
+    }
+
     @Override
     public JsonDeserializer<?> createContextual(DeserializationContext context, @Nullable BeanProperty property)
             throws JsonMappingException {
         var contextual = super.createContextual(context, property);
         Shape shape = ExactBinding.findFormat(context, property, handledType()).getShape();
-        boolean declaresType = shape == Shape.STRING
+        boolean hasOtherType = shape == Shape.STRING
                 || (shape.isNumeric() && scalarClass == boolean.class)
                 || (property != null && property.getAnnotation(JsonSerialize.class) != null);
-        return declaresType ? contextual.getDelegatee() : contextual;
+        return hasOtherType ? new ScalarDeserializer(contextual.getDelegatee(), scalarClass, true) : contextual;
     }
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-        // Stored state has whatever type the mapper wrote.
-        if (!parser.hasToken(JsonToken.VALUE_STRING) || context.getAttribute(StoredJsonDecoder.class) == null) {
-            checkToken(parser, scalarClass);
+        // Stored state has whatever the mapper wrote.
+        if (StoredJsonDecoder.isStored(context)) {
+            return _delegatee.deserialize(parser, context);
         }
+        checkToken(parser, scalarClass, declaresType);
         return _delegatee.deserialize(
-                mayChangeValue || parser.isExpectedStartArrayToken() ? new ExactParser(parser, scalarClass) : parser,
+                mayChangeValue || parser.isExpectedStartArrayToken()
+                        ? new ExactParser(parser, scalarClass, declaresType)
+                        : parser,
                 context);
     }
 }

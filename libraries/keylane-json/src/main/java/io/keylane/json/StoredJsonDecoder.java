@@ -2,17 +2,20 @@ package io.keylane.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.FormatHistory;
 import io.keylane.api.serialization.Layout;
 import io.keylane.api.serialization.ResolvingFormat;
-import java.net.URLDecoder;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -25,24 +28,68 @@ final class StoredJsonDecoder<T> implements Function<ByteReader, T> {
     private record Position(Layout type, String prefix, List<Position> enclosing) {}
 
     private final FormatHistory history;
+    private final JsonShape.Coverage coverage;
+    private final boolean isFromFirstRelease;
     private final ObjectReader objectReader;
     private final Set<String> readdedFields;
     private final Position root;
 
-    StoredJsonDecoder(ObjectReader inputReader, Layout declared, FormatHistory history, int storedIndex) {
+    /** {@code storedReader} is a result of {@link #createReader}. */
+    StoredJsonDecoder(
+            ObjectReader storedReader,
+            Layout declared,
+            JsonShape.Coverage coverage,
+            FormatHistory history,
+            int storedIndex) {
         this.history = history;
+        this.coverage = coverage;
+        this.isFromFirstRelease = history.isFromFirstRelease(storedIndex);
         this.readdedFields = history.findReaddedFields(storedIndex);
         this.root = new Position(declared, "", List.of());
-        // Stored values may have removed fields.
-        this.objectReader = inputReader
-                .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-                .without(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                .withAttribute(StoredJsonDecoder.class, this);
+        this.objectReader = storedReader.withAttribute(StoredJsonDecoder.class, this);
     }
 
-    /** Returns whether any format of the state has a field with {@code name}. */
-    boolean isDescribed(String name) {
-        return history.formats().stream().anyMatch(format -> ResolvingFormat.hasField(format, name));
+    /** Returns a reader of whatever {@code mapper} writes, without the limits and checks that apply to input. */
+    static ObjectReader createReader(ObjectMapper mapper, ObjectReader inputReader) {
+        var constraints = mapper.getFactory()
+                .streamReadConstraints()
+                .rebuild()
+                .maxNumberLength(Integer.MAX_VALUE)
+                .maxStringLength(Integer.MAX_VALUE)
+                .maxNameLength(Integer.MAX_VALUE)
+                .build();
+        ObjectReader reader = inputReader
+                // ObjectReader.with(JsonFactory) would also change the order of properties.
+                .withAttribute(
+                        JsonFactory.class,
+                        mapper.getFactory()
+                                .copy()
+                                .setStreamReadConstraints(constraints)
+                                .setCodec(mapper))
+                .withoutFeatures(
+                        DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+                        DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
+                        DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+                .without(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .withAttribute(StoredJsonDecoder.class, true);
+        boolean writesMillis = mapper.isEnabled(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
+                && !mapper.isEnabled(SerializationFeature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS);
+        return writesMillis ? reader.without(DeserializationFeature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS) : reader;
+    }
+
+    static boolean isStored(DeserializationContext context) {
+        return context.getAttribute(StoredJsonDecoder.class) != null;
+    }
+
+    /**
+     * Returns whether the stored field {@code name} of {@code valueClass} may have been renamed without a check at start.
+     * Release 0.1.0 had no such check for a subtype, so its values are read as it read them.
+     */
+    boolean isUnchecked(Class<?> valueClass, String name) {
+        return !isFromFirstRelease
+                && !coverage.classes().contains(valueClass)
+                && !coverage.typeProperties().contains(name)
+                && history.formats().stream().noneMatch(format -> ResolvingFormat.hasField(format, name));
     }
 
     @Override
@@ -81,8 +128,7 @@ final class StoredJsonDecoder<T> implements Function<ByteReader, T> {
             String name = position.type().names().get(index);
             String path = position.prefix() + name;
             var child = new Position(position.type().children().get(index), path + ".", enclosing);
-            String jsonName =
-                    URLDecoder.decode(name.replace(Layout.SUBTYPE_PREFIX, "").replace("+", "%2B"), UTF_8);
+            String jsonName = ResolvingFormat.unescapeName(name.replace(Layout.SUBTYPE_PREFIX, ""));
             if (name.startsWith(Layout.SUBTYPE_PREFIX)) {
                 JsonNode content = findSubtypeContent(node, jsonName);
                 if (content != null) {

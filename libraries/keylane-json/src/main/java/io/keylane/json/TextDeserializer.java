@@ -7,7 +7,10 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
 import java.io.IOException;
+import java.util.Set;
+import java.util.TimeZone;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a type such as UUID, Currency or ZoneId. Jackson alone reads "" as null, a number as text, and Base64 as a UUID. */
 final class TextDeserializer extends DelegatingDeserializer {
@@ -23,17 +26,25 @@ final class TextDeserializer extends DelegatingDeserializer {
     }
 
     @Override
-    public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+    public @Nullable Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
         boolean isText = parser.hasToken(JsonToken.VALUE_STRING);
         boolean isCoerced = _delegatee instanceof FromStringDeserializer
                 && (parser.currentToken().isNumeric() || parser.currentToken().isBoolean());
         Object value = _delegatee.deserialize(parser, context);
-        if (value == null
+        if (StoredJsonDecoder.isStored(context)) {
+            return value;
+        } else if (value == null
+                || (isText && value instanceof TimeZone zone && isUnknownZone(zone, parser.getText()))
                 || isCoerced
                 || (isText && value instanceof UUID && !parser.getText().contains("-"))) {
             throw new RefusedValueException(
                     parser, "the value is not a valid " + handledType().getSimpleName());
         }
         return value;
+    }
+
+    /** {@link TimeZone#getTimeZone} returns GMT for any name that it does not know. */
+    private static boolean isUnknownZone(TimeZone zone, String name) {
+        return zone.getID().equals("GMT") && !Set.of("GMT", "Z", "UT", "+00:00").contains(name.strip());
     }
 }

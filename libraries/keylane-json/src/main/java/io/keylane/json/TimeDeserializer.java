@@ -9,10 +9,14 @@ import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.TreeTraversingParser;
 import com.fasterxml.jackson.databind.util.StdDateFormat;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.sql.Time;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,6 +32,7 @@ import java.util.GregorianCalendar;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +52,9 @@ final class TimeDeserializer extends DelegatingDeserializer {
             Calendar.class,
             GregorianCalendar.class);
 
+    private static final Set<Class<?>> EPOCH_CLASSES =
+            Set.of(Instant.class, OffsetDateTime.class, ZonedDateTime.class, Duration.class);
+
     private static final long serialVersionUID = 1;
     private static final Pattern NUMBER = Pattern.compile("\\s*+-?[0-9.]++\\s*+");
     private static final Pattern SUBMILLISECOND_DIGITS = Pattern.compile("\\.\\d{3}0*[1-9]");
@@ -59,11 +67,32 @@ final class TimeDeserializer extends DelegatingDeserializer {
             Calendar.class, SUBMILLISECOND_DIGITS,
             GregorianCalendar.class, SUBMILLISECOND_DIGITS);
 
+    /**
+     * What a property declares about its times.
+     *
+     * @param hasUnit whether a number is valid
+     * @param hasTimeOfDay whether Jackson writes a {@code java.sql.Date} with its time of day
+     * @param writesMillis whether Jackson writes milliseconds, which it would read as seconds
+     * @param zone applies to a text without an offset, instead of the mapper's
+     */
+    private record Declaration(
+            boolean hasUnit,
+            boolean hasTimeOfDay,
+            boolean writesMillis,
+            @Nullable TimePattern pattern,
+            @Nullable TimeZone zone) {}
+
     private final Class<?> timeClass;
+    private final transient Declaration declaration;
 
     TimeDeserializer(JsonDeserializer<?> delegate, Class<?> timeClass) {
+        this(delegate, timeClass, new Declaration(false, false, false, null, null));
+    }
+
+    private TimeDeserializer(JsonDeserializer<?> delegate, Class<?> timeClass, Declaration declaration) {
         super(delegate);
         this.timeClass = timeClass;
+        this.declaration = declaration;
     }
 
     static boolean isTimeClass(Class<?> type) {
@@ -72,10 +101,9 @@ final class TimeDeserializer extends DelegatingDeserializer {
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-        return new TimeDeserializer(delegate, timeClass);
+        return new TimeDeserializer(delegate, timeClass, declaration);
     }
 
-    /** A property that declares a pattern or a unit is not checked. */
     @Override
     public JsonDeserializer<?> createContextual(DeserializationContext context, @Nullable BeanProperty property)
             throws JsonMappingException {
@@ -83,6 +111,7 @@ final class TimeDeserializer extends DelegatingDeserializer {
         var format = ExactBinding.findFormat(context, property, timeClass);
         // NUMBER_INT alone does not say whether an instant is in seconds or milliseconds.
         boolean declaresUnit = format.getFeature(Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS) != null
+                || (timeClass == Duration.class && format.hasPattern())
                 || (format.getShape().isNumeric()
                         && (format.getShape() != Shape.NUMBER_INT
                                 || timeClass == LocalDate.class
@@ -90,30 +119,71 @@ final class TimeDeserializer extends DelegatingDeserializer {
         // With a shape or zone, Jackson writes a java.sql.Date with its time of day.
         boolean declaresTimeOfDay =
                 timeClass == java.sql.Date.class && (format.getShape() == Shape.STRING || format.hasTimeZone());
-        return format.hasPattern() || declaresUnit || declaresTimeOfDay ? contextual.getDelegatee() : contextual;
+        boolean writesMillis = EPOCH_CLASSES.contains(timeClass)
+                && (format.getShape() == Shape.NUMBER_INT
+                        || Objects.equals(format.getFeature(Feature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS), false))
+                && !(timeClass == Duration.class && format.hasPattern())
+                && (property == null || property.getAnnotation(JsonSerialize.class) == null);
+        return new TimeDeserializer(
+                contextual.getDelegatee(),
+                timeClass,
+                new Declaration(
+                        declaresUnit,
+                        declaresTimeOfDay,
+                        writesMillis,
+                        TimePattern.findPattern(timeClass, format, context),
+                        format.hasTimeZone() ? format.getTimeZone() : null));
     }
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-        JsonParser input = new SeparatorParser(parser);
-        if (parser.currentToken().isNumeric()) {
+        boolean isStored = StoredJsonDecoder.isStored(context);
+        TimePattern pattern = declaration.pattern;
+        JsonParser input = pattern == null ? new SeparatorParser(parser) : parser;
+        Object time = null;
+        if (isStored && declaration.writesMillis && parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+            // A fraction is always in seconds.
+            input = new TreeTraversingParser(DecimalNode.valueOf(BigDecimal.valueOf(parser.getLongValue(), 3)));
+            input.nextToken();
+        } else if (parser.currentToken().isNumeric() && !declaration.hasUnit) {
             checkUnit(timeClass, parser, context);
+        } else if (parser.hasToken(JsonToken.VALUE_STRING) && pattern == null) {
+            time = parseText(input.getText(), parser, context);
+        } else if (parser.hasToken(JsonToken.VALUE_STRING)
+                && pattern != null
+                && !isStored
+                && !pattern.matcher().test(parser.getText().strip())) {
+            throw createRefusal(timeClass, pattern, parser);
         }
-        Object time = parser.hasToken(JsonToken.VALUE_STRING)
-                ? checkAndParseText(input.getText(), timeClass, parser, context)
-                : null;
         try {
             return time == null ? _delegatee.deserialize(input, context) : time;
         } catch (MismatchedInputException quotesValue) {
-            throw createRefusal(timeClass, parser);
+            throw createRefusal(timeClass, pattern, parser);
         }
+    }
+
+    private @Nullable Object parseText(String text, JsonParser parser, DeserializationContext context)
+            throws IOException {
+        if (declaration.hasUnit && NUMBER.matcher(text).matches()) {
+            return null;
+        }
+        return checkAndParseText(
+                text,
+                declaration.hasTimeOfDay ? Date.class : timeClass,
+                Objects.requireNonNullElse(declaration.zone, context.getTimeZone()),
+                parser,
+                context);
     }
 
     /** Returns null if {@code text} is left to Jackson, which reads it without a loss. */
     static @Nullable Object checkAndParseText(
-            String text, Class<?> timeClass, JsonParser parser, DeserializationContext context) throws IOException {
+            String text, Class<?> timeClass, TimeZone defaultZone, JsonParser parser, DeserializationContext context)
+            throws IOException {
         Pattern droppedPart = DROPPED_PARTS.get(timeClass);
-        if (text.isBlank() || (droppedPart != null && droppedPart.matcher(text).find())) {
+        boolean isStored = StoredJsonDecoder.isStored(context);
+        if (!isStored
+                && (text.isBlank()
+                        || (droppedPart != null && droppedPart.matcher(text).find()))) {
             throw new RefusedValueException(parser, "the value is not a valid " + timeClass.getSimpleName());
         } else if (NUMBER.matcher(text).matches()) {
             checkUnit(timeClass, parser, context);
@@ -121,11 +191,11 @@ final class TimeDeserializer extends DelegatingDeserializer {
         }
         try {
             return context.getConfig().getDateFormat() instanceof StdDateFormat
-                    ? LegacyTimes.parseTime(timeClass, text.strip(), context.getTimeZone())
+                    ? LegacyTimes.parseTime(timeClass, text.strip(), defaultZone)
                     : null;
         } catch (DateTimeParseException quotesValue) {
-            if (context.getAttribute(StoredJsonDecoder.class) == null) {
-                throw createRefusal(timeClass, parser);
+            if (!isStored) {
+                throw createRefusal(timeClass, null, parser);
             }
             // Stored state has whatever text the mapper wrote.
             return null;
@@ -144,9 +214,14 @@ final class TimeDeserializer extends DelegatingDeserializer {
         }
     }
 
-    private static RefusedValueException createRefusal(Class<?> timeClass, JsonParser parser) {
+    private static RefusedValueException createRefusal(
+            Class<?> timeClass, @Nullable TimePattern pattern, JsonParser parser) {
         return new RefusedValueException(
-                parser, "the value is not a valid %s: expected ISO 8601 text".formatted(timeClass.getSimpleName()));
+                parser,
+                "the value is not a valid %s: expected %s"
+                        .formatted(
+                                timeClass.getSimpleName(),
+                                pattern == null ? "ISO 8601 text" : "the pattern " + pattern.pattern()));
     }
 
     /** RFC 3339 allows a space between the date and the time, and databases export that. */

@@ -1,12 +1,14 @@
 package io.keylane.protobuf;
 
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Message;
+import com.google.protobuf.Descriptors.OneofDescriptor;
+import io.keylane.api.serialization.FormatAnnotations;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,45 +20,29 @@ import java.util.stream.Stream;
 final class MessageStructure {
     private MessageStructure() {}
 
-    static String describeMessage(Descriptor root) {
+    static String describeMessage(Descriptor root, Comparator<FieldDescriptor> fieldOrder) {
         Map<String, String> recordsByName = new TreeMap<>();
-        addMessage(root, recordsByName);
-        return joinFields(recordsByName.entrySet().stream().map(entry -> entry.getKey() + ":" + entry.getValue()));
+        addMessage(root, fieldOrder, recordsByName);
+        return FormatAnnotations.markRoot(
+                joinFields(recordsByName.entrySet().stream().map(entry -> entry.getKey() + ":" + entry.getValue())));
     }
 
-    /** Returns {@code message} without the fields at {@code paths} of its structure, at any depth. */
-    static Message clearFields(Message message, Set<String> paths) {
-        Message.Builder builder = message.toBuilder();
-        message.getAllFields().forEach((field, value) -> {
-            if (paths.contains(field.getContainingType().getFullName() + "." + field.getNumber())) {
-                builder.clearField(field);
-            } else if (value instanceof Message child) {
-                builder.setField(field, clearFields(child, paths));
-            } else if (value instanceof List<?> elements && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
-                builder.setField(
-                        field,
-                        elements.stream()
-                                .map(element -> clearFields((Message) element, paths))
-                                .toList());
-            }
-        });
-        return builder.build();
-    }
-
-    private static void addMessage(Descriptor message, Map<String, String> recordsByName) {
-        String record = joinFields(message.getFields().stream().map(field -> "%d:%s%s,%s:number-%d"
-                .formatted(
-                        field.getNumber(),
-                        describeType(field),
-                        field.isRequired() ? "!" : "",
-                        field.getName(),
-                        field.getNumber())));
+    private static void addMessage(
+            Descriptor message, Comparator<FieldDescriptor> fieldOrder, Map<String, String> recordsByName) {
+        String record =
+                joinFields(message.getFields().stream().sorted(fieldOrder).map(field -> "%d:%s%s,%s:number-%d"
+                        .formatted(
+                                field.getNumber(),
+                                describeField(field),
+                                field.isRequired() ? "!" : "",
+                                field.getName(),
+                                field.getNumber())));
         if (recordsByName.put(message.getFullName(), record) != null) {
             return;
         }
         for (FieldDescriptor field : message.getFields()) {
             if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
-                addMessage(field.getMessageType(), recordsByName);
+                addMessage(field.getMessageType(), fieldOrder, recordsByName);
             } else if (field.getJavaType() == FieldDescriptor.JavaType.ENUM) {
                 recordsByName.put(
                         field.getEnumType().getFullName(),
@@ -64,6 +50,19 @@ final class MessageStructure {
                                 .map(constant -> constant.getName() + ":number-" + constant.getNumber())));
             }
         }
+    }
+
+    private static String describeField(FieldDescriptor field) {
+        String type = describeType(field);
+        if (field.getJavaType() == FieldDescriptor.JavaType.ENUM && !field.isRepeated()) {
+            int number = ((EnumValueDescriptor) field.getDefaultValue()).getNumber();
+            type = FormatAnnotations.annotateType(type, "default", Integer.toString(number));
+        } else if (field.hasDefaultValue()) {
+            type = FormatAnnotations.annotateType(
+                    type, "default", field.toProto().getDefaultValue());
+        }
+        OneofDescriptor oneof = field.getRealContainingOneof();
+        return oneof == null ? type : FormatAnnotations.annotateType(type, FormatAnnotations.ONEOF, oneof.getName());
     }
 
     private static String describeType(FieldDescriptor field) {
@@ -75,6 +74,13 @@ final class MessageStructure {
         String type = field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
                 ? field.getMessageType().getFullName()
                 : field.getType().name().toLowerCase(Locale.ROOT);
+        if (field.getJavaType() == FieldDescriptor.JavaType.ENUM) {
+            List<String> numbers = field.getEnumType().getValues().stream()
+                    .map(constant -> "number-" + constant.getNumber())
+                    .toList();
+            type = FormatAnnotations.annotateType(
+                    type, "type", field.getEnumType().getFullName(), numbers);
+        }
         return field.isRepeated() ? "repeated<" + type + ">" : type;
     }
 

@@ -1,7 +1,9 @@
 package io.keylane.protobuf;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -14,8 +16,10 @@ import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.VersionedSerializer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /** Converts messages to the Protocol Buffers wire format, without a length or other framing, and back. */
 public final class ProtobufFormat<T extends Message> implements Serializer<T> {
@@ -54,9 +58,7 @@ public final class ProtobufFormat<T extends Message> implements Serializer<T> {
         try {
             return parser.parseFrom(reader.getArray(), reader.skipBytes(length), length);
         } catch (InvalidProtocolBufferException exception) {
-            throw new MalformedBytesException(
-                    "not a valid %s message: %s".formatted(descriptor.getFullName(), exception.getMessage()),
-                    exception);
+            throw createReadError(exception);
         }
     }
 
@@ -68,21 +70,42 @@ public final class ProtobufFormat<T extends Message> implements Serializer<T> {
     /** Describes the fields, so that a change which would misread stored values is refused at start. */
     @Override
     public String getValueFormat() {
-        return new ResolvingFormat(
-                        getFormat(), MessageStructure.describeMessage(descriptor), ResolvingFormat.NUMBERED_FIELDS)
-                .toFormat();
+        return describeFormat(FieldDescriptor::getIndex);
+    }
+
+    /** The order of the declarations does not change a key's bytes. */
+    @Override
+    public String getKeyFormat() {
+        return describeFormat(FieldDescriptor::getNumber);
+    }
+
+    private String describeFormat(ToIntFunction<FieldDescriptor> fieldOrder) {
+        String structure = MessageStructure.describeMessage(descriptor, Comparator.comparingInt(fieldOrder));
+        return new ResolvingFormat(getFormat(), structure, ResolvingFormat.NUMBERED_FIELDS).toFormat();
     }
 
     @Override
-    @SuppressWarnings("unchecked") // A message's builder returns the message's own class.
     public Serializer<T> withFormatHistory(List<String> formats) {
         FormatHistory history = FormatHistory.findFormat(formats, getValueFormat());
         return new VersionedSerializer<>(this, history, VersionedSerializer.Prefix.OPTIONAL_INDEX, index -> {
-            Set<String> readdedFields = history.findReaddedFields(index);
-            return readdedFields.isEmpty()
-                    ? this::read
-                    : reader -> (T) MessageStructure.clearFields(read(reader), readdedFields);
+            Set<String> removedFields = history.findRemovedFields(index);
+            return removedFields.isEmpty() ? this::read : reader -> readWithoutFields(reader, removedFields);
         });
+    }
+
+    private T readWithoutFields(ByteReader reader, Set<String> paths) {
+        int length = reader.getRemainingBytes();
+        try {
+            var bytes = ByteString.copyFrom(reader.getArray(), reader.skipBytes(length), length);
+            return parser.parseFrom(RemovedFields.removeFields(bytes, descriptor, paths));
+        } catch (InvalidProtocolBufferException exception) {
+            throw createReadError(exception);
+        }
+    }
+
+    private MalformedBytesException createReadError(InvalidProtocolBufferException cause) {
+        return new MalformedBytesException(
+                "not a valid %s message: %s".formatted(descriptor.getFullName(), cause.getMessage()), cause);
     }
 
     @Override

@@ -16,15 +16,27 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProtobufEvolutionTest {
     private static final String FIELDS = "1 payer INT32,2 payee INT32";
 
-    /** Each of the comma-separated {@code fields} has a number, a name and a type. */
-    private static ProtobufFormat<DynamicMessage> createFormat(String fields) throws Exception {
+    /** Each of the comma-separated {@code fields} has a number, a name, a type, and perhaps "oneof" or a default. */
+    static ProtobufFormat<DynamicMessage> createFormat(String fields) throws Exception {
         var message = DescriptorProto.newBuilder().setName("Payment");
         for (String field : fields.split(",", -1)) {
             String[] words = field.split(" ", -1);
-            message.addFieldBuilder()
+            var builder = message.addFieldBuilder()
                     .setNumber(Integer.parseInt(words[0]))
                     .setName(words[1])
                     .setType(FieldDescriptorProto.Type.valueOf("TYPE_" + words[2]));
+            if (words[2].equals("ENUM")) {
+                var type = message.addEnumTypeBuilder().setName(words[3]);
+                words[4].chars()
+                        .forEach(digit ->
+                                type.addValueBuilder().setName("C" + digit).setNumber(digit - '0'));
+                builder.setTypeName(words[3]);
+            } else if (field.endsWith("oneof")) {
+                builder.setOneofIndex(0);
+                message.clearOneofDecl().addOneofDeclBuilder().setName("choice");
+            } else if (words.length > 3) {
+                builder.setDefaultValue(words[3]);
+            }
         }
         var file = FileDescriptor.buildFrom(
                 FileDescriptorProto.newBuilder().addMessageType(message).build(), new FileDescriptor[0]);
@@ -46,6 +58,55 @@ class ProtobufEvolutionTest {
         assertThat(FormatEvolution.findRenamedField(stored, declared)).isNull();
         assertThat(FormatEvolution.findConflict("protobuf:Payment", declared)).isNull();
         assertThat(FormatEvolution.findConflict("protobuf:Refund", declared)).isNotNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            1 a INT32,2 b INT32             | 1 a INT32 oneof,2 b INT32 oneof | declared in one oneof
+            1 a INT32 oneof,2 b INT32       | 1 a INT32 oneof,2 b INT32 oneof | declared in one oneof
+            1 a INT32,2 b INT32             | 1 a INT32 oneof,3 c INT32 oneof |
+            1 a INT32 oneof,2 b INT32 oneof | 1 a INT32,2 b INT32             |
+            1 a INT32                       | 1 a INT32 5                     | declared with default='5'
+            1 a ENUM Status 012             | 1 a ENUM Status 02              | lacks the stored enum constant number-1
+            1 a ENUM Status 012             | 1 a ENUM Reason 012             | declared with type='Payment.Reason'
+            1 a ENUM Status 012             | 1 a ENUM Status 0123            |
+            """)
+    void checksOneofsDefaultsAndEnums(String stored, String declared, String expectedConflict) throws Exception {
+        String conflict = FormatEvolution.findConflict(
+                createFormat(stored).getValueFormat(), createFormat(declared).getValueFormat());
+
+        if (expectedConflict == null) {
+            assertThat(conflict).isNull();
+        } else {
+            assertThat(conflict).contains(expectedConflict);
+        }
+    }
+
+    @Test
+    void dropsFieldThatARolledBackVersionKeptAsUnknown() throws Exception {
+        String full = createFormat(FIELDS).getValueFormat();
+        var reduced = createFormat("1 payer INT32");
+        byte[] stored = {0x08, 1, 0x10, 2};
+        var rolledBack = reduced.withFormatHistory(List.of(full, reduced.getValueFormat()));
+        var readded = createFormat(FIELDS).withFormatHistory(List.of(full, reduced.getValueFormat(), full));
+
+        assertThat(readded.fromBytes(rolledBack.toBytes(reduced.fromBytes(stored)))
+                        .toByteArray())
+                .containsExactly(0x08, 1);
+        assertThat(rolledBack.fromBytes(stored).toByteArray()).containsExactly(0x08, 1);
+    }
+
+    @Test
+    void keepsFieldWhoseOneofGainsAReaddedField() throws Exception {
+        var payer = createFormat("1 payer INT32");
+        var either = createFormat("1 payer INT32 oneof,2 payee INT32 oneof");
+        var formats = List.of(
+                createFormat("2 payee INT32").getValueFormat(), payer.getValueFormat(), either.getValueFormat());
+        byte[] stored =
+                payer.withFormatHistory(formats.subList(0, 2)).toBytes(payer.fromBytes(new byte[] {0x08, 1, 0x10, 2}));
+
+        assertThat(either.withFormatHistory(formats).fromBytes(stored).toByteArray())
+                .containsExactly(0x08, 1);
     }
 
     @Test

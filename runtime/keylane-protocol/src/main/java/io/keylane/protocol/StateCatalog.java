@@ -1,7 +1,10 @@
 package io.keylane.protocol;
 
+import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.FormatEvolution;
+import io.keylane.api.serialization.KeyFormats;
 import io.keylane.api.serialization.Serializer;
+import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.ArrayList;
@@ -46,6 +49,24 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
     /** Returns the serializer that reads and writes the stored values of a state, given the declared one. */
     public <V> Serializer<V> bindSerializer(int stateId, Serializer<V> declared) {
         return declared.withFormatHistory(valueFormats.get(stateId));
+    }
+
+    /** Returns {@code operation} with the key serializer that finds its stored keys. */
+    public <K, I, O> Operation.Process<K, I, O> bindKeySerializer(Operation.Process<K, I, O> operation) {
+        String storedFormat = schemas.get(getStateId(operation.name(), "")).keyFormat();
+        return new Operation.Process<>(
+                operation.name(),
+                operation.keySelector(),
+                operation.keySerializer().withStoredKeyFormat(storedFormat),
+                operation.recordSerializer(),
+                operation.function(),
+                operation.states(),
+                operation.deadLetters());
+    }
+
+    /** Returns the serializer that finds the stored map keys of a state. */
+    public <M> Serializer<M> bindMapKeySerializer(int stateId, MapState<M, ?> state) {
+        return state.getKeySerializer().withStoredKeyFormat(schemas.get(stateId).mapKeyFormat());
     }
 
     /** Returns why a job with {@code declaredSchemas} cannot read the stored state, or null if it can. */
@@ -105,7 +126,12 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
                 newSchemas.add(declared);
                 newFormats.add(List.of(declared.valueFormat()));
             } else {
-                newSchemas.set(stateId, declared);
+                StateSchema stored = schemas.get(stateId);
+                newSchemas.set(
+                        stateId,
+                        declared.withKeyFormats(
+                                mergeKeyFormats(stored, declared, StateSchema::keyFormat),
+                                mergeKeyFormats(stored, declared, StateSchema::mapKeyFormat)));
                 newFormats.set(stateId, extendHistory(stateId, declared.valueFormat()));
             }
         }
@@ -115,7 +141,9 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
     private List<String> extendHistory(int stateId, String declaredFormat) {
         StateSchema stored = schemas.get(stateId);
         List<String> formats = new ArrayList<>(valueFormats.get(stateId));
-        if (!stored.hasFullHistory() && formats.size() > 1) {
+        // Release 0.1.0 listed no new format for a changed JSON subtype, so a single one may stand for several.
+        if (!stored.hasFullHistory()
+                && (formats.size() > 1 || stored.valueFormat().startsWith("resolving:json "))) {
             formats.addAll(Collections.nCopies(2, stored.valueFormat()));
         }
         if (!declaredFormat.equals(stored.valueFormat())) {
@@ -128,9 +156,15 @@ public record StateCatalog(List<StateSchema> schemas, List<List<String>> valueFo
         return declaredSchemas.stream().filter(schema -> !schema.isRemoved()).toList();
     }
 
+    private static String mergeKeyFormats(
+            StateSchema stored, StateSchema declared, Function<StateSchema, String> format) {
+        String merged = KeyFormats.mergeFormats(format.apply(stored), format.apply(declared));
+        return stored.hasFullHistory() ? merged : KeyFormats.withFirstReleaseBytes(merged);
+    }
+
     private static boolean hasSameFormat(
             StateSchema stored, StateSchema declared, Function<StateSchema, String> format) {
-        return format.apply(stored).equals(format.apply(declared))
+        return KeyFormats.areEquivalent(format.apply(stored), format.apply(declared))
                 || (!stored.hasFullHistory()
                         && FormatEvolution.equalsWithoutSubtypes(format.apply(stored), format.apply(declared)));
     }

@@ -48,11 +48,11 @@ public record StateSchema(
     public static List<StateSchema> describeGraph(JobGraph graph) {
         List<StateSchema> schemas = new ArrayList<>();
         for (Operation.Process<?, ?, ?> process : graph.getOperations(Operation.Process.class)) {
-            String keyFormat = process.keySerializer().getFormat();
+            String keyFormat = process.keySerializer().getKeyFormat();
             schemas.add(new StateSchema(process.name(), "", Kind.TIMERS, keyFormat, "", ""));
             for (State<?> state : process.states()) {
                 String mapKeyFormat = state instanceof CollectionState<?, ?> collection
-                        ? collection.getKeySerializer().getFormat()
+                        ? collection.getKeySerializer().getKeyFormat()
                         : "";
                 schemas.add(new StateSchema(
                         process.name(),
@@ -72,6 +72,10 @@ public record StateSchema(
     /** Returns the declaration for {@link JobGraph#confirmRemoval}. */
     public static StateSchema confirmRemoval(String name) {
         return new StateSchema(name, "", Kind.TIMERS, "", "", "").markRemoved();
+    }
+
+    public StateSchema withKeyFormats(String newKeyFormat, String newMapKeyFormat) {
+        return new StateSchema(operator, state, kind, newKeyFormat, newMapKeyFormat, valueFormat, ttlMillis, isRemoved);
     }
 
     StateSchema markRemoved() {

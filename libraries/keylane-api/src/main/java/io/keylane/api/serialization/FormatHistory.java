@@ -23,6 +23,14 @@ public record FormatHistory(List<String> formats, int declaredIndex) {
         return new FormatHistory(formats, index);
     }
 
+    /** Also finds {@link Serializer#getFormat}, which an application's wrapper of {@code declared} may store instead. */
+    public static FormatHistory findFormat(List<String> formats, Serializer<?> declared) {
+        String format = declared.getFormat();
+        String valueFormat = declared.getValueFormat();
+        return findFormat(
+                formats, formats.lastIndexOf(format) > formats.lastIndexOf(valueFormat) ? format : valueFormat);
+    }
+
     /**
      * Returns the declared fields that were removed after the version with {@code storedIndex}. A value of that version
      * must read them as absent, like one that was rewritten meanwhile.
@@ -30,10 +38,7 @@ public record FormatHistory(List<String> formats, int declaredIndex) {
      * @param fieldLister returns the fields of a format
      */
     public Set<String> findReaddedFields(int storedIndex, Function<String, Set<String>> fieldLister) {
-        int firstOrderedIndex = IntStream.range(1, formats.size())
-                .filter(index -> formats.get(index).equals(formats.get(index - 1)))
-                .findFirst()
-                .orElse(0);
+        int firstOrderedIndex = findFirstOrderedIndex();
         Set<String> earlierFields = new HashSet<>();
         Set<String> removedFields = new HashSet<>();
         for (int index = storedIndex; index < declaredIndex; index++) {
@@ -49,9 +54,41 @@ public record FormatHistory(List<String> formats, int declaredIndex) {
 
     /** Identifies each field by its dotted path in the format's {@link Layout}. */
     public Set<String> findReaddedFields(int storedIndex) {
-        return findReaddedFields(storedIndex, format -> {
-            Layout layout = FormatEvolution.parseStructure(format);
-            return layout == null ? Set.of() : layout.listFieldPaths("");
-        });
+        return findReaddedFields(storedIndex, FormatHistory::listFieldPaths);
+    }
+
+    /**
+     * Returns the paths of all fields that were removed between their write and this version, if a value keeps the fields
+     * that its version does not declare, as Protocol Buffers do. They include those of {@link #findReaddedFields(int)}.
+     */
+    public Set<String> findRemovedFields(int storedIndex) {
+        if (storedIndex >= declaredIndex) {
+            return Set.of();
+        }
+        Set<String> retainedFields = new HashSet<>(listFieldPaths(formats.get(storedIndex)));
+        retainedFields.retainAll(listFieldPaths(formats.get(declaredIndex)));
+        Set<String> removedFields = findReaddedFields(storedIndex);
+        formats.subList(0, storedIndex + 1).stream()
+                .flatMap(format -> listFieldPaths(format).stream())
+                .filter(field -> !retainedFields.contains(field))
+                .forEach(removedFields::add);
+        return removedFields;
+    }
+
+    /** Returns whether the history shows that release 0.1.0 may have written the values of {@code storedIndex}. */
+    public boolean isFromFirstRelease(int storedIndex) {
+        return storedIndex < findFirstOrderedIndex();
+    }
+
+    private int findFirstOrderedIndex() {
+        return IntStream.range(1, formats.size())
+                .filter(index -> formats.get(index).equals(formats.get(index - 1)))
+                .findFirst()
+                .orElse(0);
+    }
+
+    private static Set<String> listFieldPaths(String format) {
+        Layout layout = FormatEvolution.parseStructure(format);
+        return layout == null ? Set.of() : layout.listFieldPaths("");
     }
 }

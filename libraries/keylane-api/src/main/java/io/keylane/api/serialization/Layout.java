@@ -42,14 +42,20 @@ public record Layout(String kind, boolean isNullable, List<String> names, List<L
     Set<String> listFieldPaths(String prefix) {
         Set<String> paths = new HashSet<>();
         for (int index = 0; index < children.size(); index++) {
-            String childPrefix = prefix;
             if (!names.isEmpty()) {
                 paths.add(prefix + names.get(index));
-                childPrefix += names.get(index) + ".";
             }
-            paths.addAll(children.get(index).listFieldPaths(childPrefix));
+            paths.addAll(children.get(index).listFieldPaths(getChildPrefix(prefix, index)));
         }
         return paths;
+    }
+
+    /** The key and the value of a map may have fields of the same name. */
+    private String getChildPrefix(String prefix, int index) {
+        if (!names.isEmpty()) {
+            return prefix + names.get(index) + ".";
+        }
+        return kind.equals("Map") && index == 0 ? prefix + "<key>." : prefix;
     }
 
     Layout withoutSubtypes() {
@@ -72,8 +78,7 @@ public record Layout(String kind, boolean isNullable, List<String> names, List<L
                         .map(name -> paths.contains(prefix + name) ? "-" + name : name)
                         .toList(),
                 IntStream.range(0, children.size())
-                        .mapToObj(index -> children.get(index)
-                                .withHiddenFields(paths, names.isEmpty() ? prefix : prefix + names.get(index) + "."))
+                        .mapToObj(index -> children.get(index).withHiddenFields(paths, getChildPrefix(prefix, index)))
                         .toList());
     }
 

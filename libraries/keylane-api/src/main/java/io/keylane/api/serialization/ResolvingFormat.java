@@ -1,5 +1,7 @@
 package io.keylane.api.serialization;
 
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param encoding formats of different encodings are incompatible; it may also be the whole name of an earlier format
  *     that described no structure
- * @param structure a {@code type}
+ * @param structure a {@code type}, in which any type may have {@link FormatAnnotations}
  * @param detail any text that the serializer needs to read values of this format later, such as their schema
  */
 public record ResolvingFormat(String encoding, String structure, String detail) {
@@ -46,6 +48,10 @@ public record ResolvingFormat(String encoding, String structure, String detail) 
                 .formatted((int) match.group().charAt(0)));
     }
 
+    public static String unescapeName(String name) {
+        return URLDecoder.decode(name.replace("+", "%2B"), StandardCharsets.UTF_8);
+    }
+
     /** Returns whether any record in {@code format} has a field with {@code name}. */
     public static boolean hasField(String format, String name) {
         String field = escapeName(name) + ":";
@@ -60,13 +66,15 @@ public record ResolvingFormat(String encoding, String structure, String detail) 
     /** Throws {@link IllegalArgumentException} naming the first field of {@code stored} that this format cannot read. */
     void checkReadable(ResolvingFormat stored) {
         checkType(stored.parseStructure(), parseStructure(), "");
+        FormatAnnotations.checkAnnotations(stored, this);
     }
 
+    /** Omits the annotations. */
     public Layout parseStructure() {
-        return Objects.requireNonNull(Layout.parseFormat(structure));
+        return FormatAnnotations.removeAnnotations(Objects.requireNonNull(Layout.parseFormat(structure)));
     }
 
-    private static void checkType(Layout stored, Layout declared, String path) {
+    static void checkType(Layout stored, Layout declared, String path) {
         if (!declared.kind().equals(WIDER_KINDS.get(stored.kind()))) {
             Conversion.checkKind(stored, declared, path);
         }

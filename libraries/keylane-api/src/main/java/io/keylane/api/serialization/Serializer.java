@@ -18,6 +18,20 @@ public interface Serializer<T> {
         return getFormat();
     }
 
+    /** Names the format of keys and map keys. It describes all that determines their bytes, and must never change. */
+    default String getKeyFormat() {
+        return getFormat();
+    }
+
+    /**
+     * Returns the serializer that gives a key the bytes with which it is stored. The engine calls it.
+     *
+     * @param storedFormat is {@linkplain KeyFormats#areEquivalent equivalent} to {@link #getKeyFormat}
+     */
+    default Serializer<T> withStoredKeyFormat(String storedFormat) {
+        return this;
+    }
+
     /**
      * Returns the serializer for a state whose values may have any of {@code formats}. The engine calls it; only record
      * serializers and those with a {@link ResolvingFormat} support more than their own format.

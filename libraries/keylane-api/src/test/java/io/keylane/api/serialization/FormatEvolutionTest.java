@@ -125,6 +125,18 @@ class FormatEvolutionTest {
     }
 
     @Test
+    void readsReaddedFieldOfAMapValueAsDefaultThoughTheMapKeyHasItsName() {
+        record OnlyA(long a) {}
+        record Full(Map<Left, Left> items) {}
+        record Reduced(Map<Left, OnlyA> items) {}
+        byte[] stored = Serializers.forRecord(Full.class).toBytes(new Full(Map.of(new Left(1, 2), new Left(3, 4))));
+        List<String> formats = List.of(getFormat(Full.class), getFormat(Reduced.class), getFormat(Full.class));
+
+        assertThat(bindSerializer(Full.class, formats).fromBytes(stored).items())
+                .isEqualTo(Map.of(new Left(1, 2), new Left(3, 0)));
+    }
+
+    @Test
     void readsRemovedAndReaddedFieldAsDefaultAtAnyDepth() {
         record OnlyA(long a) {}
         record Reduced(List<OnlyA> items) {}

@@ -11,6 +11,7 @@ import io.keylane.engine.keyed.OutboxTarget;
 import io.keylane.engine.routing.ChunkRecordEncoder;
 import io.keylane.engine.task.Fragment;
 import io.keylane.engine.timer.OperatorWatermarks;
+import io.keylane.protocol.StateCatalog;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class FragmentOutput implements Fragment {
 
     private final int index;
     private final JobGraph graph;
+    private final StateCatalog catalog;
     private final OperatorWatermarks watermarks;
     private final FragmentRouter router;
     private final ByteWriter sourceOrigin = new ByteWriter();
@@ -37,9 +39,11 @@ final class FragmentOutput implements Fragment {
     private long sourceOffset;
     private long routedBytes;
 
-    FragmentOutput(int index, JobGraph graph, OperatorWatermarks watermarks, FragmentRouter router) {
+    FragmentOutput(
+            int index, JobGraph graph, StateCatalog catalog, OperatorWatermarks watermarks, FragmentRouter router) {
         this.index = index;
         this.graph = graph;
+        this.catalog = catalog;
         this.watermarks = watermarks;
         this.router = router;
     }
@@ -65,7 +69,7 @@ final class FragmentOutput implements Fragment {
     @Override
     @SuppressWarnings("unchecked")
     public BiConsumer<Object, ByteWriter> createOperatorEncoder(GraphNode operator, OutboxTarget outboxTarget) {
-        var operation = (Operation.Process<Object, Object, Object>) operator.operation();
+        var operation = catalog.bindKeySerializer((Operation.Process<Object, Object, Object>) operator.operation());
         int operatorIndex = graph.getKeyedOperators(operator.keyedDepth()).stream()
                 .map(GraphNode::index)
                 .toList()

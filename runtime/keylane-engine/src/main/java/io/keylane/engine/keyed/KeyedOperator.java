@@ -3,6 +3,7 @@ package io.keylane.engine.keyed;
 import io.keylane.api.function.Output;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.Serializer;
+import io.keylane.api.state.MapState;
 import io.keylane.api.state.State;
 import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.engine.timer.TimerCursor;
@@ -10,6 +11,8 @@ import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.StateCatalog;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A keyed operation of the graph, bound to its state ids and its downstream operators. */
 public final class KeyedOperator {
@@ -28,6 +31,7 @@ public final class KeyedOperator {
     private final State<?>[] states;
     private final int[] stateIds;
     private final Serializer<?>[] valueSerializers;
+    private final @Nullable Serializer<?>[] mapKeySerializers;
 
     public KeyedOperator(
             Operation.Process<Object, Object, Object> operation,
@@ -35,7 +39,7 @@ public final class KeyedOperator {
             OperatorWatermarks watermarks,
             List<String> sourceNames,
             Output<Object> output) {
-        this.operation = operation;
+        this.operation = catalog.bindKeySerializer(operation);
         this.output = output;
         this.sourceNames = sourceNames;
         id = catalog.getStateId(operation.name(), "");
@@ -49,6 +53,12 @@ public final class KeyedOperator {
         valueSerializers = new Serializer<?>[states.length];
         Arrays.setAll(
                 valueSerializers, index -> catalog.bindSerializer(stateIds[index], states[index].getValueSerializer()));
+        mapKeySerializers = new Serializer<?>[states.length];
+        for (int index = 0; index < states.length; index++) {
+            if (states[index] instanceof MapState<?, ?> map) {
+                mapKeySerializers[index] = catalog.bindMapKeySerializer(stateIds[index], map);
+            }
+        }
     }
 
     public int getId() {
@@ -82,6 +92,11 @@ public final class KeyedOperator {
     @SuppressWarnings("unchecked") // It was derived from the state's own serializer.
     <V> Serializer<V> getValueSerializer(State<V> state) {
         return (Serializer<V>) valueSerializers[findIndex(state)];
+    }
+
+    @SuppressWarnings("unchecked") // It was derived from the state's own serializer.
+    <M> Serializer<M> getMapKeySerializer(MapState<M, ?> state) {
+        return (Serializer<M>) Objects.requireNonNull(mapKeySerializers[findIndex(state)]);
     }
 
     private int findIndex(State<?> state) {

@@ -15,6 +15,7 @@ import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import io.keylane.api.state.ValueState;
 import io.keylane.protocol.format.StorageKeys;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,13 @@ class RequestReader implements StateReader {
             A accumulator = stored.get();
             return accumulator == null ? null : state.getFold().getResult(accumulator);
         };
+    }
+
+    @Override
+    public final <M, V> CollectionFuture<Page<Map.Entry<M, V>>> readPageFrom(
+            MapState<M, V> state, M fromMapKey, int maxElementCount) {
+        byte[] fromKey = getInvocation().key.operator.getMapKeySerializer(state).toBytes(fromMapKey);
+        return readPage(new PageRequest<>(state, fromKey, maxElementCount));
     }
 
     @Override
@@ -130,7 +138,11 @@ class RequestReader implements StateReader {
     final <M> void writeMapKey(MapState<M, ?> state, M mapKey) {
         writeStateKey(state);
         int prefixLength = keyWriter.getSize();
-        state.getKeySerializer().write(Objects.requireNonNull(mapKey, "mapKey"), keyWriter);
+        getInvocation()
+                .key
+                .operator
+                .getMapKeySerializer(state)
+                .write(Objects.requireNonNull(mapKey, "mapKey"), keyWriter);
         SizeLimits.checkKeySize("map key", keyWriter.getSize() - prefixLength);
     }
 

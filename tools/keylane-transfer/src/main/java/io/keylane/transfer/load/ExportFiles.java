@@ -13,6 +13,7 @@ import io.keylane.protocol.StateSchema;
 import io.keylane.transfer.session.Futures;
 import io.keylane.transfer.state.EntryParser;
 import io.keylane.transfer.state.ExportHeader;
+import io.keylane.transfer.state.ExportedKeyFormats;
 import io.keylane.transfer.state.JsonLine;
 import io.keylane.transfer.state.StateFormat;
 import java.io.IOException;
@@ -71,7 +72,8 @@ public final class ExportFiles implements ImportSource {
 
         isExtended = header.isExtendedBy(graph);
 
-        catalog = StateCatalog.EMPTY.withSchemas(StateSchema.describeGraph(graph));
+        catalog = StateCatalog.EMPTY.withSchemas(
+                ExportedKeyFormats.adaptSchemas(header, StateSchema.describeGraph(graph)));
 
         formats = header.adaptFormats(StateFormat.listFormats(graph, catalog));
         chunks = new LineChunks(files);

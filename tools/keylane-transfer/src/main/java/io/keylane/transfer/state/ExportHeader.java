@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyGroupWatermarks present only if the watermarks differ
  * @param expiryLimit see {@link EventTimeState}
  * @param base64Formats the format of each {@code OPERATOR/STATE} whose values are Base64, and so name no fields
+ * @param keyFormats see {@link ExportedKeyFormats}
  * @param formerPartitionCounts see {@link PinnedCheckpoint}
  */
 @JsonInclude(Include.NON_NULL)
@@ -42,6 +43,7 @@ public record ExportHeader(
         @Nullable Long expiryLimit,
         @Nullable List<@Nullable OperatorTime> operators,
         @Nullable Map<String, String> base64Formats,
+        @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, String> keyFormats,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, List<Integer>> formerPartitionCounts) {
 
     private static final int FORMAT_VERSION = 2;
@@ -100,6 +102,7 @@ public record ExportHeader(
                         .filter(StateFormat::hasBase64Values)
                         .collect(Collectors.toMap(
                                 StateFormat::getName, format -> format.schema().valueFormat())),
+                ExportedKeyFormats.listFormats(formats),
                 pin.formerPartitionCounts());
     }
 

@@ -90,11 +90,13 @@ public record StateFormat(
         StateSchema schema = catalog.schemas().get(stateId);
         for (Operation.Process<?, ?, ?> process : graph.getOperations(Operation.Process.class)) {
             if (process.name().equals(schema.operator())) {
-                ValueJson<?> key = new ValueJson<>(process.keySerializer());
+                ValueJson<?> key =
+                        new ValueJson<>(catalog.bindKeySerializer(process).keySerializer());
                 for (State<?> state : process.states()) {
                     if (state.getName().equals(schema.state())) {
-                        ValueJson<?> mapKey =
-                                state instanceof MapState<?, ?> map ? new ValueJson<>(map.getKeySerializer()) : BYTES;
+                        ValueJson<?> mapKey = state instanceof MapState<?, ?> map
+                                ? new ValueJson<>(catalog.bindMapKeySerializer(stateId, map))
+                                : BYTES;
                         ValueJson<?> value = ValueJson.forState(catalog, stateId, state.getValueSerializer());
                         return new StateFormat(stateId, schema, true, state, key, mapKey, value);
                     }

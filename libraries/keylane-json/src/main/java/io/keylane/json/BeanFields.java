@@ -1,0 +1,125 @@
+package io.keylane.json;
+
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.annotation.JsonAppend;
+import com.fasterxml.jackson.databind.annotation.JsonPOJOBuilder;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.BuilderBasedDeserializer;
+import com.fasterxml.jackson.databind.deser.CreatorProperty;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.impl.BeanAsArrayBuilderDeserializer;
+import com.fasterxml.jackson.databind.deser.impl.BeanAsArrayDeserializer;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The fields of a class, as {@link FieldNameCheck} needs them.
+ *
+ * @param valueClass the class itself, also if a builder creates it
+ * @param properties in their order in an array
+ * @param mandatoryProperties the primitive and required properties that are not a constructor's, which Jackson checks
+ * @param writtenNames the fields that Jackson writes for the class, even if it does not read them
+ */
+record BeanFields(
+        Class<?> valueClass,
+        boolean isArray,
+        List<SettableBeanProperty> properties,
+        List<SettableBeanProperty> mandatoryProperties,
+        Set<String> writtenNames) {
+    static BeanFields listFields(BeanDeserializerBase deserializer, DeserializationContext context) {
+        DeserializationConfig config = context.getConfig();
+        BeanDescription description = config.introspect(deserializer.getValueType());
+        if (deserializer instanceof BuilderBasedDeserializer
+                || deserializer instanceof BeanAsArrayBuilderDeserializer) {
+            JsonPOJOBuilder.Value builder = description.findPOJOBuilderConfig();
+            AnnotatedMethod method = description.findMethod(
+                    builder == null ? JsonPOJOBuilder.DEFAULT_BUILD_METHOD : builder.buildMethodName, null);
+            description = method == null ? description : config.introspect(method.getType());
+        }
+        List<SettableBeanProperty> properties = new ArrayList<>();
+        // A delegating constructor receives the whole object instead.
+        if (!deserializer.getValueInstantiator().canCreateUsingDelegate()) {
+            deserializer.properties().forEachRemaining(properties::add);
+        }
+        List<String> orderedNames = config.introspect(deserializer.getValueType()).findProperties().stream()
+                .map(BeanPropertyDefinition::getName)
+                .toList();
+        properties.sort(Comparator.comparingInt(property -> orderedNames.indexOf(property.getName())));
+        List<BeanPropertyDefinition> readable = description.findProperties().stream()
+                .filter(BeanPropertyDefinition::couldSerialize)
+                .toList();
+        List<SettableBeanProperty> mandatory = new ArrayList<>();
+        for (SettableBeanProperty property : properties) {
+            if (!(property instanceof CreatorProperty)
+                    && (context.getActiveView() == null || property.visibleInView(context.getActiveView()))
+                    && (property.isRequired() || isMandatoryPrimitive(property, description, config))) {
+                mandatory.add(property);
+            }
+        }
+        return new BeanFields(
+                description.getBeanClass(),
+                deserializer instanceof BeanAsArrayDeserializer
+                        || deserializer instanceof BeanAsArrayBuilderDeserializer,
+                properties,
+                mandatory,
+                listWrittenNames(description, readable));
+    }
+
+    /** A class must read what it writes, so a property that its own JSON may lack is optional. */
+    private static boolean isMandatoryPrimitive(
+            SettableBeanProperty property, BeanDescription description, DeserializationConfig config) {
+        AnnotatedMember member = property.getMember();
+        if (!property.getType().isPrimitive()
+                || property.getMetadata().getValueNulls() == Nulls.SKIP
+                || property.getMetadata().getValueNulls() == Nulls.AS_EMPTY
+                || (member != null && config.getAnnotationIntrospector().findInjectableValue(member) != null)) {
+            return false;
+        }
+        var inclusion =
+                description.findPropertyInclusion(config.getDefaultPropertyInclusion(description.getBeanClass()));
+        boolean isWritten = false;
+        boolean writesOthers = false;
+        for (BeanPropertyDefinition definition : description.findProperties()) {
+            // The name of an unwrapped property has a prefix or suffix.
+            if (definition.getName().equals(property.getName())
+                    || (member != null && member.equals(definition.getNonConstructorMutator()))) {
+                isWritten |= definition.couldSerialize();
+                inclusion = inclusion.withOverrides(definition.findInclusion());
+            } else {
+                writesOthers |= definition.couldSerialize();
+            }
+        }
+        return (isWritten || !writesOthers)
+                && inclusion.getValueInclusion() != Include.NON_DEFAULT
+                && inclusion.getValueInclusion() != Include.CUSTOM;
+    }
+
+    private static Set<String> listWrittenNames(BeanDescription description, List<BeanPropertyDefinition> readable) {
+        Set<String> names = new HashSet<>();
+        readable.forEach(property -> names.add(property.getName()));
+        JsonTypeInfo typeInfo = description.getClassInfo().getAnnotation(JsonTypeInfo.class);
+        if (typeInfo != null) {
+            names.add(JsonShape.getTypeProperty(typeInfo));
+        }
+        JsonAppend appended = description.getClassInfo().getAnnotation(JsonAppend.class);
+        if (appended != null) {
+            Arrays.stream(appended.attrs())
+                    .forEach(attribute ->
+                            names.add(attribute.propName().isEmpty() ? attribute.value() : attribute.propName()));
+            Arrays.stream(appended.props()).forEach(property -> names.add(property.name()));
+        }
+        return names;
+    }
+}

@@ -1,0 +1,218 @@
+package io.keylane.json;
+
+import com.fasterxml.jackson.annotation.JsonFormat.Feature;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import com.fasterxml.jackson.annotation.JsonFormat.Value;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.PropertyName;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.util.Converter;
+import io.keylane.api.serialization.FormatAnnotations;
+import java.text.SimpleDateFormat;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Annotates a {@link JsonShape} with the declarations that give stored JSON its meaning. For a key it adds those that
+ * only change the bytes. The annotations are stored, so a declaration must keep its text in later releases.
+ */
+final class JsonRepresentation {
+    /** The other features change no bytes, or are described where they apply. */
+    private static final Set<SerializationFeature> KEY_FEATURES = Set.of(
+            SerializationFeature.WRAP_ROOT_VALUE,
+            SerializationFeature.WRITE_DATES_WITH_ZONE_ID,
+            SerializationFeature.WRITE_DATES_WITH_CONTEXT_TIME_ZONE,
+            SerializationFeature.WRITE_DATE_KEYS_AS_TIMESTAMPS,
+            SerializationFeature.WRITE_CHAR_ARRAYS_AS_JSON_ARRAYS,
+            SerializationFeature.WRITE_SINGLE_ELEM_ARRAYS_UNWRAPPED,
+            SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
+
+    private final SerializationConfig config;
+    private final boolean isKey;
+
+    JsonRepresentation(SerializationConfig config, boolean isKey) {
+        this.config = config;
+        this.isKey = isKey;
+    }
+
+    String annotateRoot(String shape) {
+        String features = KEY_FEATURES.stream()
+                .filter(feature -> isKey && config.isEnabled(feature) != feature.enabledByDefault())
+                .map(Enum::name)
+                .sorted()
+                .collect(Collectors.joining("+"));
+        return FormatAnnotations.markRoot(annotateIfPresent(shape, "features", features));
+    }
+
+    String annotateProperty(String shape, BeanDescription bean, BeanPropertyDefinition property) {
+        AnnotatedMember member = property.getPrimaryMember();
+        JsonUnwrapped unwrapped = member.getAnnotation(JsonUnwrapped.class);
+        if (unwrapped != null && unwrapped.enabled()) {
+            shape = annotateIfPresent(shape, "unwrapped", unwrapped.prefix() + "*" + unwrapped.suffix());
+        }
+        shape = annotateIfPresent(shape, "serializer", describeSerializers(member));
+        if (isKey) {
+            JsonInclude.Value inclusion = bean.findPropertyInclusion(config.getDefaultInclusion(
+                            bean.getBeanClass(), property.getRawPrimaryType(), config.getDefaultPropertyInclusion()))
+                    .withOverrides(property.findInclusion());
+            shape = annotateIfPresent(shape, "include", describeInclusion(inclusion.getValueInclusion()));
+            return annotateIfPresent(shape, "content", describeInclusion(inclusion.getContentInclusion()));
+        }
+        List<PropertyName> aliases = config.getAnnotationIntrospector().findPropertyAliases(member);
+        return aliases == null
+                ? shape
+                : FormatAnnotations.annotateType(
+                        shape,
+                        FormatAnnotations.ALIASES,
+                        "",
+                        aliases.stream().map(PropertyName::getSimpleName).toList());
+    }
+
+    /** {@code member} is the property that has {@code type}, or has it as its content. */
+    String annotateType(String shape, JavaType type, @Nullable AnnotatedMember member) {
+        BeanDescription description = config.introspectClassAnnotations(type);
+        Value format = Value.mergeAll(
+                config.getDefaultPropertyFormat(type.getRawClass()),
+                config.getAnnotationIntrospector().findFormat(description.getClassInfo()),
+                member == null ? null : config.getAnnotationIntrospector().findFormat(member));
+        shape = annotateIfPresent(shape, "class-serializer", describeSerializers(description.getClassInfo()));
+        if (isKey && format.hasShape()) {
+            shape = annotateIfPresent(shape, "shape", format.getShape().name());
+        }
+        if (type.isContainerType()) {
+            return type.isTypeOrSubTypeOf(Set.class) ? annotateIfPresent(shape, FormatAnnotations.SET, "true") : shape;
+        } else if (TimeDeserializer.isTimeClass(type.getRawClass())
+                || type.getRawClass().getPackageName().equals("java.time")) {
+            return annotateTime(shape, type, format);
+        }
+        shape = annotateIfPresent(shape, "type-id", describeTypeId(type, description, member));
+        return type.isPrimitive() || JsonShape.isLibraryClass(type.getRawClass())
+                ? shape
+                : annotateClass(shape, type, format);
+    }
+
+    private String annotateClass(String shape, JavaType type, Value format) {
+        BeanDescription description = config.introspect(type);
+        AnnotatedMember valueAccessor = description.findJsonValueAccessor();
+        if (valueAccessor != null) {
+            // The structure of an enum has these values, but that of a class has its properties.
+            JavaType valueType = valueAccessor.getType();
+            boolean isScalar = !valueType.isContainerType()
+                    && (valueType.isPrimitive() || JsonShape.isLibraryClass(valueType.getRawClass()));
+            String value = isScalar
+                    ? annotateType(valueType.getRawClass().getSimpleName(), valueType, valueAccessor)
+                    : "composite";
+            return type.isEnumType() ? shape : annotateIfPresent(shape, "value", value);
+        } else if (type.isEnumType()) {
+            boolean hasIndexes = format.getShape().isNumeric()
+                    || format.getShape() == Shape.ARRAY
+                    || config.isEnabled(SerializationFeature.WRITE_ENUM_KEYS_USING_INDEX)
+                    || (!format.hasShape() && config.isEnabled(SerializationFeature.WRITE_ENUMS_USING_INDEX));
+            List<String> constants = Arrays.stream(type.getRawClass().getEnumConstants())
+                    .map(constant -> ((Enum<?>) constant).name() + "=" + ((Enum<?>) constant).ordinal())
+                    .toList();
+            return hasIndexes ? FormatAnnotations.annotateType(shape, "indexes", "true", constants) : shape;
+        }
+        String positions = description.findProperties().stream()
+                .filter(property -> format.getShape() == Shape.ARRAY && property.couldSerialize())
+                .map(BeanPropertyDefinition::getName)
+                .collect(Collectors.joining("+"));
+        return annotateIfPresent(shape, "array", positions);
+    }
+
+    private String annotateTime(String shape, JavaType type, Value format) {
+        boolean isLegacyTime = !type.getRawClass().getPackageName().equals("java.time");
+        String pattern =
+                !format.hasPattern() && isLegacyTime && config.getDateFormat() instanceof SimpleDateFormat dates
+                        ? dates.toPattern()
+                        : format.getPattern();
+        shape = annotateIfPresent(shape, "pattern", pattern);
+        if (isKey || !pattern.isEmpty()) {
+            String defaultZone =
+                    config.hasExplicitTimeZone() ? config.getTimeZone().getID() : "";
+            shape = annotateIfPresent(
+                    shape,
+                    "timezone",
+                    format.hasTimeZone() ? format.getTimeZone().getID() : defaultZone);
+            shape = annotateIfPresent(
+                    shape, "locale", format.hasLocale() ? format.getLocale().toString() : "");
+        }
+        if (isKey) {
+            shape = annotateIfPresent(
+                    shape, "zone-id", Objects.toString(format.getFeature(Feature.WRITE_DATES_WITH_ZONE_ID), ""));
+        }
+        boolean isNumeric = format.hasShape()
+                ? format.getShape() != Shape.STRING
+                : !format.hasPattern()
+                        && config.isEnabled(
+                                type.hasRawClass(Duration.class)
+                                        ? SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS
+                                        : SerializationFeature.WRITE_DATES_AS_TIMESTAMPS);
+        if (isNumeric) {
+            boolean hasNanos = Objects.requireNonNullElse(
+                    format.getFeature(Feature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS),
+                    config.isEnabled(SerializationFeature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS));
+            shape = annotateIfPresent(shape, "timestamp", format.getShape() + (hasNanos ? "+nanos" : "+millis"));
+        }
+        // The structure has only the simple name, which java.util.Date shares.
+        return annotateIfPresent(shape, "package", type.hasRawClass(java.sql.Date.class) ? "java.sql" : "");
+    }
+
+    private String describeTypeId(JavaType type, BeanDescription description, @Nullable AnnotatedMember member) {
+        JsonTypeInfo typeInfo = member != null && member.hasAnnotation(JsonTypeInfo.class)
+                ? member.getAnnotation(JsonTypeInfo.class)
+                : description.getClassInfo().getAnnotation(JsonTypeInfo.class);
+        // A class that is its own default also reads the values that it stored before it had subtypes.
+        if (typeInfo == null
+                || typeInfo.use() == JsonTypeInfo.Id.NONE
+                || (!isKey && type.hasRawClass(typeInfo.defaultImpl()))) {
+            return "";
+        }
+        boolean isProperty = !isKey && typeInfo.include() == JsonTypeInfo.As.EXISTING_PROPERTY;
+        return "%s+%s+%s"
+                .formatted(
+                        typeInfo.use(),
+                        isProperty ? JsonTypeInfo.As.PROPERTY : typeInfo.include(),
+                        JsonShape.getTypeProperty(typeInfo));
+    }
+
+    private static String describeSerializers(Annotated target) {
+        JsonSerialize declared = target.getAnnotation(JsonSerialize.class);
+        return declared == null
+                ? ""
+                : Stream.<Class<?>>of(
+                                declared.using(),
+                                declared.contentUsing(),
+                                declared.keyUsing(),
+                                declared.converter(),
+                                declared.contentConverter())
+                        .filter(type -> type != JsonSerializer.None.class && type != Converter.None.class)
+                        .map(Class::getSimpleName)
+                        .collect(Collectors.joining("+"));
+    }
+
+    private static String describeInclusion(Include inclusion) {
+        return inclusion == Include.ALWAYS || inclusion == Include.USE_DEFAULTS ? "" : inclusion.name();
+    }
+
+    private static String annotateIfPresent(String shape, String name, String value) {
+        return value.isEmpty() ? shape : FormatAnnotations.annotateType(shape, name, value);
+    }
+}

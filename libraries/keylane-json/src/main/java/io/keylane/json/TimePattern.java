@@ -1,0 +1,79 @@
+package io.keylane.json;
+
+import com.fasterxml.jackson.annotation.JsonFormat.Value;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import java.sql.Time;
+import java.text.ParsePosition;
+import java.text.SimpleDateFormat;
+import java.time.Duration;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.util.Calendar;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Matches text strictly against a declared pattern. Jackson's own parsing turns 31 February into another day. */
+record TimePattern(String pattern, Predicate<String> matcher) {
+    private static final Pattern SHORT_FRACTION = Pattern.compile(":\\d\\d[.,]\\d\\d?(?!\\d)");
+
+    /** Returns null if neither {@code format} nor the mapper has a pattern for {@code timeClass}. */
+    static @Nullable TimePattern findPattern(Class<?> timeClass, Value format, DeserializationContext context) {
+        Locale locale = format.hasLocale() ? format.getLocale() : context.getLocale();
+        SimpleDateFormat dates;
+        // The pattern of a Duration is a unit, and Jackson ignores that of a Time.
+        if (timeClass == Duration.class || timeClass == Time.class) {
+            return null;
+        } else if (timeClass.getPackageName().equals("java.time")) {
+            return format.hasPattern() ? createPattern(format, matchFormatter(format.getPattern(), locale)) : null;
+        } else if (format.hasPattern()) {
+            dates = new SimpleDateFormat(format.getPattern(), locale);
+        } else if (context.getConfig().getDateFormat() instanceof SimpleDateFormat configured) {
+            dates = (SimpleDateFormat) configured.clone();
+        } else {
+            return null;
+        }
+        dates.setTimeZone(format.hasTimeZone() ? format.getTimeZone() : context.getTimeZone());
+        dates.setLenient(false);
+        return createPattern(
+                format.withPattern(dates.toPattern()), text -> matchDateFormat((SimpleDateFormat) dates.clone(), text));
+    }
+
+    private static TimePattern createPattern(Value format, Predicate<String> matcher) {
+        return new TimePattern(format.getPattern(), format.isLenient() ? text -> !text.isEmpty() : matcher);
+    }
+
+    private static Predicate<String> matchFormatter(String pattern, Locale locale) {
+        // A strict formatter resolves the year of "yyyy" only with an era.
+        DateTimeFormatter formatter = new DateTimeFormatterBuilder()
+                .parseCaseInsensitive()
+                .appendPattern(pattern)
+                .parseDefaulting(ChronoField.ERA, 1)
+                .toFormatter(locale)
+                .withResolverStyle(ResolverStyle.STRICT);
+        return text -> {
+            try {
+                return formatter.parse(text) != null;
+            } catch (DateTimeParseException invalid) {
+                return false;
+            }
+        };
+    }
+
+    /** Even a strict format ignores trailing text, reads "26" for "yyyy" as the year 26, and ".5" for ".SSS" as 5 ms. */
+    private static boolean matchDateFormat(SimpleDateFormat dates, String text) {
+        ParsePosition position = new ParsePosition(0);
+        if (dates.parse(text, position) == null || position.getIndex() < text.length()) {
+            return false;
+        }
+        int year = dates.getCalendar().get(Calendar.YEAR);
+        boolean hasShortYear = year < 1000 && !text.contains(String.format(Locale.ROOT, "%04d", year));
+        return !(hasShortYear && dates.toPattern().contains("yyy"))
+                && !(dates.toPattern().contains("SSS")
+                        && SHORT_FRACTION.matcher(text).find());
+    }
+}

@@ -1,0 +1,96 @@
+package io.keylane.transfer.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import io.keylane.api.serialization.Serializer;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.state.MapState;
+import io.keylane.api.state.State;
+import io.keylane.json.JsonFormat;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import java.sql.Timestamp;
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A key keeps the bytes of the release that began to store it. */
+class StoredKeyTest {
+    record Day(ZonedDateTime start, Timestamp seen) {}
+
+    private static final JsonFormat<Day> FORMAT = JsonFormat.forClass(Day.class);
+    private static final Day KEY = new Day(
+            ZonedDateTime.parse("2026-01-05T00:00+01:00[Europe/Berlin]"), Timestamp.from(Instant.ofEpochSecond(0, 5)));
+    private static final String FIRST_RELEASE_JSON =
+            "{\"start\":\"2026-01-05T00:00:00+01:00\",\"seen\":\"1970-01-01T00:00:00.000+00:00\"}";
+
+    private static List<StateSchema> declareMap(String keyFormat, long ttlMillis) {
+        return List.of(
+                new StateSchema("card", "days", StateSchema.Kind.MAP, keyFormat, keyFormat, "long", ttlMillis, false));
+    }
+
+    private static String writeKey(StateCatalog catalog, Serializer<Day> format) {
+        var state = MapState.declare("days", format, Serializers.LONG);
+        return new String(catalog.bindMapKeySerializer(0, state).toBytes(KEY), UTF_8);
+    }
+
+    private static StateCatalog importState(String header) {
+        byte[] json = ("{\"source_offsets\":[]" + header + "}").getBytes(UTF_8);
+        return new StateCatalog(ExportedKeyFormats.adaptSchemas(
+                ExportHeader.parseHeader(json, 0, json.length), declareMap(FORMAT.getKeyFormat(), State.NO_EXPIRY)));
+    }
+
+    private final List<StateSchema> declared = declareMap(FORMAT.getKeyFormat(), State.NO_EXPIRY);
+    private final StateCatalog firstRelease = new StateCatalog(declareMap(FORMAT.getFormat(), 0));
+    private final StateCatalog secondRelease = new StateCatalog(declareMap(FORMAT.getFormat(), State.NO_EXPIRY));
+
+    @Test
+    void keepsTheBytesOfEachReleaseAtEveryStart() {
+        StateCatalog upgraded = firstRelease.withSchemas(declared);
+
+        assertThat(List.of(firstRelease, secondRelease, upgraded))
+                .allMatch(catalog -> catalog.findConflict(declared) == null);
+        assertThat(writeKey(upgraded.withSchemas(declared), FORMAT)).isEqualTo(FIRST_RELEASE_JSON);
+        assertThat(writeKey(secondRelease.withSchemas(declared), FORMAT)).contains("[Europe/Berlin]", ".000000005Z");
+    }
+
+    @Test
+    void keepsZoneIdThatTheJobEnabledInTheFirstRelease() {
+        var mapper = JsonFormat.createMapperBuilder()
+                .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
+                .build();
+
+        assertThat(writeKey(firstRelease.withSchemas(declared), JsonFormat.forClass(Day.class, mapper)))
+                .contains("[Europe/Berlin]");
+    }
+
+    @Test
+    void keepsTheBytesThroughAnImport() {
+        String format = firstRelease.withSchemas(declared).schemas().get(0).mapKeyFormat();
+        String header = ",\"format_version\":2,\"checkpoint\":\"1\"";
+
+        assertThat(writeKey(importState(",\"checkpoint\":\"1\""), FORMAT)).isEqualTo(FIRST_RELEASE_JSON);
+        assertThat(writeKey(importState(header + ",\"key_formats\":{\"card/days\":\"" + format + "\"}"), FORMAT))
+                .isEqualTo(FIRST_RELEASE_JSON);
+        assertThat(writeKey(importState(header), FORMAT)).contains("[Europe/Berlin]");
+        assertThatThrownBy(() -> importState(header + ",\"key_formats\":{\"card\":\"protobuf:Card\"}"))
+                .hasMessageContaining("The keys of 'card' have changed incompatibly");
+    }
+
+    @Test
+    void refusesAnnotationThatChangesOnlyTheBytesOfAKey() {
+        @JsonInclude(JsonInclude.Include.NON_NULL)
+        record SparseDay(ZonedDateTime start, Timestamp seen) {}
+
+        assertThat(secondRelease
+                        .withSchemas(declared)
+                        .findConflict(
+                                declareMap(JsonFormat.forClass(SparseDay.class).getKeyFormat(), State.NO_EXPIRY)))
+                .contains("include=NON_NULL");
+    }
+}
