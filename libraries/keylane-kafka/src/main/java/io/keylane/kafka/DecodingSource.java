@@ -6,35 +6,13 @@ import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.FailureAttribution;
 import io.keylane.api.serialization.MalformedBytesException;
-import java.io.InterruptedIOException;
-import java.net.SocketException;
-import java.net.UnknownHostException;
-import java.net.http.HttpTimeoutException;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.TimeoutException;
-import java.util.stream.Stream;
-import javax.net.ssl.SSLException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.errors.AuthenticationException;
-import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.errors.RetriableException;
 
 /** Applies a decoder to the records of a topic, on the task's thread. */
 record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDecoder<T> decoder) implements Source<T> {
-    private static final int MAX_CAUSE_COUNT = 16;
-    private static final List<Class<?>> OUTAGE_CLASSES = List.of(
-            SocketException.class,
-            UnknownHostException.class,
-            InterruptedIOException.class,
-            SSLException.class,
-            HttpTimeoutException.class,
-            TimeoutException.class,
-            RetriableException.class,
-            AuthenticationException.class,
-            AuthorizationException.class);
-
     @Override
     public List<PartitionOffset> discoverPartitions() {
         return source.discoverPartitions();
@@ -93,11 +71,12 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
             T decoded;
             try {
                 decoded = output.isSkipped(partition, offset) ? null : decoder.decodeRecord(record);
-            } catch (RuntimeException exception) {
-                RuntimeException failure = exception instanceof MalformedBytesException
+            } catch (Exception exception) {
+                boolean isInvalid = FailureAttribution.isInvalidData(exception);
+                RuntimeException failure = isInvalid && exception instanceof MalformedBytesException
                         ? new ConnectorException(describeRecord(record) + exception.getMessage(), exception)
                         : new IllegalStateException(describeRecord(record) + exception, exception);
-                if (isOutage(exception)) {
+                if (!isInvalid) {
                     throw failure;
                 }
                 output.rejectRecord(partition, offset, record, failure);
@@ -128,13 +107,6 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
         @Override
         public void endPartition(int partition) {
             output.endPartition(partition);
-        }
-
-        /** Returns whether the decoder could not use a service, such as a schema registry, so that the record may be valid. */
-        private static boolean isOutage(Throwable exception) {
-            return Stream.iterate(exception, Objects::nonNull, Throwable::getCause)
-                    .limit(MAX_CAUSE_COUNT)
-                    .anyMatch(cause -> OUTAGE_CLASSES.stream().anyMatch(type -> type.isInstance(cause)));
         }
 
         private static String describeRecord(ConsumerRecord<?, ?> record) {

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface KafkaDecoder<T> {
     /**
-     * Returns null to skip {@code record}. An exception becomes a dead letter if the job has them, unless its cause is a
-     * network, timeout or authorization error, as from a schema registry. Otherwise a {@link MalformedBytesException} stops
-     * the job, and any other exception restarts it.
+     * Returns null to skip {@code record}. An exception that describes invalid data, such as {@link
+     * MalformedBytesException} or {@link IllegalArgumentException}, becomes a dead letter if the job has them. Otherwise a
+     * {@link MalformedBytesException} stops the job. Any other exception restarts it, since a registry may be at fault.
      */
     @Nullable
     T decodeRecord(ConsumerRecord<byte[], byte[]> record);

@@ -12,11 +12,13 @@ import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
@@ -93,6 +95,17 @@ class KafkaFormatsTest extends BrokerFixture {
                         }),
                         1))
                 .hasRootCauseInstanceOf(ConnectException.class);
+        for (Exception outage : List.of(new IOException("Status 503"), new IllegalStateException("No registry"))) {
+            assertThatThrownBy(() -> readRecords(
+                            source.decodeRecords(record -> {
+                                if (record.offset() == 0) {
+                                    throw new SerializationException("Cannot fetch the schema", outage);
+                                }
+                                return record;
+                            }),
+                            1))
+                    .hasRootCause(outage);
+        }
         assertThat(rejectedOffsets).containsExactly(0L);
     }
 

@@ -36,6 +36,7 @@ final class InvocationRecording<O> {
     private final List<Call> calls = new ArrayList<>();
     private final Consumer<KeyContext<O>> onFinished;
     private boolean hasContinuation;
+    private boolean hasFailedStep;
     private int replayedCount;
     private @Nullable Callback<O> replayedCallback;
     private @Nullable String difference;
@@ -54,7 +55,7 @@ final class InvocationRecording<O> {
         return context -> {
             hasContinuation = false;
             callback.run(recordCalls(KeyContext.class, context));
-            if (!hasContinuation) {
+            if (!hasContinuation && !hasFailedStep) {
                 onFinished.accept(context);
             }
         };
@@ -67,6 +68,9 @@ final class InvocationRecording<O> {
         KeyContext<O> context = Proxies.createProxy(KeyContext.class, (proxy, method, arguments) -> {
             if (method.getName().equals("continueWith")) {
                 replayedCallback = (Callback<O>) arguments[0];
+                return null;
+            } else if (method.getName().equals("runOutputStep")) {
+                ((Runnable) arguments[0]).run();
                 return null;
             }
             return isGetter(method)
@@ -92,6 +96,14 @@ final class InvocationRecording<O> {
             if (method.getName().equals("continueWith")) {
                 hasContinuation = true;
                 arguments[0] = recordCallback((Callback<O>) Objects.requireNonNull(arguments[0], "callback"));
+                return Proxies.invokeMethod(target, method, arguments);
+            } else if (method.getName().equals("runOutputStep")) {
+                Runnable step = (Runnable) arguments[0];
+                arguments[0] = (Runnable) () -> {
+                    hasFailedStep = true;
+                    step.run();
+                    hasFailedStep = false;
+                };
                 return Proxies.invokeMethod(target, method, arguments);
             } else if (isGetter(method)) {
                 return Proxies.invokeMethod(target, method, arguments);

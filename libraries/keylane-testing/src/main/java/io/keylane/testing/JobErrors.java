@@ -1,5 +1,6 @@
 package io.keylane.testing;
 
+import io.keylane.api.function.UnattributedException;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.Failure;
@@ -24,7 +25,9 @@ final class JobErrors {
         try {
             return call.get();
         } catch (RuntimeException | Error exception) {
-            lastException = exception instanceof OperatorException ? exception.getCause() : exception;
+            lastException = exception instanceof OperatorException || exception instanceof UnattributedException
+                    ? exception.getCause()
+                    : exception;
             throw exception;
         }
     }
@@ -38,7 +41,7 @@ final class JobErrors {
 
     void recordFailure(Failure failure) {
         String location = failure.operator().isEmpty() ? "" : " in '%s'".formatted(failure.operator());
-        if (failure.offset() >= 0) {
+        if (failure.partition() >= 0) {
             location += " at partition=%d, offset=%d".formatted(failure.partition(), failure.offset());
         }
         // A test may show the exception's message, which the failure omits.

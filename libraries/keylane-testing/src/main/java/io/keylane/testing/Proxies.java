@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Proxies {
     /** The default methods that the engine overrides. */
     private static final Set<String> OVERRIDDEN_NAMES =
-            Set.of("getRestoredCleanupWatermark", "isEndOfInput", "isSpeculative", "countRecord");
+            Set.of("getRestoredCleanupWatermark", "isEndOfInput", "isSpeculative", "countRecord", "runOutputStep");
 
     private Proxies() {}
 

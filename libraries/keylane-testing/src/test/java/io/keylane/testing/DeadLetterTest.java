@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DeadLetterTest {
     private static final SideOutput<DeadLetter> DEAD = new SideOutput<>("dead");
+    private static final SideOutput<Event> LATE = new SideOutput<>("late");
     private static final Windows WINDOWS = Windows.createTumbling(Duration.ofDays(1));
 
     @ParameterizedTest
@@ -106,6 +107,102 @@ class DeadLetterTest {
         harness.addRecords("events", new Event("a", 1));
 
         assertThatThrownBy(harness::runUntilIdle).hasCauseInstanceOf(ArithmeticException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void coversStepAfterUnionByThePathOfEachRecord(boolean isKeyedFirst, boolean hasOwnTag) {
+        JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
+                    DataStream<Event> keyed = keyEvents(readEvents(graph, "keyed"))
+                            .withDeadLetters(DEAD)
+                            .process("forward", new Forwarder());
+                    keyed.writeTo(Placeholders.createSink());
+                    DataStream<Event> input = readEvents(graph, "bypassed");
+                    DataStream<Event> bypassed = hasOwnTag ? input.withDeadLetters(DEAD) : input;
+                    writeLetters(keyed);
+                    writeLetters(bypassed);
+                    (isKeyedFirst ? keyed.union(bypassed) : bypassed.union(keyed)).map(event -> failAt(event, 1));
+                }))
+                .start();
+
+        harness.addRecords("keyed", new Event("a", 1));
+        harness.addRecords("bypassed", new Event("a", 1));
+
+        assertThat(harness.getOutput(0, Event.class)).isEmpty();
+        assertThat(harness.getOutput(1, String.class)).contains("forward 0/0 ArithmeticException");
+        assertThat(harness.getOutput(hasOwnTag ? 2 : 1, String.class)).contains("bypassed 0/0 ArithmeticException");
+        assertThat(harness.getRecordCount(RecordOutcome.DEAD_LETTERED)).isEqualTo(2);
+    }
+
+    @Test
+    void keepsEffectsOfOperatorIfKeyOfNextOperatorIsNull() {
+        JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
+                    DataStream<Event> first = keyEvents(readEvents(graph, "events"))
+                            .withDeadLetters(DEAD)
+                            .process("first", new Forwarder());
+                    first.writeTo(Placeholders.createSink());
+                    writeLetters(keyEvents(first.map(event -> new Event(null, 0)))
+                            .withDeadLetters(DEAD)
+                            .process("second", new Forwarder()));
+                }))
+                .start();
+
+        harness.addRecords("events", new Event("a", 1));
+
+        assertThat(harness.getOutput(Event.class)).containsExactly(new Event("a", 1));
+        assertThat(harness.getOutput(String.class)).containsExactly("second 0/0 NullPointerException");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void movesContentsOfFailedWindowToDeadLetter(boolean isSession, boolean failsInNextStep) {
+        JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
+                    DataStream<Event> results = keyEvents(GraphJob.readTimedEvents(graph, "events"))
+                            .withDeadLetters(DEAD)
+                            .window(
+                                    isSession ? Windows.createSessions(Duration.ofSeconds(1)) : WINDOWS,
+                                    Event::timeMillis)
+                            .process("window", (key, window, events, output) -> {
+                                output.emit(events.remove(0));
+                                output.emit(failAt(events.remove(0), failsInNextStep ? -1 : 2));
+                            });
+                    results.map(event -> failAt(event, 2)).writeTo(Placeholders.createSink());
+                    results.getSideOutput(DEAD).map(DeadLetter::input).writeTo(Placeholders.createSink());
+                }))
+                .start();
+
+        harness.addRecords("events", new Event("a", 1), new Event("a", 2));
+        harness.endInput();
+
+        assertThat(harness.getOutput(Event.class)).isEmpty();
+        assertThat(harness.getOutput(WindowResult.class))
+                .extracting(WindowResult::value)
+                .containsExactly(List.of(new Event("a", 1), new Event("a", 2)));
+        assertThat(harness.getRecordCount(RecordOutcome.DEAD_LETTERED)).isEqualTo(1);
+    }
+
+    @Test
+    void discardsCountsOfFailedRecord() {
+        JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
+                    DataStream<Event> results = keyEvents(GraphJob.readTimedEvents(graph, "events"))
+                            .withDeadLetters(DEAD)
+                            .window(Windows.createTumbling(Duration.ofMillis(10)), Event::timeMillis)
+                            .withLateRecords(LATE)
+                            .process("window", (key, window, events, output) -> {});
+                    results.getSideOutput(LATE).map(event -> failAt(event, 1));
+                    writeLetters(results);
+                }))
+                .start();
+
+        harness.advanceEventTime(100);
+        harness.addRecords("events", new Event("a", 1), new Event("a", 2));
+
+        assertThat(harness.getRecordCount(RecordOutcome.DEAD_LETTERED)).isEqualTo(1);
+        assertThat(harness.getRecordCount(RecordOutcome.LATE)).isEqualTo(1);
+    }
+
+    private static void writeLetters(DataStream<Event> stream) {
+        stream.getSideOutput(DEAD).map(DeadLetterTest::describeLetter).writeTo(Placeholders.createSink());
     }
 
     private static final class Forwarder implements KeyedFunction<String, Event, Event> {

@@ -2,13 +2,17 @@ package io.keylane.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.function.AsyncCallException;
+import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.engine.keyed.OperatorException;
 import io.keylane.engine.keyed.RecordLocation;
 import io.keylane.engine.keyed.RedactedException;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +34,37 @@ class RedactedExceptionTest {
                 .doesNotContain("4111")
                 .startsWith("java.lang.IllegalStateException: ")
                 .contains("RedactedExceptionTest.java");
+    }
+
+    @Test
+    void hidesMessageOfConnectorUnlessItIsMeantForTheOperator() {
+        assertThat(RedactedException.describeConnectorFailure(new UncheckedIOException(new IOException("card 4111"))))
+                .doesNotContain("4111");
+        assertThat(RedactedException.describeConnectorFailure(new ConnectorException("The table is missing")))
+                .isEqualTo("The table is missing");
+    }
+
+    @Test
+    void hidesCauseThatKeylaneQuotesInConnectorException() {
+        var cause = new MalformedBytesException("card 4111");
+        var failure = new ConnectorException("Cannot decode offset=7: " + cause.getMessage(), cause);
+        failure.setStackTrace(
+                new StackTraceElement[] {new StackTraceElement("io.keylane.kafka.Source", "read", "", 1)});
+
+        assertThat(OperatorException.describeFailure(failure).message())
+                .startsWith("Cannot decode offset=7: ")
+                .doesNotContain("4111");
+    }
+
+    @Test
+    void limitsLengthOfFailureWithoutSplittingACharacter() {
+        for (String prefix : new String[] {"", "a"}) {
+            String message = OperatorException.describeFailure(new ConnectorException(
+                            prefix + Character.toString(0x1F4B3).repeat(1 << 20)))
+                    .message();
+
+            assertThat(Serializers.STRING.toBytes(message)).hasSizeLessThan(16 << 10);
+        }
     }
 
     @Test

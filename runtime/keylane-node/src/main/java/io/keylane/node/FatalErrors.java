@@ -1,5 +1,6 @@
 package io.keylane.node;
 
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,12 +14,16 @@ final class FatalErrors {
     private FatalErrors() {}
 
     static void haltWithFailure(Throwable failure) {
+        haltWithFailure(failure, UnaryOperator.identity());
+    }
+
+    static void haltWithFailure(Throwable failure, UnaryOperator<Throwable> redactor) {
         // Logging can itself fail, after an OutOfMemoryError.
         try {
             if (failure instanceof StartupException) {
                 haltWithMessage(String.valueOf(failure.getMessage()));
             }
-            LOGGER.error("Unexpected failure; the process exits", failure);
+            LOGGER.error("Unexpected failure; the process exits", redactor.apply(failure));
         } finally {
             Runtime.getRuntime().halt(1);
         }

@@ -94,8 +94,9 @@ public final class NodeProcess implements NodeContext, AutoCloseable {
      * @throws StartupException for a cause that the user can correct
      */
     public static void run(NodeRole role, Configuration configuration) {
-        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> FatalErrors.haltWithFailure(failure));
-        NodeProcess process = start(role, configuration, FatalErrors::haltWithFailure);
+        Consumer<Throwable> failureHandler = failure -> FatalErrors.haltWithFailure(failure, role::redactFailure);
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> failureHandler.accept(failure));
+        NodeProcess process = start(role, configuration, failureHandler);
         Runtime.getRuntime().addShutdownHook(new Thread(process::closeWithTimeout, "shutdown"));
         process.adminServer.markStarted();
         new Semaphore(0).acquireUninterruptibly();

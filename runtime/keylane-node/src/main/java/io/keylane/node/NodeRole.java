@@ -17,6 +17,11 @@ public interface NodeRole {
         return true;
     }
 
+    /** Returns what the log may show of {@code failure}, which ends the process. */
+    default Throwable redactFailure(Throwable failure) {
+        return failure;
+    }
+
     /**
      * Starts the role and returns what stops it. May block.
      *

@@ -42,6 +42,8 @@ public record RecordCount(
     public String describeCount() {
         String noun = outcome == RecordOutcome.DROPPED_TIMER ? "dropped timer" : outcome.getLabel() + " record";
         return String.format(Locale.ROOT, "%,d %s%s in '%s'", count, noun, count == 1 ? "" : "s", operator)
-                + (lastOffset < 0 ? "" : ", the last at partition=%d, offset=%d".formatted(lastPartition, lastOffset));
+                + (lastPartition < 0
+                        ? ""
+                        : ", the last at partition=%d, offset=%d".formatted(lastPartition, lastOffset));
     }
 }

@@ -1,7 +1,6 @@
 package io.keylane.worker;
 
 import io.keylane.api.Job;
-import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.ConnectorUnavailableException;
 import io.keylane.engine.keyed.RedactedException;
 import io.keylane.engine.worker.PreparedJob;
@@ -39,11 +38,15 @@ public final class WorkerRole implements NodeRole {
     }
 
     @Override
+    public Throwable redactFailure(Throwable failure) {
+        return RedactedException.redactException(failure);
+    }
+
+    @Override
     public AutoCloseable start(NodeContext context) {
         WorkerSettings settings = WorkerConfiguration.createWorkerSettings(context.getConfiguration());
         PreparedJob job = prepareJob(context.getConfiguration());
         job.graphs().forEach(graph -> WorkerConfiguration.confirmRemovals(context.getConfiguration(), graph));
-        RedactedException.setShowsMessages(context.getConfiguration().get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES));
         EventLoop mainLoop = context.getEnvironment().getMainLoop();
         Worker worker = CompletableFuture.supplyAsync(() -> startWorker(context, job, settings), mainLoop)
                 .join();
@@ -56,17 +59,18 @@ public final class WorkerRole implements NodeRole {
     }
 
     static PreparedJob prepareJob(Configuration configuration) {
+        RedactedException.setShowsMessages(configuration.get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES));
         Job job = JobFinder.findJob(configuration.get(WorkerConfiguration.JOB));
         try {
             return awaitConnectors(job, configuration).withName(WorkerConfiguration.getJobName(configuration));
-        } catch (RuntimeException exception) {
-            // These two types carry messages for the user. Any other needs its class name.
-            boolean hasUserMessage =
-                    exception instanceof IllegalArgumentException || exception instanceof ConnectorException;
+        } catch (Exception exception) {
+            // No record has been read yet, and this class is how a job refuses its arguments.
+            String description = exception instanceof IllegalArgumentException
+                    ? RedactedException.limitLength(String.valueOf(exception.getMessage()))
+                    : RedactedException.describeConnectorFailure(exception);
             throw new StartupException(
-                    "Cannot start job '%s': %s"
-                            .formatted(job.getName(), hasUserMessage ? exception.getMessage() : exception),
-                    exception);
+                    "Cannot start job '%s': %s".formatted(job.getName(), description),
+                    RedactedException.redactException(exception));
         }
     }
 
@@ -78,7 +82,7 @@ public final class WorkerRole implements NodeRole {
                         configuration.get(WorkerConfiguration.JOB_ARGUMENTS),
                         configuration.get(WorkerConfiguration.TASKS));
             } catch (ConnectorUnavailableException exception) {
-                LOG.warn("{}: {}", message, exception.getMessage());
+                LOG.warn("{}: {}", message, RedactedException.describeConnectorFailure(exception));
                 LockSupport.parkNanos(RETRY_BACKOFF.toNanos());
             }
         }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param operator the keyed operator that failed, or else the source or keyed operator before the failed step
  * @param key null unless a keyed function failed
- * @param input the input of the failed step, or the {@link Timer}; from a source, the undecoded record
+ * @param input the input of the failed step, without that step's changes, or the {@link Timer}; from a source, the
+ *     undecoded record; from a window that failed to fire, a {@code WindowResult} with its records or its accumulator
  * @param partition the source partition of the record; -1 for a timer
  * @param offset the source offset of the record; -1 for a timer
  */

@@ -7,6 +7,7 @@ import io.keylane.api.state.ListState;
 import io.keylane.api.state.MapState;
 import io.keylane.api.state.Page;
 import io.keylane.api.state.ValueState;
+import java.util.function.Supplier;
 
 /**
  * The state, timers and outputs of the current key, valid during one callback. All effects of a record or timer are
@@ -122,6 +123,14 @@ public interface KeyContext<O> extends StateReader, Output<O> {
 
     /** Counts the current record in the job's status and metrics. */
     default void countRecord(RecordOutcome outcome) {}
+
+    /**
+     * For a function that implements windows: runs {@code step}, which only emits. If its exception becomes a dead letter,
+     * that has the result of {@code deadLetterInput}, only the step's output is discarded, and this method returns.
+     */
+    default void runOutputStep(Runnable step, Supplier<Object> deadLetterInput) {
+        step.run();
+    }
 
     /**
      * Continues with {@code callback} once the reads that this callback requests have completed. The record keeps its

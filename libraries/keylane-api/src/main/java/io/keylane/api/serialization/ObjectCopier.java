@@ -3,33 +3,29 @@ package io.keylane.api.serialization;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.nio.ByteBuffer;
+import java.nio.Buffer;
 import java.util.AbstractMap;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Calendar;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Date;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.PriorityBlockingQueue;
 import org.jspecify.annotations.Nullable;
+import org.w3c.dom.Attr;
+import org.w3c.dom.Node;
 
 /**
  * Makes deep copies of records that have no serializer, so that a function which changes one affects no other code.
@@ -41,6 +37,13 @@ public final class ObjectCopier {
         @Override
         protected CopyPlan computeValue(Class<?> type) {
             return CopyPlan.analyzeClass(type);
+        }
+    };
+
+    private static final ClassValue<Optional<Method>> CLONE_METHODS = new ClassValue<>() {
+        @Override
+        protected Optional<Method> computeValue(Class<?> type) {
+            return lookUpCloneMethod(type);
         }
     };
 
@@ -59,8 +62,7 @@ public final class ObjectCopier {
         try {
             return isShared(value.getClass()) ? value : (T) Objects.requireNonNull(new ObjectCopier().copyValue(value));
         } catch (ReflectiveOperationException exception) {
-            throw new IllegalArgumentException(
-                    "Cannot copy an object of class=" + value.getClass().getName(), exception);
+            throw CopyPlan.createRefusal(value.getClass(), "a constructor or clone method failed", exception);
         }
     }
 
@@ -80,12 +82,20 @@ public final class ObjectCopier {
                     : copyFields(value, constructor, plan.fields());
         } else if (value.getClass().isArray()) {
             return copyArray(value);
+        } else if (plan.usesJdkFields()) {
+            Object copy = registerCopy(value, JdkFields.allocateInstance(value.getClass()));
+            JdkFields.copyFields(value, copy, this::copyValue);
+            return copy;
         } else if (value instanceof Collection<?> collection) {
-            return copyCollection(collection);
+            return copyCollection(collection, plan.fields());
         } else if (value instanceof Map<?, ?> map) {
-            return copyMap(map);
+            return copyMap(map, plan.fields());
         }
-        return copyJdkValue(value);
+        Object copy = copyJdkValue(value);
+        if (copy != value && copy.getClass() == value.getClass()) {
+            copyFieldValues(value, registerCopy(value, copy), plan.fields());
+        }
+        return copy;
     }
 
     private Object copyRecord(Object record, Constructor<?> constructor, List<Field> fields)
@@ -94,16 +104,41 @@ public final class ObjectCopier {
         for (int index = 0; index < components.length; index++) {
             components[index] = fields.get(index).get(record);
         }
-        return replaceWithCopies(components) ? constructor.newInstance(components) : record;
+        if (!replaceWithCopies(components)) {
+            return record;
+        }
+        Object copy = constructor.newInstance(components);
+        for (int index = 0; index < components.length; index++) {
+            Object component = components[index];
+            if (component != null
+                    && isShared(component.getClass())
+                    && !component.equals(fields.get(index).get(copy))) {
+                String reason = "its constructor changes component='%s' each time that it runs"
+                        .formatted(fields.get(index).getName());
+                throw CopyPlan.createRefusal(record.getClass(), reason, null);
+            }
+        }
+        return copy;
     }
 
+    /** Returns an object that cannot change as it is, since it may be a constant that is compared by identity. */
     private Object copyFields(Object value, Constructor<?> constructor, List<Field> fields)
             throws ReflectiveOperationException {
         Object copy = registerCopy(value, constructor.newInstance());
+        return copyFieldValues(value, copy, fields) ? copy : value;
+    }
+
+    /** Returns whether any field is assignable or has a mutable value. */
+    private boolean copyFieldValues(Object original, Object copy, List<Field> fields)
+            throws ReflectiveOperationException {
+        boolean isMutable = false;
         for (Field field : fields) {
-            field.set(copy, copyValue(field.get(value)));
+            Object value = field.get(original);
+            Object copiedValue = copyValue(value);
+            field.set(copy, copiedValue);
+            isMutable |= copiedValue != value || !Modifier.isFinal(field.getModifiers());
         }
-        return copy;
+        return isMutable;
     }
 
     private Object copyArray(Object array) throws ReflectiveOperationException {
@@ -117,26 +152,35 @@ public final class ObjectCopier {
     }
 
     @SuppressWarnings("unchecked") // The copy receives copies of its own elements.
-    private Object copyCollection(Collection<?> collection) throws ReflectiveOperationException {
+    private Object copyCollection(Collection<?> collection, List<Field> subclassFields)
+            throws ReflectiveOperationException {
         Object[] elements = collection.toArray();
-        if (!replaceWithCopies(elements) && isUnmodifiable(collection)) {
-            return collection;
+        if (isUnmodifiable(collection)) {
+            if (!replaceWithCopies(elements)) {
+                return collection;
+            }
+            return collection instanceof Set
+                    ? new LinkedHashSet<>(Arrays.asList(elements))
+                    : new ArrayList<>(Arrays.asList(elements));
         }
-        var copy = (Collection<Object>) createContainer(collection);
-        copy.clear();
-        Collections.addAll(copy, elements);
+        var copy = (Collection<Object>) createContainer(collection, subclassFields);
+        if (replaceWithCopies(elements) || findCloneMethod(collection) == null) {
+            copy.clear();
+            Collections.addAll(copy, elements);
+        }
         return copy;
     }
 
     @SuppressWarnings("unchecked") // The copy receives copies of its own entries.
-    private Object copyMap(Map<?, ?> map) throws ReflectiveOperationException {
+    private Object copyMap(Map<?, ?> map, List<Field> subclassFields) throws ReflectiveOperationException {
         Object[] keys = map.keySet().toArray();
         Object[] values = map.values().toArray();
+        var copy = (Map<Object, Object>)
+                (isUnmodifiable(map) ? new LinkedHashMap<>() : createContainer(map, subclassFields));
         boolean hasMutableKey = replaceWithCopies(keys);
-        if (!replaceWithCopies(values) && !hasMutableKey && isUnmodifiable(map)) {
-            return map;
+        if (!replaceWithCopies(values) && !hasMutableKey && (isUnmodifiable(map) || findCloneMethod(map) != null)) {
+            return isUnmodifiable(map) ? map : copy;
         }
-        var copy = (Map<Object, Object>) createContainer(map);
         copy.clear();
         for (int index = 0; index < keys.length; index++) {
             copy.put(keys[index], values[index]);
@@ -149,27 +193,50 @@ public final class ObjectCopier {
         return container.getClass().getName().startsWith("java.util.ImmutableCollections$");
     }
 
-    /** Returns a modifiable collection or map with the ordering of {@code original}, and its class if that is public. */
-    private static Object createContainer(Object original) throws ReflectiveOperationException {
+    private Object createContainer(Object original, List<Field> subclassFields) throws ReflectiveOperationException {
+        Object copy = registerCopy(original, instantiateContainer(original));
+        copyFieldValues(original, copy, subclassFields);
+        return copy;
+    }
+
+    /** Returns a modifiable collection or map with the ordering of {@code original}, and its class unless it is a view. */
+    private static Object instantiateContainer(Object original) throws ReflectiveOperationException {
         Class<?> type = original.getClass();
-        Class<?> publicType = type;
-        while (!Modifier.isPublic(publicType.getModifiers())) {
-            publicType = publicType.getSuperclass();
+        Class<?> jdkClass = CopyPlan.findJdkClass(type);
+        Method cloneMethod = findCloneMethod(original);
+        if (cloneMethod != null) {
+            return cloneMethod.invoke(original);
+        } else if (jdkClass.getEnclosingClass() != null) {
+            return new ArrayList<>();
+        } else if (type == PriorityQueue.class) {
+            return new PriorityQueue<>(((PriorityQueue<?>) original).comparator());
+        } else if (type == PriorityBlockingQueue.class) {
+            return new PriorityBlockingQueue<>(1, ((PriorityBlockingQueue<?>) original).comparator());
+        } else if (original instanceof BlockingQueue<?> queue && queue.remainingCapacity() < Integer.MAX_VALUE) {
+            return type.getConstructor(int.class).newInstance(queue.size() + queue.remainingCapacity());
+        } else if (original instanceof PriorityQueue<?> queue && queue.comparator() != null) {
+            throw CopyPlan.createRefusal(type, "the comparator of its superclass cannot be set", null);
         }
-        if (Cloneable.class.isAssignableFrom(publicType)) {
-            return publicType.getMethod("clone").invoke(original);
-        } else if (original instanceof PriorityQueue<?> queue) {
-            return new PriorityQueue<>(queue.comparator());
-        } else if (publicType == type && type.getEnclosingClass() == null) {
-            return type.getConstructor().newInstance();
-        } else if (original instanceof SortedMap<?, ?> map) {
-            return new TreeMap<>(map.comparator());
-        } else if (original instanceof SortedSet<?> set) {
-            return new TreeSet<>(set.comparator());
-        } else if (original instanceof Map) {
-            return new LinkedHashMap<>();
+        return type == jdkClass
+                ? type.getConstructor().newInstance()
+                : CopyPlan.findSuperConstructor(type, jdkClass).newInstance();
+    }
+
+    /** Returns the public {@code clone} of the nearest JDK class or superclass that is exported, or null. */
+    private static @Nullable Method findCloneMethod(Object value) {
+        return value instanceof Cloneable ? CLONE_METHODS.get(value.getClass()).orElse(null) : null;
+    }
+
+    private static Optional<Method> lookUpCloneMethod(Class<?> valueClass) {
+        Class<?> type = CopyPlan.findJdkClass(valueClass);
+        while (!Modifier.isPublic(type.getModifiers()) || !type.getModule().isExported(type.getPackageName())) {
+            type = type.getSuperclass();
         }
-        return original instanceof Set ? new LinkedHashSet<>() : new ArrayList<>();
+        try {
+            return Optional.of(type.getMethod("clone"));
+        } catch (NoSuchMethodException notPublic) {
+            return Optional.empty();
+        }
     }
 
     @SuppressWarnings("UnnecessaryStringBuilder") // The copy needs the class of its original.
@@ -181,25 +248,33 @@ public final class ObjectCopier {
             return entry instanceof AbstractMap.SimpleImmutableEntry
                     ? new AbstractMap.SimpleImmutableEntry<>(copy)
                     : copy;
-        } else if (value instanceof AtomicReference<?> reference) {
-            return new AtomicReference<>(copyValue(reference.get()));
-        } else if (value instanceof AtomicLong number) {
-            return new AtomicLong(number.get());
-        } else if (value instanceof AtomicInteger number) {
-            return new AtomicInteger(number.get());
-        } else if (value instanceof AtomicBoolean flag) {
-            return new AtomicBoolean(flag.get());
         } else if (value instanceof StringBuilder text) {
             return new StringBuilder(text);
-        } else if (value instanceof ByteBuffer buffer) {
-            return ByteBuffer.allocate(buffer.remaining())
-                    .order(buffer.order())
-                    .put(buffer.duplicate())
-                    .flip();
-        } else if (value instanceof Date || value instanceof Calendar || value instanceof BitSet) {
-            return value.getClass().getMethod("clone").invoke(value);
+        } else if (value instanceof Buffer buffer) {
+            return BufferCopier.copyBuffer(buffer);
+        } else if (value instanceof Node node) {
+            return copyNode(node);
         }
-        return value;
+        // A Locale is immutable, and its constants may be compared by identity.
+        Method cloneMethod = value instanceof Locale ? null : findCloneMethod(value);
+        return cloneMethod == null ? value : cloneMethod.invoke(value);
+    }
+
+    /** Copies the whole tree of a DOM node, and returns the node at the same position. */
+    private Node copyNode(Node node) throws ReflectiveOperationException {
+        Node parent = node instanceof Attr attribute ? attribute.getOwnerElement() : node.getParentNode();
+        if (parent == null) {
+            return node.cloneNode(true);
+        }
+        Node copiedParent = (Node) Objects.requireNonNull(copyValue(parent));
+        if (node instanceof Attr) {
+            return copiedParent.getAttributes().getNamedItem(node.getNodeName());
+        }
+        Node copy = copiedParent.getFirstChild();
+        for (Node sibling = parent.getFirstChild(); !sibling.isSameNode(node); sibling = sibling.getNextSibling()) {
+            copy = copy.getNextSibling();
+        }
+        return copy;
     }
 
     /** Returns whether any element was mutable. */

@@ -1,5 +1,7 @@
 package io.keylane.api.state;
 
+import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.Codecs;
 import io.keylane.api.serialization.ObjectCopier;
 import io.keylane.api.serialization.Serializer;
 import java.util.Objects;
@@ -35,8 +37,9 @@ public final class Fold<I, A, R> {
 
     /** {@code serializer} copies each value, because {@code reducer} may change its arguments. */
     public static <V> Fold<V, V, V> fromReducer(BinaryOperator<V> reducer, Serializer<V> serializer) {
-        UnaryOperator<V> copier =
-                value -> serializer.isImmutable() ? value : serializer.fromBytes(serializer.toBytes(value));
+        UnaryOperator<V> copier = value -> serializer.isImmutable()
+                ? value
+                : Codecs.readValue(serializer, new ByteReader(Codecs.toBytes(serializer, value)));
         return new Fold<>(
                 copier,
                 (accumulator, value) -> reducer.apply(accumulator, copier.apply(value)),

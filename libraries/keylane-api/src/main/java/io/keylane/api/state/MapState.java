@@ -1,6 +1,7 @@
 package io.keylane.api.state;
 
 import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.Codecs;
 import io.keylane.api.serialization.Serializer;
 import java.time.Duration;
 import java.util.Map;
@@ -35,6 +36,6 @@ public final class MapState<M, V> extends CollectionState<V, Map.Entry<M, V>> {
 
     @Override
     public Map.Entry<M, V> createElement(ByteReader entryKey, V value) {
-        return Map.entry(keySerializer.read(entryKey), value);
+        return Map.entry(Codecs.readStoredValue(keySerializer, entryKey), value);
     }
 }

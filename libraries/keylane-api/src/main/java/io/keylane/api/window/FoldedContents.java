@@ -37,5 +37,10 @@ record FoldedContents<T, A, R>(Fold<T, A, R> fold, Serializer<A> serializer) imp
     }
 
     @Override
+    public Object readStoredContents(Supplier<A> accumulator, Supplier<R> result) {
+        return accumulator.get();
+    }
+
+    @Override
     public void removeRecords(A accumulator, KeyContext<?> context) {}
 }

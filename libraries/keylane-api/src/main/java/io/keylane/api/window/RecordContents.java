@@ -75,6 +75,11 @@ final class RecordContents<T> implements WindowContents<T, RecordContents.Runs, 
     }
 
     @Override
+    public Object readStoredContents(Supplier<Runs> summary, Supplier<List<T>> contents) {
+        return contents.get();
+    }
+
+    @Override
     public void removeRecords(Runs summary, KeyContext<?> context) {
         forEachKey(summary, key -> context.remove(records, key));
     }

@@ -12,6 +12,7 @@ import io.keylane.api.state.ValueState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,7 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
                 callback.run(
                         context,
                         new OpenWindow<>(latest.window(), latest.summary()),
+                        () -> Objects.requireNonNull(stored.get()).summary(),
                         () -> context.remove(latestSession));
                 return;
             }
@@ -100,6 +102,7 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
                     callback.run(
                             next,
                             new OpenWindow<>(session.window(), session.summary()),
+                            () -> earlier.get().get(0).summary(),
                             () -> next.remove(earlierSessions, session.window().startMillis()));
                 }
             });

@@ -9,6 +9,7 @@ import io.keylane.api.state.State;
 import io.keylane.api.state.StateFuture;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Adds each record to its tumbling or sliding windows. A record alone determines them, so no read is dependent. */
@@ -81,6 +82,7 @@ final class SlidingWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
                 callback.run(
                         context,
                         new OpenWindow<>(window, summary),
+                        () -> Objects.requireNonNull(stored.get()),
                         () -> context.remove(summaries, window.startMillis()));
             }
         };

@@ -28,6 +28,9 @@ interface WindowContents<T, S, C> {
     /** Requests the contents as they are now. The result is valid in a later callback. */
     Supplier<C> requestContents(S summary, StateReader reader);
 
+    /** Returns what a dead letter holds of a window. {@code summary} decodes the stored summary at each call. */
+    Object readStoredContents(Supplier<S> summary, Supplier<C> contents);
+
     /** Removes what {@code summary} refers to. */
     void removeRecords(S summary, KeyContext<?> context);
 }

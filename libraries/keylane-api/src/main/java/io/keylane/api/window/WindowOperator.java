@@ -32,9 +32,9 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
         void run(KeyContext<O> context, long watermark);
     }
 
-    /** Handles a timer, given its window. */
+    /** Handles a timer, given its window. {@code storedSummary} decodes the summary again, also in a later callback. */
     interface TimerCallback<S, O> {
-        void run(KeyContext<O> context, OpenWindow<S> open, Runnable removeSummary);
+        void run(KeyContext<O> context, OpenWindow<S> open, Supplier<S> storedSummary, Runnable removeSummary);
     }
 
     /** The time of the key's last timer, until the watermark reaches it. */
@@ -81,7 +81,7 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
     public final Callback<O> processTimer(K key, Timer timer, StateReader reader) {
         boolean isFiring = timer.tag().isEmpty();
         long timeMillis = isFiring ? timer.timeMillis() : Long.parseLong(timer.tag());
-        return findWindow(timeMillis, reader, (context, open, removeSummary) -> {
+        return findWindow(timeMillis, reader, (context, open, storedSummary, removeSummary) -> {
             long currentTimeMillis =
                     isFiring ? getFiringTime(open.window()) : open.window().getMaxTimeMillis();
             if (currentTimeMillis != timeMillis) {
@@ -94,7 +94,7 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
                 context.put(TIMER_TIME, timer.timeMillis());
             }
             if (isFiring) {
-                fireWindows(key, List.of(open), context);
+                fireOnTimer(key, open, storedSummary, context);
             }
             if (getCleanupTime(open.window()) <= timer.timeMillis()) {
                 contents.removeRecords(open.summary(), context);
@@ -142,6 +142,14 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
 
     private long getCleanupTime(Window window) {
         return Window.addSaturating(options.getClosingTime(getFiringTime(window)), getRetentionMillis());
+    }
+
+    /** No timer fires the window again, so a dead letter takes its contents and does not discard its cleanup. */
+    private void fireOnTimer(K key, OpenWindow<S> open, Supplier<S> storedSummary, KeyContext<O> context) {
+        Supplier<C> result = contents.requestContents(open.summary(), context);
+        context.continueWith(next -> next.runOutputStep(
+                () -> function.processWindow(ObjectCopier.copyIfMutable(key), open.window(), result.get(), next),
+                () -> new WindowResult<>(key, open.window(), contents.readStoredContents(storedSummary, result))));
     }
 
     /** Calls the window function in a continuation, with the contents that the windows have now. */

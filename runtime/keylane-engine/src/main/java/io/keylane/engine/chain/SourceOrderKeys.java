@@ -3,7 +3,7 @@ package io.keylane.engine.chain;
 import io.keylane.api.serialization.ByteWriter;
 
 /**
- * Writes origins: paths of non-negative numbers whose bytes sort like the paths.
+ * Writes origins: paths of numbers whose bytes sort like the paths.
  *
  * <pre>
  * source record:  source, partition, offset
@@ -20,10 +20,10 @@ final class SourceOrderKeys {
 
     private SourceOrderKeys() {}
 
-    /** Writes the number of significant bytes, then those bytes. */
+    /** Writes 1 plus the number of significant bytes, or 0 for a negative {@code number}, and then those bytes. */
     static void writeNumber(ByteWriter writer, long number) {
         int byteCount = (Long.SIZE - Long.numberOfLeadingZeros(number) + 7) / Byte.SIZE;
-        writer.writeByte(byteCount);
+        writer.writeByte(number < 0 ? 0 : byteCount + 1);
         for (int index = byteCount - 1; index >= 0; index--) {
             writer.writeByte((int) (number >>> (index * Byte.SIZE)));
         }

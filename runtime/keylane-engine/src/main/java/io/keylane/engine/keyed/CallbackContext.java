@@ -3,12 +3,17 @@ package io.keylane.engine.keyed;
 import io.keylane.api.function.AsyncCall;
 import io.keylane.api.function.CallFuture;
 import io.keylane.api.function.Callback;
+import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.FailureAttribution;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
+import io.keylane.api.function.UnattributedException;
+import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Codecs;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.AggregatingState;
 import io.keylane.api.state.CollectionState;
@@ -19,6 +24,7 @@ import io.keylane.api.state.ValueState;
 import io.keylane.engine.timer.TaskClock;
 import io.keylane.protocol.format.Entries;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** The context that a callback receives. It collects the callback's effects in a {@link WriteSet}. */
 final class CallbackContext extends RequestReader implements KeyContext<Object> {
@@ -168,7 +174,27 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
 
     @Override
     public void countRecord(RecordOutcome outcome) {
-        getInvocation().countOutcome(Objects.requireNonNull(outcome, "outcome"), services.counter);
+        getInvocation().countOutcome(Objects.requireNonNull(outcome, "outcome"));
+    }
+
+    @Override
+    public void runOutputStep(Runnable step, Supplier<Object> deadLetterInput) {
+        int outputBytes = getWriteSet().output.getSize();
+        int outcomeCount = getInvocation().getOutcomeCount();
+        try {
+            step.run();
+        } catch (Exception exception) {
+            if (!acceptsDeadLetter(exception)) {
+                throw exception;
+            }
+            getWriteSet().output.truncate(outputBytes);
+            getInvocation().truncateOutcomes(outcomeCount);
+            try {
+                emitDeadLetter(deadLetterInput.get(), exception);
+            } catch (Exception failure) {
+                throw new UnattributedException(failure);
+            }
+        }
     }
 
     @Override
@@ -194,6 +220,28 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
         }
     }
 
+    boolean acceptsDeadLetter(Exception exception) {
+        Invocation invocation = getInvocation();
+        return !invocation.isShadow
+                && invocation.key.operator.operation.deadLetters() != null
+                && !FailureAttribution.isOutage(exception);
+    }
+
+    void emitDeadLetter(Object input, Exception exception) {
+        Invocation invocation = getInvocation();
+        Operation.Process<Object, Object, Object> operation = invocation.key.operator.operation;
+        countRecord(RecordOutcome.DEAD_LETTERED);
+        emit(
+                Objects.requireNonNull(operation.deadLetters()),
+                new DeadLetter(
+                        operation.name(),
+                        operation.keySerializer().fromBytes(invocation.key.bytes),
+                        input,
+                        invocation.getLocation().partition(),
+                        invocation.offset,
+                        exception));
+    }
+
     <A> void putAccumulator(AggregatingState<?, A, ?> state, A accumulator) {
         writeStateKey(state);
         putValue(state, accumulator);
@@ -202,7 +250,7 @@ final class CallbackContext extends RequestReader implements KeyContext<Object> 
     private <V> void putValue(State<V> state, V value) {
         valueWriter.truncate(0);
         Serializer<V> serializer = getInvocation().key.operator.getValueSerializer(state);
-        serializer.write(Objects.requireNonNull(value, "value"), valueWriter);
+        Codecs.writeValue(serializer, Objects.requireNonNull(value, "value"), valueWriter);
         SizeLimits.checkValueSize("state value", valueWriter.getSize());
         long expiry = state.computeExpiry(value);
         Entries.writeCell(beginEntry(), valueWriter.getArray(), 0, valueWriter.getSize(), expiry);

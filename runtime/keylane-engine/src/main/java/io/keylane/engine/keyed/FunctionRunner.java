@@ -1,14 +1,12 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.api.function.Callback;
-import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.KeyContext;
 import io.keylane.api.function.KeyedFunction;
-import io.keylane.api.function.RecordOutcome;
-import io.keylane.api.function.SideOutput;
 import io.keylane.api.function.StateReader;
 import io.keylane.api.function.Timer;
 import io.keylane.api.state.StateFuture;
+import io.keylane.engine.epoch.RecordCounter;
 import java.util.Objects;
 
 /** Calls keyed functions, and applies their operator's policy for exceptions. */
@@ -17,6 +15,7 @@ final class FunctionRunner {
     private final OutboxTarget outboxTarget;
     private final RequestReader bodyReader;
     private final CallbackContext context;
+    private final RecordCounter counter;
 
     /** If false, a body runs only once its invocation owns the key. */
     boolean isPrefetchEnabled = true;
@@ -26,6 +25,7 @@ final class FunctionRunner {
         this.outboxTarget = outboxTarget;
         bodyReader = new RequestReader(loader, services);
         context = new CallbackContext(loader, services);
+        counter = services.counter;
     }
 
     /** Runs the body, which requests state. An exception takes effect at the invocation's position in its key's order. */
@@ -37,7 +37,7 @@ final class FunctionRunner {
             invocation.callback = isPrefetchEnabled
                     ? callFunction(invocation, key, bodyReader)
                     : owner -> owner.continueWith(callFunction(invocation, key, owner));
-        } catch (RuntimeException exception) {
+        } catch (Exception exception) {
             invocation.callback = unused -> {
                 throw exception;
             };
@@ -79,9 +79,13 @@ final class FunctionRunner {
                     invocation.deferredWork.interceptCallback();
                 }
             } catch (Exception exception) {
-                if (invocation.isShadow || !emitDeadLetter(invocation, writeSet, exception)) {
+                if (!context.acceptsDeadLetter(exception)) {
                     throw exception;
                 }
+                emitDeadLetter(invocation, writeSet, exception);
+            }
+            if (invocation.callback == null) {
+                invocation.reportOutcomes(counter);
             }
         } catch (Throwable exception) {
             if (!invocation.isShadow) {
@@ -120,29 +124,14 @@ final class FunctionRunner {
         context.deleteProcessingTimer(timer.timeMillis(), timer.tag());
     }
 
-    private boolean emitDeadLetter(Invocation invocation, WriteSet writeSet, Exception exception) {
-        KeyedOperator operator = invocation.key.operator;
-        SideOutput<DeadLetter> tag = operator.operation.deadLetters();
-        if (tag == null) {
-            return false;
-        }
+    private void emitDeadLetter(Invocation invocation, WriteSet writeSet, Exception exception) {
         writeSet.clear();
+        invocation.truncateOutcomes(0);
         invocation.callback = null;
         discardDeferredWork(invocation);
         if (invocation.isProcessingTimer) {
             deleteFiredTimer(invocation, context);
         }
-        context.countRecord(RecordOutcome.DEAD_LETTERED);
-        Object key = operator.operation.keySerializer().fromBytes(invocation.key.bytes);
-        operator.output.emit(
-                tag,
-                new DeadLetter(
-                        operator.operation.name(),
-                        key,
-                        invocation.input,
-                        invocation.getLocation().partition(),
-                        invocation.offset,
-                        exception));
-        return true;
+        context.emitDeadLetter(invocation.readOriginalInput(), exception);
     }
 }

@@ -12,6 +12,8 @@ import io.keylane.engine.timer.TaskClock;
 import io.keylane.engine.timer.TimerCursor;
 import io.keylane.protocol.format.StorageKeys;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +96,12 @@ public final class Invocation {
     /** The position of a record in the order of a chained job; null in other jobs, and for a timer. */
     private byte @Nullable [] origin;
 
+    /** The serialized record, if its dead letter needs another copy than {@code input}. */
+    private byte @Nullable [] inputBytes;
+
+    /** Counted only with the invocation's other effects. Null if there are none. */
+    private @Nullable List<RecordOutcome> outcomes;
+
     public Invocation(
             OperatorKey key, Epoch epoch, Object input, int partition, long offset, int senderIndex, int byteCount) {
         this.key = key;
@@ -123,6 +131,17 @@ public final class Invocation {
 
     public void setOrigin(byte @Nullable [] recordOrigin) {
         origin = recordOrigin;
+    }
+
+    public void setInputBytes(byte[] serializedInput) {
+        inputBytes = serializedInput;
+    }
+
+    /** Returns the input as it was before the function ran. */
+    Object readOriginalInput() {
+        return inputBytes == null
+                ? input
+                : key.operator.operation.recordSerializer().fromBytes(inputBytes);
     }
 
     /** Writes bytes that identify the operator and the key. */
@@ -198,9 +217,29 @@ public final class Invocation {
         return key.operator.locateRecord(partition, offset);
     }
 
-    void countOutcome(RecordOutcome outcome, RecordCounter counter) {
-        if (!isShadow) {
-            counter.countRecord(epoch, outcome, getOperatorName(), getLocation().partition(), offset);
+    public void countOutcome(RecordOutcome outcome) {
+        if (outcomes == null) {
+            outcomes = new ArrayList<>(2);
+        }
+        outcomes.add(outcome);
+    }
+
+    int getOutcomeCount() {
+        return outcomes == null ? 0 : outcomes.size();
+    }
+
+    void truncateOutcomes(int outcomeCount) {
+        if (outcomes != null) {
+            outcomes.subList(outcomeCount, outcomes.size()).clear();
+        }
+    }
+
+    /** Follows the last callback. */
+    void reportOutcomes(RecordCounter counter) {
+        if (outcomes != null && !isShadow) {
+            int sourcePartition = getLocation().partition();
+            outcomes.forEach(
+                    outcome -> counter.countRecord(epoch, outcome, getOperatorName(), sourcePartition, offset));
         }
     }
 

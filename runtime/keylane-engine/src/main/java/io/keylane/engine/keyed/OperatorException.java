@@ -1,6 +1,7 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.function.UnattributedException;
 import io.keylane.protocol.Failure;
 import java.util.Objects;
 
@@ -15,7 +16,7 @@ public final class OperatorException extends RuntimeException {
         super(
                 "operator=%s, source=%s, partition=%d, offset=%d"
                         .formatted(operator, location.source(), location.partition(), location.offset()),
-                cause);
+                unwrapCause(cause));
         this.operator = operator;
         this.location = location;
     }
@@ -28,11 +29,17 @@ public final class OperatorException extends RuntimeException {
         return createFailure(exception, "", RecordLocation.NONE);
     }
 
+    private static Throwable unwrapCause(Throwable cause) {
+        return cause instanceof UnattributedException ? unwrapCause(Objects.requireNonNull(cause.getCause())) : cause;
+    }
+
     private static Failure createFailure(Throwable cause, String operator, RecordLocation location) {
         boolean isFatal = cause instanceof ConnectorException;
         return new Failure(
                 isFatal,
-                isFatal ? String.valueOf(cause.getMessage()) : RedactedException.describeException(cause),
+                isFatal
+                        ? RedactedException.describeConnectorFailure(cause)
+                        : RedactedException.describeException(cause),
                 operator,
                 location.partition(),
                 location.offset(),

@@ -38,7 +38,7 @@ public final class OutboxTarget {
         try {
             encoder.accept(record, writer);
             SizeLimits.checkValueSize("output record", writer.endSized(start));
-        } catch (RuntimeException | Error exception) {
+        } catch (Throwable exception) {
             writer.truncate(oldSize);
             throw exception;
         }

@@ -1,6 +1,7 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.Codecs;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.CollectionFuture;
 import io.keylane.api.state.CollectionState;
@@ -93,7 +94,8 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         for (Map.Entry<byte[], Cell> entry : entries.subList(0, elementCount)) {
             elements.add(state.createElement(
                     new ByteReader(entry.getKey()),
-                    serializer.fromBytes(entry.getValue().value())));
+                    Codecs.readStoredValue(
+                            serializer, new ByteReader(entry.getValue().value()))));
         }
         return new Page<>(
                 elements,

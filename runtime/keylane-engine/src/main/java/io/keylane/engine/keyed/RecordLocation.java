@@ -1,5 +1,6 @@
 package io.keylane.engine.keyed;
 
+import io.keylane.api.connector.ConnectorException;
 import java.util.List;
 
 /** The source record from which a record derives. */
@@ -9,7 +10,13 @@ public record RecordLocation(String source, int partition, long offset) {
 
     /** Returns one number for a source and a partition, which a record carries. With one source, it is the partition. */
     public static int encodePartition(int sourceIndex, int sourceCount, int partition) {
-        return Math.addExact(Math.multiplyExact(partition, sourceCount), sourceIndex);
+        // A chunk holds the result plus 1.
+        int maxPartition = Integer.MAX_VALUE / sourceCount - 1;
+        if (partition < 0 || partition > maxPartition) {
+            throw new ConnectorException("A source has partition=%d, but a partition number must be between 0 and %d"
+                    .formatted(partition, maxPartition));
+        }
+        return partition * sourceCount + sourceIndex;
     }
 
     /** {@code encodedPartition} is from {@link #encodePartition}, or negative for {@link #NONE}. */

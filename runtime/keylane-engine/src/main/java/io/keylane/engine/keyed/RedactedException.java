@@ -1,30 +1,42 @@
 package io.keylane.engine.keyed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.keylane.api.connector.ConnectorException;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
  * A copy of an exception and its causes for logs and status. It keeps their classes and stack traces, but only the
- * messages that are known not to quote records: those of Keylane, of connectors and of the JVM.
+ * messages that are known not to quote records: those of Keylane, of a {@link ConnectorException}, of the JVM, and of the
+ * I/O that Keylane itself performs. Each exception that may come from a job or its libraries must pass this class
+ * before it reaches a log or a message. No text that it returns exceeds {@link #MAX_TEXT_LENGTH}.
  */
 public final class RedactedException extends RuntimeException {
+    public static final int MAX_TEXT_LENGTH = 4000;
+
     private static final long serialVersionUID = 1;
+    private static final int MAX_CAUSE_COUNT = 32;
     private static final String HIDDEN_MESSAGE = "[hidden; see worker.show-exception-messages]";
     private static final Pattern KEYLANE_CLASS =
-            Pattern.compile("io\\.keylane\\.(api|engine|protocol|json|avro|protobuf|files|kafka)\\..*");
-    private static final Pattern JDK_CLASS = Pattern.compile("(java|jdk|sun)\\..*");
+            Pattern.compile("io\\.keylane\\.(api|engine|protocol|json|avro|protobuf"
+                    + "|files|kafka|node|worker|store|storage|coordinator)\\..*");
+    private static final Pattern JDK_CLASS = Pattern.compile("(java|javax|jdk|sun|com\\.sun)\\..*");
+    private static final Pattern CLIENT_CLASS =
+            Pattern.compile("org\\.apache\\.(kafka\\.(?!.*Serializ)(clients|common)|ratis)\\..*");
+
+    /** Its factory methods have constant messages. */
+    private static final String PROTOBUF_ERRORS = "com.google.protobuf.InvalidProtocolBufferException";
 
     private static volatile boolean showsMessages;
 
-    private RedactedException(Throwable original, Set<Throwable> visited) {
+    private RedactedException(Throwable original, int remainingCauseCount) {
         super(
                 describeException(original),
-                visited.add(original) && original.getCause() != null
-                        ? new RedactedException(original.getCause(), visited)
+                remainingCauseCount > 0 && original.getCause() != null
+                        ? new RedactedException(original.getCause(), remainingCauseCount - 1)
                         : null);
         setStackTrace(original.getStackTrace());
     }
@@ -35,48 +47,110 @@ public final class RedactedException extends RuntimeException {
     }
 
     public static Throwable redactException(Throwable exception) {
-        return showsMessages
-                ? exception
-                : new RedactedException(exception, Collections.newSetFromMap(new IdentityHashMap<>()));
+        return new RedactedException(exception, MAX_CAUSE_COUNT);
     }
 
     /** Returns the class of {@code exception}, with its message or else the line that threw it. */
     public static String describeException(Throwable exception) {
-        String message = exception.getMessage();
-        if (showsMessages) {
-            return exception.toString();
-        } else if (message == null || !hasSafeMessage(exception, message)) {
-            return exception.getClass().getName() + ":" + (message == null ? "" : " " + HIDDEN_MESSAGE)
-                    + Arrays.stream(exception.getStackTrace())
-                            .filter(frame ->
-                                    !JDK_CLASS.matcher(frame.getClassName()).matches())
-                            .findFirst()
-                            .map(frame -> " at " + frame)
-                            .orElse("");
-        }
-        // A safe message may quote that of a cause.
-        Set<Throwable> visited = Collections.newSetFromMap(new IdentityHashMap<>());
-        for (Throwable cause = exception.getCause(); cause != null && visited.add(cause); cause = cause.getCause()) {
-            String quoted = cause.getMessage();
-            if (quoted != null && !quoted.isEmpty() && !hasSafeMessage(cause, quoted)) {
-                message = message.replace(cause.toString(), describeException(cause));
-            }
-        }
-        return exception.getClass().getName() + ": " + message;
+        return limitLength(formatException(exception, false, MAX_CAUSE_COUNT));
     }
 
-    private static boolean hasSafeMessage(Throwable exception, String message) {
+    /**
+     * Describes an exception from a call to a source or destination. That of a {@link ConnectorException} is its message.
+     * An error of Kafka's client, which has no stack trace, keeps its message too.
+     */
+    public static String describeConnectorFailure(Throwable exception) {
+        return limitLength(
+                exception instanceof ConnectorException
+                        ? redactMessage(exception, MAX_CAUSE_COUNT)
+                        : formatException(exception, true, MAX_CAUSE_COUNT));
+    }
+
+    /** Shortens {@code text} for a log or a coordinator, and replaces unpaired surrogates, which no message can hold. */
+    public static String limitLength(String text) {
+        String shortened = text.length() > MAX_TEXT_LENGTH ? text.substring(0, MAX_TEXT_LENGTH - 3) + "..." : text;
+        return new String(shortened.getBytes(UTF_8), UTF_8);
+    }
+
+    private static String formatException(Throwable exception, boolean isFromConnector, int remainingCauseCount) {
+        if (showsMessages) {
+            return exception.toString();
+        }
+        String message = exception.getMessage();
+        if (message != null && hasSafeMessage(exception, message, isFromConnector)) {
+            return exception.getClass().getName() + ": " + redactMessage(exception, remainingCauseCount);
+        }
+        return exception.getClass().getName() + ":" + (message == null ? "" : " " + HIDDEN_MESSAGE)
+                + Arrays.stream(exception.getStackTrace())
+                        .filter(frame ->
+                                !JDK_CLASS.matcher(frame.getClassName()).matches())
+                        .findFirst()
+                        .map(frame -> " at " + frame)
+                        .orElse("");
+    }
+
+    /** A safe message may quote that of a cause. A job decides itself what its own ConnectorException quotes. */
+    private static String redactMessage(Throwable exception, int remainingCauseCount) {
+        String message = String.valueOf(exception.getMessage());
+        boolean isFromConnector = exception instanceof ConnectorException;
+        if (showsMessages || (isFromConnector && !isThrownByKeylane(exception))) {
+            return message;
+        }
+        Throwable cause = exception.getCause();
+        for (int remaining = remainingCauseCount - 1; cause != null && remaining >= 0; remaining--) {
+            String quoted = cause.getMessage();
+            if (quoted != null && !quoted.isEmpty() && !hasSafeMessage(cause, quoted, isFromConnector)) {
+                String description = formatException(cause, isFromConnector, remaining);
+                int index = message.lastIndexOf(quoted);
+                if (message.contains(cause.toString())) {
+                    message = message.replace(cause.toString(), description);
+                } else if (index >= 0 && quoted.length() > 1) {
+                    message = message.substring(0, index) + description + message.substring(index + quoted.length());
+                }
+            }
+            cause = cause.getCause();
+        }
+        return message;
+    }
+
+    private static boolean hasSafeMessage(Throwable exception, String message, boolean isFromConnector) {
         StackTraceElement[] frames = exception.getStackTrace();
+        boolean isClientError =
+                CLIENT_CLASS.matcher(exception.getClass().getName()).matches();
         return exception instanceof ConnectorException
                 || exception instanceof LinkageError
-                || exception instanceof VirtualMachineError
+                || exception instanceof OutOfMemoryError
                 || (exception instanceof NullPointerException
                         && message.startsWith("Cannot ")
                         && message.endsWith(" is null"))
-                || (frames.length > 0
-                        && KEYLANE_CLASS.matcher(frames[0].getClassName()).matches())
+                || isThrownByKeylane(exception)
+                || (frames.length > 0 && frames[0].getClassName().equals(PROTOBUF_ERRORS))
                 || (frames.length > 1
                         && frames[0].getMethodName().equals("requireNonNull")
-                        && KEYLANE_CLASS.matcher(frames[1].getClassName()).matches());
+                        && KEYLANE_CLASS.matcher(frames[1].getClassName()).matches())
+                || (isClientError && isFromConnector && frames.length == 0)
+                || ((isClientError || isJdkIoError(exception)) && isCalledByKeylane(frames));
+    }
+
+    private static boolean isThrownByKeylane(Throwable exception) {
+        StackTraceElement[] frames = exception.getStackTrace();
+        return frames.length > 0
+                && KEYLANE_CLASS.matcher(frames[0].getClassName()).matches();
+    }
+
+    private static boolean isJdkIoError(Throwable exception) {
+        return (exception instanceof IOException || exception instanceof GeneralSecurityException)
+                && JDK_CLASS.matcher(exception.getClass().getName()).matches();
+    }
+
+    /** Returns whether only the JDK and Keylane's clients ran between Keylane and the exception. */
+    private static boolean isCalledByKeylane(StackTraceElement[] frames) {
+        return Arrays.stream(frames)
+                .map(StackTraceElement::getClassName)
+                .filter(name -> !JDK_CLASS.matcher(name).matches()
+                        && !CLIENT_CLASS.matcher(name).matches())
+                .findFirst()
+                .filter(name -> KEYLANE_CLASS.matcher(name).matches())
+                .isPresent();
     }
 }

@@ -4,6 +4,7 @@ import io.keylane.api.function.StateReader;
 import io.keylane.api.function.TimeDomain;
 import io.keylane.api.function.Timer;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Codecs;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.AggregatingState;
@@ -63,7 +64,7 @@ class RequestReader implements StateReader {
     @Override
     public final <M, V> CollectionFuture<Page<Map.Entry<M, V>>> readPageFrom(
             MapState<M, V> state, M fromMapKey, int maxElementCount) {
-        byte[] fromKey = getInvocation().key.operator.getMapKeySerializer(state).toBytes(fromMapKey);
+        byte[] fromKey = Codecs.toBytes(getInvocation().key.operator.getMapKeySerializer(state), fromMapKey);
         return readPage(new PageRequest<>(state, fromKey, maxElementCount));
     }
 
@@ -138,11 +139,10 @@ class RequestReader implements StateReader {
     final <M> void writeMapKey(MapState<M, ?> state, M mapKey) {
         writeStateKey(state);
         int prefixLength = keyWriter.getSize();
-        getInvocation()
-                .key
-                .operator
-                .getMapKeySerializer(state)
-                .write(Objects.requireNonNull(mapKey, "mapKey"), keyWriter);
+        Codecs.writeValue(
+                getInvocation().key.operator.getMapKeySerializer(state),
+                Objects.requireNonNull(mapKey, "mapKey"),
+                keyWriter);
         SizeLimits.checkKeySize("map key", keyWriter.getSize() - prefixLength);
     }
 

@@ -1,6 +1,7 @@
 package io.keylane.engine.keyed;
 
 import io.keylane.api.serialization.ByteReader;
+import io.keylane.api.serialization.Codecs;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.StateFuture;
 import io.keylane.engine.cache.StateCache;
@@ -199,7 +200,9 @@ final class StateLoader {
         }
         cell.readCell(cellReader);
         return cell.isLive(read.invocation.expiryWatermark)
-                ? serializer.read(cellReader.reset(cellReader.getArray(), cell.getValueOffset(), cell.getValueLength()))
+                ? Codecs.readStoredValue(
+                        serializer,
+                        cellReader.reset(cellReader.getArray(), cell.getValueOffset(), cell.getValueLength()))
                 : null;
     }
 

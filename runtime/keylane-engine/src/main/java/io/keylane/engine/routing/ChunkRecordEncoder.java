@@ -3,6 +3,7 @@ package io.keylane.engine.routing;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Codecs;
 import io.keylane.engine.keyed.SizeLimits;
 import io.keylane.protocol.format.KeyGroups;
 import java.util.Arrays;
@@ -23,21 +24,26 @@ public final class ChunkRecordEncoder {
 
     private int keyLength;
 
-    /** Serializes the key of {@code record}, and returns that key. */
-    public Object encodeKey(Operation.Process<Object, Object, Object> operation, Object record) {
+    /** Serializes the key of {@code record}. */
+    public void encodeKey(Operation.Process<Object, Object, Object> operation, Object record) {
         Object key = Objects.requireNonNull(operation.keySelector().apply(record), "The key selector returned null");
         writer.truncate(0);
-        operation.keySerializer().write(key, writer);
+        Codecs.writeValue(operation.keySerializer(), key, writer);
         keyLength = writer.getSize();
         SizeLimits.checkKeySize("key", keyLength);
-        return key;
     }
 
     /** Serializes the record after {@link #encodeKey}, and returns its length. */
     public int encodeRecord(Operation.Process<Object, Object, Object> operation, Object record) {
-        operation.recordSerializer().write(record, writer);
+        Codecs.writeValue(operation.recordSerializer(), record, writer);
         SizeLimits.checkValueSize("keyed record", writer.getSize() - keyLength);
         return writer.getSize() - keyLength;
+    }
+
+    /** Throws if the receiver could not read the key or the record. Only the sender has the input for a dead letter. */
+    public void checkReadable(Operation.Process<Object, Object, Object> operation) {
+        decodeKey(operation);
+        decodeRecord(operation);
     }
 
     public int getKeyHash() {
@@ -56,7 +62,17 @@ public final class ChunkRecordEncoder {
         return Arrays.copyOf(writer.getArray(), keyLength);
     }
 
-    ByteReader readRecord() {
-        return new ByteReader(writer.getArray(), keyLength, writer.getSize() - keyLength);
+    byte[] copyRecord() {
+        return Arrays.copyOfRange(writer.getArray(), keyLength, writer.getSize());
+    }
+
+    Object decodeKey(Operation.Process<Object, Object, Object> operation) {
+        return Codecs.readValue(operation.keySerializer(), new ByteReader(writer.getArray(), 0, keyLength));
+    }
+
+    Object decodeRecord(Operation.Process<Object, Object, Object> operation) {
+        return Codecs.readValue(
+                operation.recordSerializer(),
+                new ByteReader(writer.getArray(), keyLength, writer.getSize() - keyLength));
     }
 }

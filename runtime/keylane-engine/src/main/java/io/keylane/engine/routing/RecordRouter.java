@@ -16,17 +16,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Passes each keyed record to the task that owns its key: directly if that is this task, otherwise in a chunk. */
+/**
+ * Passes each keyed record to the task that owns its key: directly if that is this task, otherwise in a chunk. Either way
+ * the key and the record are serialized and read again, so that the outcome does not depend on the owner.
+ */
 public final class RecordRouter {
-    /** A local record is serialized only this often, to estimate the memory of pending records. */
-    private static final int SIZE_SAMPLE_INTERVAL = 64;
-
     /** The input of one keyed operator. */
     public static final class Route {
         private final int index;
         private final KeyedOperator operator;
-        private int recordsUntilSample;
-        private int estimatedRecordBytes;
 
         private Route(int index, KeyedOperator operator) {
             this.index = index;
@@ -75,13 +73,17 @@ public final class RecordRouter {
         timerDispatcher.addForeignOperator(operatorId);
     }
 
-    public void routeRecord(Route route, Object record, Epoch epoch, int partition, long offset) {
+    public void routeRecord(
+            Route route, Object record, boolean hasDeadLetters, Epoch epoch, int partition, long offset) {
         Operation.Process<Object, Object, Object> operation = route.operator.getOperation();
-        Object key = encoder.encodeKey(operation, record);
+        encoder.encodeKey(operation, record);
+        int recordLength = encoder.encodeRecord(operation, record);
         int keyHash = encoder.getKeyHash();
         int owner = keyGroupOwners[keyHash % keyGroupOwners.length];
         if (owner != taskIndex) {
-            encoder.encodeRecord(operation, record);
+            if (hasDeadLetters) {
+                encoder.checkReadable(operation);
+            }
             ByteWriter chunk = chunkWriters[owner];
             int oldSize = chunk.getSize();
             encoder.writeToChunk(chunk, route.index, partition, offset);
@@ -90,30 +92,21 @@ public final class RecordRouter {
             return;
         }
         byte[] keyBytes = encoder.copyKey();
-        Object input = record;
-        boolean needsCopy = !operation.recordSerializer().isImmutable();
-        if (needsCopy || --route.recordsUntilSample <= 0) {
-            int recordLength = encoder.encodeRecord(operation, record);
-            route.recordsUntilSample = SIZE_SAMPLE_INTERVAL;
-            route.estimatedRecordBytes = Math.max(recordLength, route.estimatedRecordBytes / 8 * 7);
-            if (needsCopy) {
-                input = operation.recordSerializer().read(encoder.readRecord());
-            }
-        }
+        Object key = encoder.decodeKey(operation);
+        Object input = encoder.decodeRecord(operation);
         OperatorKey operatorKey = new OperatorKey(route.operator, keyBytes, keyHash, keyGroupOwners.length);
         recordCountsByKeyGroup[keyHash % keyGroupOwners.length]++;
-        window.addRecord(
-                new Invocation(
-                        operatorKey,
-                        epoch,
-                        input,
-                        partition,
-                        offset,
-                        Invocation.NO_SENDER,
-                        keyBytes.length + route.estimatedRecordBytes),
-                operation.keySerializer().isImmutable()
-                        ? key
-                        : operation.keySerializer().fromBytes(keyBytes));
+        Invocation invocation = new Invocation(
+                operatorKey, epoch, input, partition, offset, Invocation.NO_SENDER, keyBytes.length + recordLength);
+        if (needsInputBytes(operation)) {
+            invocation.setInputBytes(encoder.copyRecord());
+        }
+        window.addRecord(invocation, key);
+    }
+
+    /** The function may change a mutable record before it throws. */
+    private static boolean needsInputBytes(Operation.Process<Object, Object, Object> operation) {
+        return operation.deadLetters() != null && !operation.recordSerializer().isImmutable();
     }
 
     /** Admits the next record of a chunk from the exchange. */
@@ -132,7 +125,7 @@ public final class RecordRouter {
         try {
             key = operation.keySerializer().read(new ByteReader(keyBytes));
             input = operation.recordSerializer().read(new ByteReader(chunk.getArray(), recordOffset, recordLength));
-        } catch (RuntimeException exception) {
+        } catch (Exception exception) {
             throw new OperatorException(operation.name(), operator.locateRecord(partition, offset), exception);
         }
         int keyHash = KeyGroups.hashKey(keyBytes, 0, keyBytes.length);
@@ -141,6 +134,9 @@ public final class RecordRouter {
         Invocation invocation =
                 new Invocation(operatorKey, epoch, input, partition, offset, senderIndex, chunk.getPosition() - start);
         invocation.setOrigin(origin);
+        if (needsInputBytes(operation)) {
+            invocation.setInputBytes(Arrays.copyOfRange(chunk.getArray(), recordOffset, recordOffset + recordLength));
+        }
         window.addRecord(invocation, key);
     }
 

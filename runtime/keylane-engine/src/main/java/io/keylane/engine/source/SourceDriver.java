@@ -29,7 +29,7 @@ public final class SourceDriver {
     /** Receives the records of one source that cannot be decoded. */
     public interface RejectionHandler {
         /** Returns false if {@code failure} must fail the job. */
-        boolean handleFailure(Object input, RuntimeException failure);
+        boolean handleFailure(Object input, Exception failure);
     }
 
     private final int taskIndex;

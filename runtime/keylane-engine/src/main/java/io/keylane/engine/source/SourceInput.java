@@ -93,7 +93,7 @@ final class SourceInput implements SourceOutput<Object> {
                 if (!rejectionHandler.handleFailure(input, failure)) {
                     throw failure;
                 }
-            } catch (RuntimeException exception) {
+            } catch (Exception exception) {
                 throw new OperatorException(operation.name(), getCurrentLocation(), exception);
             }
         }

@@ -2,6 +2,7 @@ package io.keylane.engine.task;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.Sink;
+import io.keylane.api.function.FailureAttribution;
 import io.keylane.api.function.FlatMapFunction;
 import io.keylane.api.function.Output;
 import io.keylane.api.function.RecordOutcome;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the operations of a job graph, so that a record passes through the stateless ones by direct calls. */
 final class Pipeline {
+    private record ConsumerKey(int nodeIndex, DeadLetterScope scope) {}
+
     private final JobGraph graph;
     private final StateCatalog catalog;
     private final @Nullable Fragment fragment;
@@ -35,7 +38,8 @@ final class Pipeline {
     private final OutboxTarget outboxTarget;
     private final OperatorWatermarks watermarks;
     private final StepFailures failures;
-    private final Map<Integer, Consumer<Object>> consumersByNodeIndex = new HashMap<>();
+    private final Map<ConsumerKey, Consumer<Object>> consumersByKey = new HashMap<>();
+    private final Map<Integer, RecordRouter.Route> routesByNodeIndex = new HashMap<>();
 
     Pipeline(
             JobGraph graph,
@@ -53,7 +57,8 @@ final class Pipeline {
         this.router = router;
         this.outboxTarget = outboxTarget;
         this.watermarks = watermarks;
-        failures = new StepFailures(graph, sources, outboxTarget, counter, this::createOutput);
+        failures = new StepFailures(
+                graph, sources, outboxTarget, counter, node -> createOutput(node, DeadLetterScope.NONE));
     }
 
     /** Registers the graph's sources with {@code sources} and its keyed operators with {@code router}, as far as they are in {@code fragment}. */
@@ -73,8 +78,8 @@ final class Pipeline {
     }
 
     private void addSource(GraphNode source) {
-        Output<Object> output = createOutput(source);
-        SourceDriver.RejectionHandler handler = failures.createHandler(source);
+        Output<Object> output = createOutput(source, DeadLetterScope.NONE);
+        SourceDriver.RejectionHandler handler = failures.createHandler(source, DeadLetterScope.NONE);
         if (fragment == null) {
             sources.addSource(graph, source, output, handler);
             return;
@@ -98,10 +103,20 @@ final class Pipeline {
                 catalog,
                 watermarks,
                 graph.listSourceNames(),
-                createOutput(node)));
+                createOutput(node, DeadLetterScope.NONE)));
     }
 
-    private Output<Object> createOutput(GraphNode node) {
+    private RecordRouter.Route getRoute(GraphNode node) {
+        RecordRouter.Route route = routesByNodeIndex.get(node.index());
+        if (route == null) {
+            route = addOperator(node);
+            routesByNodeIndex.put(node.index(), route);
+        }
+        return route;
+    }
+
+    private Output<Object> createOutput(GraphNode node, DeadLetterScope inputScope) {
+        DeadLetterScope scope = inputScope.passNode(graph, node);
         List<Consumer<Object>> mainConsumers = new ArrayList<>();
         Map<SideOutput<?>, List<Consumer<Object>>> sideConsumers = new HashMap<>();
         for (GraphNode child : graph.getNodes()) {
@@ -109,44 +124,48 @@ final class Pipeline {
                 if (input.node().index() == node.index()) {
                     SideOutput<?> tag = input.sideOutput();
                     (tag == null ? mainConsumers : sideConsumers.computeIfAbsent(tag, unused -> new ArrayList<>()))
-                            .add(getConsumer(child));
+                            .add(getConsumer(child, scope));
                 }
             }
         }
         return new FanOut(mainConsumers, sideConsumers, List.of(record -> failures.countRecord(RecordOutcome.DROPPED)));
     }
 
-    /** The inputs of a union share what follows it. */
-    private Consumer<Object> getConsumer(GraphNode node) {
-        Consumer<Object> consumer = consumersByNodeIndex.get(node.index());
+    /** The inputs of a union share what follows it, if they have the same dead letters. */
+    private Consumer<Object> getConsumer(GraphNode node, DeadLetterScope scope) {
+        ConsumerKey key = new ConsumerKey(node.index(), scope);
+        Consumer<Object> consumer = consumersByKey.get(key);
         if (consumer == null) {
-            consumer = createConsumer(node);
-            consumersByNodeIndex.put(node.index(), consumer);
+            consumer = createConsumer(node, scope);
+            consumersByKey.put(key, consumer);
         }
         return consumer;
     }
 
     @SuppressWarnings("unchecked")
-    private Consumer<Object> createConsumer(GraphNode node) {
+    private Consumer<Object> createConsumer(GraphNode node, DeadLetterScope scope) {
         Operation operation = node.operation();
         if (operation instanceof Operation.Process && fragment != null) {
-            return createOutboxConsumer(node, fragment.createOperatorEncoder(node, outboxTarget));
+            return createOutboxConsumer(node, scope, fragment.createOperatorEncoder(node, outboxTarget));
         }
         if (operation instanceof Operation.Process) {
-            RecordRouter.Route route = addOperator(node);
+            RecordRouter.Route route = getRoute(node);
+            boolean hasDeadLetters = scope.coversStep(graph, node);
             return failures.guardStep(
                     node,
+                    scope,
                     record -> router.routeRecord(
                             route,
                             record,
+                            hasDeadLetters,
                             sources.getEpoch(),
                             sources.getCurrentPartition(),
                             sources.getCurrentOffset()));
         }
-        Output<Object> output = createOutput(node);
+        Output<Object> output = createOutput(node, scope);
         if (operation instanceof Operation.FlatMap) {
             FlatMapFunction<Object, Object> function = ((Operation.FlatMap<Object, Object>) operation).function();
-            return RecordIsolation.isolateInput(graph, node, failures.guardFunction(node, function, output));
+            return failures.guardFunction(node, scope, function, output);
         }
         if (operation instanceof Operation.Union || operation instanceof Operation.DeadLetters) {
             return output::emit;
@@ -155,17 +174,27 @@ final class Pipeline {
             Operation.EventTime<Object> eventTime = (Operation.EventTime<Object>) operation;
             return failures.guardStep(
                     node,
+                    scope,
                     record -> sources.observeEventTime(
                             eventTime.eventTimeMillis().applyAsLong(record), eventTime.maxOutOfOrdernessMillis()),
                     output::emit);
         }
 
         Sink<Object> sink = ((Operation.Write<Object>) operation).sink();
-        return createOutboxConsumer(node, fragment == null ? sink::encodeRecord : fragment.createSinkEncoder(sink));
+        BiConsumer<Object, ByteWriter> encoder =
+                fragment == null ? sink::encodeRecord : fragment.createSinkEncoder(sink);
+        return createOutboxConsumer(node, scope, (record, writer) -> {
+            try {
+                encoder.accept(record, writer);
+            } catch (Exception exception) {
+                throw FailureAttribution.attributeCodecFailure(exception);
+            }
+        });
     }
 
-    private Consumer<Object> createOutboxConsumer(GraphNode node, BiConsumer<Object, ByteWriter> encoder) {
-        return failures.guardStep(node, record -> outboxTarget.writeRecord(encoder, record));
+    private Consumer<Object> createOutboxConsumer(
+            GraphNode node, DeadLetterScope scope, BiConsumer<Object, ByteWriter> encoder) {
+        return failures.guardStep(node, scope, record -> outboxTarget.writeRecord(encoder, record));
     }
 
     /** {@code defaultSideConsumers} receive the side outputs that the graph does not use. */

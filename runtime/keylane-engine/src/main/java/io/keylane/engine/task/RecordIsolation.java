@@ -15,7 +15,7 @@ final class RecordIsolation implements Consumer<Object> {
     /** The class of the last record that needed no copy, so that immutable records cost one comparison. */
     private @Nullable Class<?> sharedClass;
 
-    private RecordIsolation(Consumer<Object> consumer) {
+    RecordIsolation(Consumer<Object> consumer) {
         this.consumer = consumer;
     }
 

@@ -2,10 +2,12 @@ package io.keylane.engine.task;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.FailureAttribution;
 import io.keylane.api.function.FlatMapFunction;
 import io.keylane.api.function.Output;
 import io.keylane.api.function.RecordOutcome;
 import io.keylane.api.function.SideOutput;
+import io.keylane.api.function.UnattributedException;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.api.serialization.ObjectCopier;
@@ -76,12 +78,13 @@ final class StepFailures {
     }
 
     /** {@code step} runs the operation of {@code node}, without its successors, and has no effect if it throws. */
-    Consumer<Object> guardStep(GraphNode node, Consumer<Object> step, Consumer<Object> onSuccess) {
-        SourceDriver.RejectionHandler handler = createHandler(node);
+    Consumer<Object> guardStep(
+            GraphNode node, DeadLetterScope scope, Consumer<Object> step, Consumer<Object> onSuccess) {
+        SourceDriver.RejectionHandler handler = createHandler(node, scope);
         return record -> {
             try {
                 step.accept(record);
-            } catch (RuntimeException exception) {
+            } catch (Exception exception) {
                 if (!handler.handleFailure(record, exception)) {
                     throw exception;
                 }
@@ -92,21 +95,24 @@ final class StepFailures {
     }
 
     /** For a {@code step} that has no successor in this task. */
-    Consumer<Object> guardStep(GraphNode node, Consumer<Object> step) {
-        return findReceiver(node) == null ? step : guardStep(node, step, record -> {});
+    Consumer<Object> guardStep(GraphNode node, DeadLetterScope scope, Consumer<Object> step) {
+        return scope.findReceiver(graph, node) == null ? step : guardStep(node, scope, step, record -> {});
     }
 
-    Consumer<Object> guardFunction(GraphNode node, FlatMapFunction<Object, Object> function, Output<Object> output) {
-        if (findReceiver(node) == null) {
-            return record -> function.processRecord(record, output);
+    /** Gives {@code function} a copy of each mutable record that other code or a dead letter could see. */
+    Consumer<Object> guardFunction(
+            GraphNode node, DeadLetterScope scope, FlatMapFunction<Object, Object> function, Output<Object> output) {
+        if (scope.findReceiver(graph, node) == null) {
+            return RecordIsolation.isolateInput(graph, node, record -> function.processRecord(record, output));
         }
         OutputBuffer buffer = new OutputBuffer();
         return guardStep(
                 node,
-                record -> {
+                scope,
+                new RecordIsolation(record -> {
                     buffer.emissions.clear();
                     function.processRecord(record, buffer);
-                },
+                }),
                 // A dead letter of a successor may enter this function again.
                 record -> List.copyOf(buffer.emissions).forEach(emission -> {
                     if (emission.tag() == null) {
@@ -117,8 +123,8 @@ final class StepFailures {
                 }));
     }
 
-    SourceDriver.RejectionHandler createHandler(GraphNode node) {
-        GraphNode receiver = findReceiver(node);
+    SourceDriver.RejectionHandler createHandler(GraphNode node, DeadLetterScope scope) {
+        GraphNode receiver = scope.findReceiver(graph, node);
         if (receiver == null) {
             return (input, failure) -> false;
         }
@@ -136,17 +142,16 @@ final class StepFailures {
 
     void countRecord(RecordOutcome outcome) {
         Invocation invocation = outboxTarget.findInvocation();
-        RecordLocation location = getLocation();
-        counter.countRecord(
-                invocation == null ? sources.getEpoch() : invocation.getEpoch(),
-                outcome,
-                getRunningOperator(),
-                location.partition(),
-                location.offset());
+        if (invocation != null) {
+            invocation.countOutcome(outcome);
+            return;
+        }
+        RecordLocation location = sources.getCurrentLocation();
+        counter.countRecord(sources.getEpoch(), outcome, location.source(), location.partition(), location.offset());
     }
 
-    private boolean emitDeadLetter(GraphNode receiver, GraphNode failedNode, Object input, RuntimeException failure) {
-        if (isEmittingDeadLetter || failure instanceof OperatorException) {
+    private boolean emitDeadLetter(GraphNode receiver, GraphNode failedNode, Object input, Exception failure) {
+        if (isEmittingDeadLetter || failure instanceof OperatorException || FailureAttribution.isOutage(failure)) {
             return false;
         }
         String operator = failedNode.operation() instanceof Operation.Process<?, ?, ?> process
@@ -158,8 +163,13 @@ final class StepFailures {
         try {
             Objects.requireNonNull(outputsByNodeIndex.get(receiver.index()))
                     .emit(
-                            Objects.requireNonNull(findTag(receiver)),
+                            Objects.requireNonNull(DeadLetterScope.findTag(receiver)),
                             new DeadLetter(operator, null, input, location.partition(), location.offset(), failure));
+        } catch (OperatorException exception) {
+            throw exception;
+        } catch (Exception exception) {
+            // Otherwise the running keyed operator would discard its own record for it.
+            throw new UnattributedException(exception);
         } finally {
             isEmittingDeadLetter = false;
         }
@@ -174,53 +184,5 @@ final class StepFailures {
     private String getRunningOperator() {
         Invocation invocation = outboxTarget.findInvocation();
         return invocation == null ? sources.getCurrentLocation().source() : invocation.getOperatorName();
-    }
-
-    /**
-     * Returns the node that emits the dead letters of {@code node}, or null. After a keyed operator that has dead letters,
-     * an exception propagates to that operator, which then discards all effects of its record.
-     */
-    private @Nullable GraphNode findReceiver(GraphNode node) {
-        GraphNode preceding = findPrecedingReceiver(node);
-        GraphNode following = findFollowingReceiver(node);
-        if (preceding != null && preceding.operation() instanceof Operation.Process) {
-            return following != null && following.operation() instanceof Operation.DeadLetters ? following : null;
-        }
-        return following != null ? following : preceding;
-    }
-
-    private @Nullable GraphNode findFollowingReceiver(GraphNode node) {
-        if (findTag(node) != null) {
-            return node;
-        }
-        return node.operation() instanceof Operation.Process
-                ? null
-                : graph.getNodes().stream()
-                        .filter(child -> child.inputs().stream()
-                                .anyMatch(input -> input.node().index() == node.index()))
-                        .map(this::findFollowingReceiver)
-                        .filter(Objects::nonNull)
-                        .findFirst()
-                        .orElse(null);
-    }
-
-    private static @Nullable GraphNode findPrecedingReceiver(GraphNode node) {
-        for (GraphNode.Edge input : node.inputs()) {
-            GraphNode parent = input.node();
-            GraphNode receiver = findTag(parent) != null
-                    ? parent
-                    : parent.operation() instanceof Operation.Process ? null : findPrecedingReceiver(parent);
-            if (receiver != null) {
-                return receiver;
-            }
-        }
-        return null;
-    }
-
-    private static @Nullable SideOutput<DeadLetter> findTag(GraphNode node) {
-        if (node.operation() instanceof Operation.DeadLetters deadLetters) {
-            return deadLetters.tag();
-        }
-        return node.operation() instanceof Operation.Process<?, ?, ?> process ? process.deadLetters() : null;
     }
 }

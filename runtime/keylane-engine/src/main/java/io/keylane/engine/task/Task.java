@@ -143,7 +143,7 @@ public final class Task implements TaskInput, ExchangeReceiver {
             try {
                 parts.sources.closeReaders();
             } catch (RuntimeException exception) {
-                LOG.warn("Closing a source reader failed", exception);
+                LOG.warn("Closing a source reader failed", RedactedException.redactException(exception));
             }
         }
     }

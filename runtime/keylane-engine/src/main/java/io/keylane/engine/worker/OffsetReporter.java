@@ -2,6 +2,7 @@ package io.keylane.engine.worker;
 
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.graph.Operation;
+import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.runtime.EventLoop;
 import java.util.List;
@@ -82,7 +83,7 @@ final class OffsetReporter {
             if (!hasFailed) {
                 LOG.warn(
                         "Cannot show the offsets to the source's lag tools, which does not affect the job: {}",
-                        exception.toString());
+                        RedactedException.describeConnectorFailure(exception));
             }
             hasFailed = true;
         }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.keylane.admin.ClusterClient;
 import io.keylane.admin.ExitAction;
 import io.keylane.admin.Polling;
+import io.keylane.engine.keyed.RedactedException;
 import io.keylane.launcher.process.Installation;
 import io.keylane.launcher.process.Jobs;
 import io.keylane.launcher.process.ProcessIdentity;
@@ -124,7 +125,7 @@ public final class EmbeddedCluster {
     }
 
     private void recordFailure(Throwable failure) {
-        failure.printStackTrace(System.err);
+        RedactedException.redactException(failure).printStackTrace(System.err);
         nodeFailure.complete(failure);
     }
 }

@@ -6,6 +6,7 @@ import io.keylane.admin.Polling;
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.engine.keyed.RedactedException;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.Failure;
 import java.nio.file.Path;
@@ -47,7 +48,7 @@ final class RunMonitor {
                 throw createError(
                         failure instanceof StartupException
                                 ? String.valueOf(failure.getMessage())
-                                : "A node failed: " + failure);
+                                : "A node failed: " + RedactedException.describeException(failure));
             }
             StatusResponse status = findStatus();
             if (status != null && hasEnded(status)) {
@@ -126,7 +127,7 @@ final class RunMonitor {
         if (failure.isFatal() && (isNewFailure || isConfirmed)) {
             throw createError("The job failed: " + failure.message() + describeSkip(failure));
         } else if (isNewFailure && !failure.operator().isEmpty()) {
-            String location = failure.offset() < 0
+            String location = failure.partition() < 0
                     ? "a timer"
                     : "partition=%d, offset=%d".formatted(failure.partition(), failure.offset());
             throw new StartupException(

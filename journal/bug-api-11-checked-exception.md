@@ -1,0 +1,11 @@
+# A checked exception bypassed dead letters
+
+**Found by** a model's independent test of the job API. An undeclared `IOException` from a `map` or a body restarted the job without end.
+
+**Cause.** Those guards caught `RuntimeException`. So did the Kafka decoder's, and the one that removes a half-written output record.
+
+**Fix.** All catch `Exception`.
+
+**Test.** `RecordOutcomeTest.coversCheckedException`
+
+**Cost.** None.

@@ -1,0 +1,100 @@
+package io.keylane.engine.task;
+
+import io.keylane.api.JobGraph;
+import io.keylane.api.function.DeadLetter;
+import io.keylane.api.function.SideOutput;
+import io.keylane.api.graph.GraphNode;
+import io.keylane.api.graph.Operation;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The dead letters that cover the steps on one path through a graph. After a union, each input keeps its own scope.
+ *
+ * @param receiver the last node with a tag on the path, or null
+ * @param isWithinInvocation whether {@code receiver} is the keyed operator whose callback runs the steps. An exception
+ *     then propagates to that operator, which discards all effects of its record.
+ */
+record DeadLetterScope(@Nullable GraphNode receiver, boolean isWithinInvocation) {
+    static final DeadLetterScope NONE = new DeadLetterScope(null, false);
+
+    /** Returns the scope of the outputs of {@code node}, whose input has this scope. */
+    DeadLetterScope passNode(JobGraph graph, GraphNode node) {
+        boolean isKeyed = node.operation() instanceof Operation.Process;
+        if (findTag(node) != null) {
+            return new DeadLetterScope(node, isKeyed);
+        } else if (isKeyed) {
+            return NONE;
+        } else if (receiver != null || !(node.operation() instanceof Operation.Union)) {
+            return this;
+        }
+        // The steps after a union also follow the tags of its other inputs.
+        return listPrecedingReceivers(node)
+                .filter(other -> !feedsEarlierOperator(graph, other, node.keyedDepth()))
+                .min(Comparator.comparingInt(GraphNode::index))
+                .map(other -> new DeadLetterScope(other, false))
+                .orElse(NONE);
+    }
+
+    /** Returns the node that emits the dead letters of {@code step}, or null if its exceptions propagate. */
+    @Nullable
+    GraphNode findReceiver(JobGraph graph, GraphNode step) {
+        GraphNode following = findFollowingReceiver(graph, step);
+        return following != null || isWithinInvocation ? following : receiver;
+    }
+
+    /** Returns whether an exception of {@code step} can become a dead letter. */
+    boolean coversStep(JobGraph graph, GraphNode step) {
+        return receiver != null || findFollowingReceiver(graph, step) != null;
+    }
+
+    static @Nullable SideOutput<DeadLetter> findTag(GraphNode node) {
+        if (node.operation() instanceof Operation.DeadLetters deadLetters) {
+            return deadLetters.tag();
+        }
+        return node.operation() instanceof Operation.Process<?, ?, ?> process ? process.deadLetters() : null;
+    }
+
+    private static @Nullable GraphNode findFollowingReceiver(JobGraph graph, GraphNode node) {
+        if (findTag(node) != null) {
+            return node;
+        }
+        return node.operation() instanceof Operation.Process
+                ? null
+                : listConsumers(graph, node, null)
+                        .map(child -> findFollowingReceiver(graph, child))
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    private static Stream<GraphNode> listPrecedingReceivers(GraphNode node) {
+        return node.inputs().stream().map(GraphNode.Edge::node).flatMap(parent -> {
+            if (findTag(parent) != null) {
+                return Stream.of(parent);
+            }
+            return parent.operation() instanceof Operation.Process ? Stream.empty() : listPrecedingReceivers(parent);
+        });
+    }
+
+    /** A record cannot return from {@code keyedDepth} to an operator of that depth or a lower one. */
+    private static boolean feedsEarlierOperator(JobGraph graph, GraphNode receiver, int keyedDepth) {
+        return listConsumers(graph, receiver, findTag(receiver))
+                .anyMatch(child -> reachesOperator(graph, child, keyedDepth));
+    }
+
+    private static boolean reachesOperator(JobGraph graph, GraphNode node, int maxKeyedDepth) {
+        return node.operation() instanceof Operation.Process
+                ? node.keyedDepth() <= maxKeyedDepth
+                : listConsumers(graph, node, null).anyMatch(child -> reachesOperator(graph, child, maxKeyedDepth));
+    }
+
+    /** Returns the consumers of {@code tag}, or those of all outputs if it is null. */
+    private static Stream<GraphNode> listConsumers(JobGraph graph, GraphNode node, @Nullable SideOutput<?> tag) {
+        return graph.getNodes().stream().filter(child -> child.inputs().stream()
+                .anyMatch(input ->
+                        input.node().index() == node.index() && (tag == null || tag.equals(input.sideOutput()))));
+    }
+}
