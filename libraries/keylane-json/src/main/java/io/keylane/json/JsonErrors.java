@@ -1,7 +1,9 @@
 package io.keylane.json;
 
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.InputCoercionException;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.exc.StreamReadException;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -9,17 +11,41 @@ import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import io.keylane.api.function.FailureAttribution;
+import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.MalformedBytesException;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Names the field and cause of a parse error. Jackson's own messages quote values, which must stay out of logs. */
 final class JsonErrors {
     static final String INCOMPLETE_VALUE = "the JSON value is incomplete";
 
+    /** The messages of Jackson's parser that quote at most one character of the input. */
+    private static final Pattern SAFE_SYNTAX_ERROR = Pattern.compile(
+            "(Unexpected (character|close marker)|Illegal "
+                    + "|Invalid (UTF-|numeric value: Leading|surrogate)|Unrecognized character escape|Non-standard token).*",
+            Pattern.DOTALL);
+
+    private static final Pattern LIBRARY_CLASS = Pattern.compile("(java|jdk|sun|com\\.fasterxml)\\..*");
+
     private JsonErrors() {}
+
+    /** Returns what to throw for {@code exception}, which may come from a deserializer or setter of the job. */
+    static RuntimeException createReadError(Exception exception) {
+        if (FailureAttribution.isOutage(exception)) {
+            return new UnattributedException(exception);
+        }
+        return new MalformedBytesException(
+                exception instanceof IOException ioError ? describeError(ioError) : describeUnknownError(exception));
+    }
 
     static <T> T requireValue(@Nullable T value) {
         if (value == null) {
@@ -37,9 +63,7 @@ final class JsonErrors {
             if (step.getFieldName() == null) {
                 path.append('[').append(step.getIndex()).append(']');
             } else {
-                // The keys of a map are data.
-                path.append(path.isEmpty() ? "" : ".")
-                        .append(step.getFrom() instanceof Map ? "*" : step.getFieldName());
+                path.append(path.isEmpty() ? "" : ".").append(isDataName(step) ? "*" : step.getFieldName());
             }
         }
         String cause = describeCause(exception.getCause() instanceof StreamReadException syntax ? syntax : exception);
@@ -71,11 +95,56 @@ final class JsonErrors {
                                             refusal.getType().getRawClass()));
         } else if (exception instanceof InvalidDefinitionException definition) {
             return definition.getOriginalMessage();
-        } else if (exception instanceof JsonProcessingException syntax) {
-            return "invalid JSON: "
-                    + syntax.getOriginalMessage().replaceFirst(" \\((start marker|for \\w+ starting) at .*", "");
+        } else if (exception instanceof StreamConstraintsException limit) {
+            return "invalid JSON: " + limit.getOriginalMessage();
+        } else if (exception.getCause() instanceof IOException cause) {
+            return describeCause(cause);
         }
-        return "invalid JSON: " + exception.getMessage();
+        String message = exception instanceof JsonProcessingException syntax
+                ? syntax.getOriginalMessage()
+                : exception.getMessage();
+        StackTraceElement[] frames = exception.getStackTrace();
+        if (message != null
+                && frames.length > 0
+                && frames[0].getClassName().startsWith("com.fasterxml.jackson.core.")) {
+            if (SAFE_SYNTAX_ERROR.matcher(message).matches()) {
+                return "invalid JSON: " + message.replaceFirst(" \\((start marker|for \\w+ starting) at .*", "");
+            }
+            return "invalid JSON: "
+                    + (message.startsWith("Unrecognized token") ? "Unrecognized token" : "a malformed value");
+        }
+        return describeUnknownError(Objects.requireNonNullElse(exception.getCause(), exception));
+    }
+
+    private static String describeUnknownError(Throwable exception) {
+        return "reading the value threw " + exception.getClass().getName()
+                + Arrays.stream(exception.getStackTrace())
+                        .filter(frame ->
+                                !LIBRARY_CLASS.matcher(frame.getClassName()).matches())
+                        .findFirst()
+                        .map(frame -> " at %s:%d".formatted(frame.getFileName(), frame.getLineNumber()))
+                        .orElse("");
+    }
+
+    /** The keys of a map, and the names that a {@link JsonAnySetter} receives, are data. */
+    private static boolean isDataName(JsonMappingException.Reference step) {
+        Object owner = step.getFrom();
+        if (owner == null || owner instanceof Map) {
+            return owner != null;
+        }
+        List<Class<?>> classes = Stream.<Class<?>>iterate(
+                        owner instanceof Class<?> type ? type : owner.getClass(),
+                        Objects::nonNull,
+                        Class::getSuperclass)
+                .toList();
+        List<Field> fields = classes.stream()
+                .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
+                .toList();
+        return fields.stream().noneMatch(field -> field.getName().equals(step.getFieldName()))
+                && Stream.concat(
+                                fields.stream(),
+                                classes.stream().flatMap(type -> Arrays.stream(type.getDeclaredMethods())))
+                        .anyMatch(member -> member.isAnnotationPresent(JsonAnySetter.class));
     }
 
     private static String describeMismatch(MismatchedInputException mismatch) {

@@ -155,23 +155,28 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @SuppressWarnings("TypeParameterUnusedInFormals") // objectReader determines the type.
     static <V> V readValue(ObjectReader objectReader, ByteReader reader) {
+        return JsonErrors.requireValue(JsonFormat.<V>readNullableValue(objectReader, reader));
+    }
+
+    @SuppressWarnings("TypeParameterUnusedInFormals") // objectReader determines the type.
+    private static <V> @Nullable V readNullableValue(ObjectReader objectReader, ByteReader reader) {
         int length = reader.getRemainingBytes();
         int offset = reader.skipBytes(length);
         try {
             if (objectReader.getAttributes().getAttribute(JsonFactory.class) instanceof JsonFactory storedFactory) {
                 try (JsonParser parser = storedFactory.createParser(reader.getArray(), offset, length)) {
-                    return JsonErrors.requireValue(objectReader.readValue(parser));
+                    return objectReader.readValue(parser);
                 }
             } else if (objectReader.getAttributes().getAttribute(DuplicateFieldCheck.class)
                     instanceof DuplicateFieldCheck check) {
                 try (JsonParser parser =
                         check.wrapParser(objectReader.createParser(reader.getArray(), offset, length))) {
-                    return JsonErrors.requireValue(objectReader.readValue(parser));
+                    return objectReader.readValue(parser);
                 }
             }
-            return JsonErrors.requireValue(objectReader.readValue(reader.getArray(), offset, length));
-        } catch (IOException exception) {
-            throw new MalformedBytesException(JsonErrors.describeError(exception));
+            return objectReader.readValue(reader.getArray(), offset, length);
+        } catch (Exception exception) {
+            throw JsonErrors.createReadError(exception);
         }
     }
 

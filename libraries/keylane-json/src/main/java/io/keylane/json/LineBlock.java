@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.MalformedBytesException;
-import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -96,7 +95,7 @@ public final class LineBlock<T> {
                 }
                 values.add(value);
             }
-        } catch (IOException exception) {
+        } catch (Exception exception) {
             // parseLine reports the error, unaffected by the following lines.
         }
     }
