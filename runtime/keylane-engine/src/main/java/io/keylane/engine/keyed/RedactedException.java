@@ -119,7 +119,7 @@ public final class RedactedException extends RuntimeException {
                 CLIENT_CLASS.matcher(exception.getClass().getName()).matches();
         return exception instanceof ConnectorException
                 || exception instanceof LinkageError
-                || exception instanceof OutOfMemoryError
+                || exception instanceof VirtualMachineError
                 || (exception instanceof NullPointerException
                         && message.startsWith("Cannot ")
                         && message.endsWith(" is null"))
