@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.state.State;
+import io.keylane.protocol.Placement.ShardMove;
 import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.message.ControlMessage.ScrubReport;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageSettings;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ScrubTest {
     private static final int SHARD_COUNT = 6;
@@ -176,6 +180,61 @@ final class ScrubTest {
         cluster.restartNode("c");
         cluster.runFor(15_000);
         verifyOnlyRepairedNode("b");
+    }
+
+    /** A running job's move postpones its shards, as a dead replica does; a stopped job's move does not. */
+    @ParameterizedTest(name = "isOtherJobRunning={0}")
+    @ValueSource(booleans = {false, true})
+    void repeatsPassesBesideJobWhoseMovesNeverFinish(boolean isOtherJobRunning) {
+        startJob(1 << 20);
+        ModelJob otherJob = new ModelJob(cluster, 2, SHARD_COUNT);
+        otherJob.runEpochs(3);
+        otherJob.state.placement = StorageCluster.createPlacement(
+                2,
+                SHARD_COUNT,
+                List.of(0, 1, 2),
+                IntStream.range(0, SHARD_COUNT)
+                        .mapToObj(shard -> new ShardMove(shard, 0, 3, false))
+                        .toList());
+        for (int round = 0; round < 400; round++) {
+            if (round == 200) {
+                plantEntry("b", "key", "value", false);
+            }
+            otherJob.runEpochs(isOtherJobRunning ? 1 : 0);
+            cluster.runFor(100);
+        }
+
+        assertThat(cluster.getCount("b", "scrub.repairs")).isOne();
+        if (!isOtherJobRunning) {
+            assertThat(getReports()).allMatch(report -> report.lastPassEndMillis() > 0);
+        }
+    }
+
+    @Test
+    void continuesLongPassAfterRestarts() {
+        var scrub = new StorageSettings.Scrub(SECONDS.toNanos(5), 20);
+        cluster = new StorageCluster(7, StorageCluster.SMALL_SETTINGS.withScrub(scrub));
+        job = new ModelJob(cluster, 1, 30);
+        job.runEpochs(200);
+        List<String> positions = new ArrayList<>();
+        for (int round = 0; round < 4; round++) {
+            cluster.waitUntil(() -> !positions.containsAll(listPositionFiles()));
+            positions.addAll(listPositionFiles());
+            StorageCluster.REPLICAS.forEach(cluster::restartNode);
+        }
+
+        // Node a initiates every third shard, and compares two between the restarts.
+        int[] shards = positions.stream()
+                .mapToInt(name -> ShardReplica.getIndex(Long.parseLong(name.replaceAll("\\D", ""))))
+                .toArray();
+        assertThat(IntStream.range(1, shards.length).map(index -> Math.floorMod(shards[index] - shards[index - 1], 30)))
+                .containsExactly(6, 6, 6);
+    }
+
+    private List<String> listPositionFiles() {
+        return cluster.disks.get("a").listFiles().stream()
+                .filter(name -> name.startsWith("scrub-"))
+                .toList();
     }
 
     @Test

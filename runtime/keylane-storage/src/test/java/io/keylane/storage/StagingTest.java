@@ -43,6 +43,21 @@ final class StagingTest {
     }
 
     @Test
+    void reportsShardsAsLaggingWhileLogWriteIsStalled() {
+        stageValue(FIRST, INITIAL, "one");
+        commit(FIRST);
+        cluster.simulation.findRunningNode("a").setLoopDelay(loop -> loop.equals("storage-log") ? 10_000_000_000L : 0);
+
+        stageValue(SECOND, FIRST, "two");
+        cluster.runFor(3000);
+        assertThat(cluster.reports.get("a").jobs().get(0).laggingShards()).containsExactly(0, 1);
+
+        cluster.simulation.findRunningNode("a").setLoopDelay(loop -> 0);
+        cluster.runFor(10_000);
+        assertThat(cluster.reports.get("a").jobs().get(0).laggingShards()).doesNotContain(0);
+    }
+
+    @Test
     void acknowledgesOrphanOnlyAfterItsParent() {
         stageValue(SECOND, FIRST, "two");
         assertThat(isAcknowledged(SECOND)).isFalse();

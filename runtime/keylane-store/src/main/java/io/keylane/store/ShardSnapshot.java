@@ -12,7 +12,7 @@ public interface ShardSnapshot extends AutoCloseable {
 
     /**
      * Appends the first present entries of {@code range} in key order, and returns whether the range has no more.
-     * It appends at least one entry if there is one.
+     * It appends at least one entry if there is one that {@code range} admits.
      */
     boolean scanEntries(ScanRange range, ByteWriter entries);
 

@@ -5,6 +5,7 @@ import io.keylane.protocol.message.RunMessage.RunFormat;
 import io.keylane.protocol.message.RunMessage.RunSummary;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,6 +30,11 @@ public interface StateStore extends AutoCloseable {
     /** Returns whether the store knows, without a read, that the shard is corrupt until it is deleted. */
     default boolean isDamaged(long shard) {
         return false;
+    }
+
+    /** Returns, once, a shard in which the store has found damage that does not affect reads, such as a filter's. */
+    default OptionalLong pollSuspectedShard() {
+        return OptionalLong.empty();
     }
 
     /** Makes a shard whose entries are wrong damaged, also after a restart, and returns when that is durable. */

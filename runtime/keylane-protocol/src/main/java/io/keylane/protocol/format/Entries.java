@@ -73,7 +73,7 @@ public final class Entries {
         return position + 1;
     }
 
-    /** Returns the expiry time of the well-formed cell at {@code offset}, or {@link State#NO_EXPIRY}. */
+    /** Returns the expiry time of the well-formed cell at {@code offset}, or {@link State#NO_EXPIRY}. It needs no value. */
     public static long readExpiry(byte[] cells, int offset) {
         int header = cells[offset];
         if (header == 0 || (header & 1) != 0) {
@@ -86,9 +86,9 @@ public final class Entries {
                 return (bits >>> 1) ^ -(bits & 1);
             }
         }
-        EntryCursor cursor = new EntryCursor();
-        cursor.readCell(createReader(cells, offset));
-        return cursor.getExpiry();
+        ByteReader reader = createReader(cells, offset);
+        reader.readVarInt();
+        return reader.readSignedVarLong();
     }
 
     private static ByteReader createReader(byte[] bytes, int offset) {

@@ -20,6 +20,7 @@ public final class LogFile {
     private CheckpointId maxCheckpoint = CheckpointId.INITIAL;
     private long maxEpoch;
     private long weightBytes;
+    private boolean hasUnreadableBytes;
 
     LogFile(int jobId, long number) {
         this.jobId = jobId;
@@ -78,5 +79,14 @@ public final class LogFile {
 
     public long getWeightBytes() {
         return weightBytes;
+    }
+
+    /** Returns whether the recovery could not read all of the file, so that it may have unknown records. */
+    public boolean hasUnreadableBytes() {
+        return hasUnreadableBytes;
+    }
+
+    void markUnreadable() {
+        hasUnreadableBytes = true;
     }
 }

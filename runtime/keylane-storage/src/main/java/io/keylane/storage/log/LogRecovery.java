@@ -16,11 +16,13 @@ import org.slf4j.LoggerFactory;
  * Reads the logs when a node opens its disk.
  *
  * <p>Damaged bytes at the end of a log's last file are a torn write, which was never acknowledged; they are truncated.
- * Damage anywhere else is corruption. It is skipped and left on disk: the shards of the lost records get a gap, and all
+ * Damage anywhere else is corruption, as is what cannot be read. It is skipped and left on disk: the shards of the lost records get a gap, and all
  * other shards keep their later segments.
  */
 public final class LogRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+    private static final int READ_BYTES = 1 << 20;
+    private static final int MAX_READ_ATTEMPT_COUNT = 3;
 
     private final StorageContext context;
     private final SortedMap<Integer, List<LogFile>> filesByJob = new TreeMap<>();
@@ -47,17 +49,54 @@ public final class LogRecovery {
         Disk disk = context.getDisk();
         List<LogFile> files = filesByJob.getOrDefault(jobId, List.of());
         for (int index = 0; index < files.size(); index++) {
-            String name = files.get(index).getName();
-            log.addRecoveredFile(files.get(index));
-            byte[] bytes = disk.readBytes(name, 0, Math.toIntExact(disk.getFileSize(name)));
+            LogFile file = files.get(index);
+            String name = file.getName();
+            boolean isLast = index == files.size() - 1;
+            log.addRecoveredFile(file);
+            byte[] bytes = readFile(file, isLast);
             int intactEnd = replayFile(name, bytes, log, recordHandler);
-            if (index == files.size() - 1) {
+            boolean hasTornEnd = isLast && !file.hasUnreadableBytes();
+            if (!hasTornEnd && intactEnd < bytes.length) {
+                reportCorruption(name, intactEnd, bytes.length);
+            }
+            if (isLast) {
                 // A killed process leaves bytes in the page cache that it had not synced.
-                disk.truncateFile(name, intactEnd);
+                disk.truncateFile(name, hasTornEnd ? intactEnd : bytes.length);
                 disk.syncFile(name);
                 disk.syncDirectory();
-            } else if (intactEnd < bytes.length) {
-                reportCorruption(name, intactEnd, bytes.length);
+            }
+        }
+    }
+
+    /** Returns zeros for what cannot be read. Only the last file can have had an fsync that failed. */
+    private byte[] readFile(LogFile file, boolean isLast) throws IOException {
+        byte[] bytes = new byte[Math.toIntExact(context.getDisk().getFileSize(file.getName()))];
+        for (int offset = 0; offset < bytes.length; offset += READ_BYTES) {
+            int length = Math.min(READ_BYTES, bytes.length - offset);
+            try {
+                System.arraycopy(readWithRetries(file.getName(), offset, length, isLast), 0, bytes, offset, length);
+            } catch (IOException exception) {
+                LOGGER.warn(
+                        "Cannot read log file {} at offset={}, length={}: {}",
+                        file.getName(),
+                        offset,
+                        length,
+                        exception.toString());
+                file.markUnreadable();
+            }
+        }
+        return bytes;
+    }
+
+    private byte[] readWithRetries(String name, int offset, int length, boolean bypassesCache) throws IOException {
+        Disk disk = context.getDisk();
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return bypassesCache ? disk.readFromDevice(name, offset, length) : disk.readBytes(name, offset, length);
+            } catch (IOException exception) {
+                if (attemptCount == MAX_READ_ATTEMPT_COUNT) {
+                    throw exception;
+                }
             }
         }
     }

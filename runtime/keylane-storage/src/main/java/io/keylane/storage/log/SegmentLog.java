@@ -23,6 +23,9 @@ public final class SegmentLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLog.class);
     private static final long MAX_GROUP_BYTES = 8 << 20;
 
+    /** A write counts as stalled after this many times {@code lagNanos}. */
+    private static final int STALL_LAG_FACTOR = 4;
+
     private record Waiter(long sequenceNumber, Runnable action) {}
 
     private final StorageContext context;
@@ -38,6 +41,7 @@ public final class SegmentLog {
     private long diskBytes;
     private boolean isLastFileWritable;
     private boolean isWriting;
+    private long groupStartNanos;
     private String failure = "";
 
     /** {@code stateSupplier} provides the first record of each file. */
@@ -70,6 +74,7 @@ public final class SegmentLog {
         LogEntry entry = enqueueRecord(record);
         if (!isWriting) {
             isWriting = true;
+            groupStartNanos = context.getNanos();
             // The rest of the current action, and the messages that are already queued, can join the group.
             context.runOnMainLoop(this::writeNextGroup);
         }
@@ -114,6 +119,13 @@ public final class SegmentLog {
     /** Returns why the last write failed, or an empty string. */
     public String getFailure() {
         return failure;
+    }
+
+    /** Returns whether a write or fsync takes so long that the job's segments are not becoming durable here. */
+    public boolean isStalled() {
+        return isWriting
+                && context.getNanos() - groupStartNanos
+                        >= STALL_LAG_FACTOR * context.getSettings().repair().lagNanos();
     }
 
     /** Returns whether the oldest file is followed by a durable record, and so by a later copy of the job's state. */
@@ -207,6 +219,7 @@ public final class SegmentLog {
         }
         isWriting = !pendingRecords.isEmpty();
         if (isWriting) {
+            groupStartNanos = context.getNanos();
             writeNextGroup();
         }
         while (!waiters.isEmpty() && waiters.element().sequenceNumber <= durableSequenceNumber) {

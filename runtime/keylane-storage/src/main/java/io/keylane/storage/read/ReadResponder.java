@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Delays read results, each by its own draw, and coalesces those that are due in the same tick for the same client. It
  * also counts the bytes of all requests and results of one job that wait on this node.
  *
- * <p>Thread ownership: the main loop. Readers may call {@link #addResultBytes} and {@link #hasResultBudget}.
+ * <p>Thread ownership: the main loop. Readers may call the methods for result bytes.
  */
 final class ReadResponder {
     private static final int INITIAL_RESPONSE_BYTES = 1024;
@@ -124,6 +124,12 @@ final class ReadResponder {
     /** Returns whether a reader may continue. The size of a result is unknown when its request is admitted. */
     boolean hasResultBudget() {
         return resultBytes.get() <= context.getSettings().reads().queuedBytes();
+    }
+
+    /** Adds {@code byteCount} if {@link #hasResultBudget}, atomically, so that only one reader exceeds the budget. */
+    boolean tryReserveResultBytes(long byteCount) {
+        long maxBytes = context.getSettings().reads().queuedBytes();
+        return resultBytes.getAndUpdate(current -> current <= maxBytes ? current + byteCount : current) <= maxBytes;
     }
 
     boolean isOverloaded() {

@@ -17,6 +17,9 @@ final class ScanTask implements ReaderPool.Task {
     /** What a queued scan counts against the budget, since its page size is not known yet. */
     static final int QUEUED_BYTES = 4096;
 
+    /** A large cell is in its block and in the page. */
+    private static final int LARGE_CELL_COPY_COUNT = 2;
+
     private final StorageContext context;
     private final ReadResponder responder;
     private final JobReplica job;
@@ -30,6 +33,7 @@ final class ScanTask implements ReaderPool.Task {
     private boolean isLast;
     private boolean isRead;
     private boolean isCorrupt;
+    private long reservedBytes;
 
     ScanTask(
             StorageContext context,
@@ -65,17 +69,25 @@ final class ScanTask implements ReaderPool.Task {
                 request.fromKey(),
                 request.toKey(),
                 Math.max(1, request.maxEntryCount()),
-                context.getSettings().reads().responseBytes());
+                context.getSettings().reads().responseBytes(),
+                this::tryReserveCell);
         try {
             isLast = snapshot != null
                     ? snapshot.scanEntries(range, entries)
                     : context.getStore().scanEntries(shard.getStoreShard(), range, entries);
-            isRead = true;
+            isRead = isLast || entries.getSize() > 0;
         } catch (StoreException exception) {
             context.recordCorruption(exception);
             isCorrupt = true;
         }
-        responder.addResultBytes(entries.getSize());
+        responder.addResultBytes(entries.getSize() - reservedBytes);
+    }
+
+    private boolean tryReserveCell(int cellBytes) {
+        long byteCount = (long) LARGE_CELL_COPY_COUNT * cellBytes;
+        boolean isReserved = responder.tryReserveResultBytes(byteCount);
+        reservedBytes += isReserved ? byteCount : 0;
+        return isReserved;
     }
 
     @Override

@@ -76,6 +76,7 @@ public final class JobControl {
         for (int index = 0; index < holders.size(); index++) {
             ShardReplica shard = job.getOrCreateShard(index);
             List<String> names = holders.get(index);
+            shard.replicas = List.copyOf(names.subList(0, Placement.REPLICA_COUNT));
             shard.peers = names.remove(nodeName) ? List.copyOf(names) : List.of();
             if (!shard.isOwned()) {
                 shard.catchUpTarget = null;
@@ -188,7 +189,7 @@ public final class JobControl {
     public BitSet findLaggingShards() {
         CheckpointId overdueCommit =
                 findCommitOlderThan(context.getSettings().repair().lagNanos());
-        boolean hasFailed = !job.getLog().getFailure().isEmpty();
+        boolean hasFailed = !job.getLog().getFailure().isEmpty() || job.getLog().isStalled();
         BitSet laggingShards = new BitSet();
         if (!hasFailed && areAllShardsCurrent(context.getSettings().repair().lagNanos())) {
             return laggingShards;

@@ -167,6 +167,7 @@ public final class LogTrimmer {
             long remainingBytes = getWeightBytes() - file.getWeightBytes();
             boolean isKeptForPeers = remainingBytes < getRetainedBytes();
             if (job.getShards().stream().anyMatch(shard -> needsFile(shard, file))
+                    || (file.hasUnreadableBytes() && !isDiskFull() && !areShardsServing())
                     || file.getMaxEpoch() > job.getProgress().getPublishedEpoch()
                     || (isKeptForPeers && !isPurging())) {
                 return;
@@ -175,6 +176,12 @@ public final class LogTrimmer {
             deletedBytes += file.getWeightBytes();
             log.deleteOldestFile();
         }
+    }
+
+    /** Until then, records that a later start can read may be the only copy. */
+    private boolean areShardsServing() {
+        return job.getShards().stream().anyMatch(ShardReplica::isOwned)
+                && job.getShards().stream().filter(ShardReplica::isOwned).allMatch(job::isServing);
     }
 
     /** Asks the store to flush each shard that holds too much of the log. */

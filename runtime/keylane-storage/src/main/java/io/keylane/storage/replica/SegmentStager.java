@@ -113,7 +113,8 @@ public final class SegmentStager {
                     new SegmentsMissing(
                             query.client(), query.requestId(), query.checkpoint(), missingShards.toIntArray()));
         }
-        if (!loggedShards.isEmpty()) {
+        // During a stall, each repetition of the query would add an acknowledgment that waits in memory.
+        if (!loggedShards.isEmpty() && !job.getLog().isStalled()) {
             SegmentBatch batch = new SegmentBatch(query.checkpoint(), query.parent(), Long.MIN_VALUE, List.of());
             var request = new PendingRequest(senderName, query.client(), query.requestId(), context.getNanos(), batch);
             acknowledgeWhenDurable(request, loggedShards.toIntArray());

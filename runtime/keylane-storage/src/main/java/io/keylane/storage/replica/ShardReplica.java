@@ -48,6 +48,7 @@ public final class ShardReplica {
     CheckpointId applied = CheckpointId.INITIAL;
     CheckpointId durable = CheckpointId.INITIAL;
     List<String> peers = List.of();
+    List<String> replicas = List.of();
     long generation;
 
     /** The other replicas have reported runs through this epoch. */
@@ -111,6 +112,11 @@ public final class ShardReplica {
     /** Returns the other replicas and the learner; empty unless the placement gives the shard to this node. */
     public List<String> getPeers() {
         return peers;
+    }
+
+    /** Returns the three replicas without the learner, whether or not this node is one of them. */
+    public List<String> getReplicas() {
+        return replicas;
     }
 
     public void setPeerDurableEpoch(long epoch) {

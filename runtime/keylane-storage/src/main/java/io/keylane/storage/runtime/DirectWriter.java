@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +35,7 @@ final class DirectWriter implements Closeable {
      */
     boolean tryWriteBlocks(Path path, long fileOffset, byte[] bytes, int offset, int length) throws IOException {
         if (channel == null && isSupported) {
-            channel = tryOpenChannel(path);
+            channel = tryOpenChannel(path, WRITE);
             isSupported = channel != null;
         }
         FileChannel openChannel = channel;
@@ -48,11 +49,11 @@ final class DirectWriter implements Closeable {
         return true;
     }
 
-    private static @Nullable FileChannel tryOpenChannel(Path path) {
+    static @Nullable FileChannel tryOpenChannel(Path path, OpenOption mode) {
         try {
             long blockBytes = Files.getFileStore(path).getBlockSize();
             if (blockBytes > 0 && BLOCK_BYTES % blockBytes == 0) {
-                return FileChannel.open(path, WRITE, ExtendedOpenOption.DIRECT);
+                return FileChannel.open(path, mode, ExtendedOpenOption.DIRECT);
             }
             LOGGER.info("The log uses the page cache: blockBytes={} does not divide {}", blockBytes, BLOCK_BYTES);
         } catch (IOException | UnsupportedOperationException exception) {

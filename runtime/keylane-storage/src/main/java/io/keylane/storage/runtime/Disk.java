@@ -16,6 +16,14 @@ public interface Disk {
     /** Returns exactly {@code length} bytes. */
     byte[] readBytes(String name, long offset, int length) throws IOException;
 
+    /**
+     * Like {@link #readBytes}, but bypasses the page cache if it can, which may hold bytes that a failed fsync has not
+     * written. {@code offset} is a multiple of {@link #getBlockBytes}. Only the writing thread calls it.
+     */
+    default byte[] readFromDevice(String name, long offset, int length) throws IOException {
+        return readBytes(name, offset, length);
+    }
+
     /** Appends the first {@code length} bytes, and creates the file if necessary. A failure may leave a part. */
     void appendBytes(String name, byte[] bytes, int length) throws IOException;
 

@@ -25,7 +25,13 @@ public final class FileDisk implements Disk, Closeable {
 
     private final Path directory;
     private final DirectWriter directWriter = new DirectWriter();
+
+    /** With a heap buffer, JDK 17 would cache an aligned one that a later, larger read of the thread fails to free. */
+    private final ByteBuffer directReadBuffer = ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES + DirectWriter.BLOCK_BYTES)
+            .alignedSlice(DirectWriter.BLOCK_BYTES);
+
     private volatile String openName = "";
+    private boolean isDirectReadSupported = true;
     private @Nullable FileChannel openChannel;
 
     /** Creates {@code directory} if necessary. */
@@ -64,6 +70,28 @@ public final class FileDisk implements Disk, Closeable {
             }
         }
         return bytes;
+    }
+
+    @Override
+    public byte[] readFromDevice(String name, long offset, int length) throws IOException {
+        try (FileChannel channel =
+                isDirectReadSupported ? DirectWriter.tryOpenChannel(directory.resolve(name), READ) : null) {
+            if (channel == null) {
+                isDirectReadSupported = false;
+                return readBytes(name, offset, length);
+            }
+            byte[] bytes = new byte[length];
+            ByteBuffer buffer = directReadBuffer;
+            for (int position = 0; position < length; position += MAX_TRANSFER_BYTES) {
+                int byteCount = Math.min(MAX_TRANSFER_BYTES, length - position);
+                buffer.clear().limit((byteCount + DirectWriter.BLOCK_BYTES - 1) & -DirectWriter.BLOCK_BYTES);
+                if (channel.read(buffer, offset + position) < byteCount) {
+                    throw new EOFException("File %s ends before offset=%d".formatted(name, offset + length));
+                }
+                buffer.get(0, bytes, position, byteCount);
+            }
+            return bytes;
+        }
     }
 
     @Override

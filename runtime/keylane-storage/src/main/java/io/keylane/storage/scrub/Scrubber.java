@@ -14,22 +14,24 @@ import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compares, in repeated passes, the replicas of the shards for which this node is the initiator: a third of those that
  * it holds. A comparison needs all three replicas in service, so the scrub yields to repairs and moves. A pass starts at
- * a random shard, so that frequent restarts starve none. Small shards are compared in batches, so that the
+ * the {@link ScrubPosition} or a random shard, so that frequent restarts starve none. Small shards are compared in batches, so that the
  * scrub rate limits a pass, and not the polling interval.
  *
  * <p>Thread ownership: the main loop.
@@ -58,6 +60,7 @@ public final class Scrubber {
     private final String nodeName;
     private final RandomGenerator random;
     private final DigestServer server;
+    private final ScrubPosition position;
 
     /** The rest of the pass, including the keys of {@code comparisons}. */
     private final Set<Target> targets = new LinkedHashSet<>();
@@ -66,6 +69,10 @@ public final class Scrubber {
     private final Map<Target, ReplicaComparison> comparisons = new LinkedHashMap<>();
 
     private final Set<Target> targetsWithoutMajority = new LinkedHashSet<>();
+
+    /** The targets whose last comparison could not start or finish. They come last, and do not delay the next pass. */
+    private final Set<Target> postponedTargets = new HashSet<>();
+
     private int batchJobId;
 
     private long batchShardLimit = 1;
@@ -84,6 +91,7 @@ public final class Scrubber {
         this.random = context.getEnvironment().createRandom();
         this.server =
                 new DigestServer(context, new ScrubPacer(context.getSettings().scrub(), usageSupplier));
+        this.position = new ScrubPosition(context);
         this.nextPassNanos = context.getNanos()
                 + Math.min(MAX_START_DELAY_NANOS, context.getSettings().scrub().intervalNanos());
         context.schedule(POLL_INTERVAL_NANOS, this::pollPeriodically);
@@ -123,7 +131,8 @@ public final class Scrubber {
     private void pollPeriodically() {
         server.closeIdleSessions(TIMEOUT_NANOS);
         comparisons.entrySet().removeIf(entry -> tryEndComparison(entry.getKey(), entry.getValue()));
-        if (!isPassRunning && context.getNanos() - nextPassNanos >= 0) {
+        if (context.getNanos() - nextPassNanos >= 0
+                && (!isPassRunning || (comparisons.isEmpty() && postponedTargets.containsAll(targets)))) {
             startPass();
         }
         if (comparisons.isEmpty()) {
@@ -145,10 +154,20 @@ public final class Scrubber {
                     .forEach(shard -> passTargets.add(new Target(job, shard)));
         }
         targetsWithoutMajority.retainAll(passTargets);
+        postponedTargets.retainAll(new HashSet<>(passTargets));
+        targets.removeAll(postponedTargets);
         if (passTargets.isEmpty()) {
             lastPassEndMillis = context.getEnvironment().getEpochMillis();
         } else {
-            Collections.rotate(passTargets, random.nextInt(passTargets.size()));
+            passTargets.sort(Comparator.comparingLong(target -> target.shard.getStoreShard()));
+            OptionalLong startShard = position.startPass();
+            long startIndex = startShard.isEmpty()
+                    ? random.nextInt(passTargets.size())
+                    : passTargets.stream()
+                            .filter(target -> target.shard.getStoreShard() < startShard.getAsLong())
+                            .count();
+            Collections.rotate(passTargets, (int) -startIndex);
+            passTargets.sort(Comparator.comparing(postponedTargets::contains));
             targets.addAll(passTargets);
             isPassRunning = true;
             batchShardLimit = 1;
@@ -158,6 +177,11 @@ public final class Scrubber {
     }
 
     private void prioritizeSuspectedShards() {
+        for (OptionalLong storeShard = context.getStore().pollSuspectedShard();
+                storeShard.isPresent();
+                storeShard = context.getStore().pollSuspectedShard()) {
+            suspectStoreShard(storeShard.getAsLong());
+        }
         List<Target> reordered = new ArrayList<>();
         for (Job job : jobSupplier.get()) {
             job.replica.drainSuspectedShards().forEach(shard -> reordered.add(new Target(job, shard)));
@@ -169,12 +193,26 @@ public final class Scrubber {
         }
     }
 
+    private void suspectStoreShard(long storeShard) {
+        context.getMetrics().corruptions.increment();
+        int index = ShardReplica.getIndex(storeShard);
+        for (Job job : jobSupplier.get()) {
+            if (job.replica.getJobId() == ShardReplica.getJobId(storeShard) && job.replica.findShard(index) != null) {
+                job.replica.suspectShard(index);
+            }
+        }
+    }
+
     /** A batch is what the scrub rate allows in a second. A job's shards have similar sizes, so the previous batch predicts that. */
     private void startBatch() {
         if (targets.isEmpty()) {
             return;
         }
-        JobReplica job = targets.iterator().next().job.replica;
+        Target first = targets.iterator().next();
+        if (isPassRunning && !postponedTargets.contains(first)) {
+            position.recordProgress(first.shard.getStoreShard());
+        }
+        JobReplica job = first.job.replica;
         if (job.getJobId() != batchJobId) {
             batchShardLimit = 1;
         } else if (maxShardBytes > 0) {
@@ -196,7 +234,7 @@ public final class Scrubber {
         List<String> holders = listHolders(target.shard);
         if (!target.shard.isOwned()) {
             finishTarget(target);
-        } else if (holders.size() != Placement.REPLICA_COUNT || !target.job.replica.isServing(target.shard)) {
+        } else if (isMoving(target) || !target.job.replica.isServing(target.shard)) {
             postponeTarget(target);
         } else {
             // The request must reach each replica before that one applies the epoch. A stopped job has no lead.
@@ -212,6 +250,11 @@ public final class Scrubber {
                     directive.expiryLimit());
             comparisons.put(target, new ReplicaComparison(request, holders, context.getNanos()));
         }
+    }
+
+    /** The moves of a stopped job never finish, so the scrub does not wait for them. */
+    private static boolean isMoving(Target target) {
+        return target.shard.getPeers().size() >= Placement.REPLICA_COUNT && !target.job.control.isStalled();
     }
 
     private boolean tryEndComparison(Target target, ReplicaComparison current) {
@@ -248,6 +291,7 @@ public final class Scrubber {
     }
 
     private void finishTarget(Target target) {
+        postponedTargets.remove(target);
         targets.remove(target);
         if (targets.isEmpty() && isPassRunning) {
             isPassRunning = false;
@@ -256,6 +300,7 @@ public final class Scrubber {
     }
 
     private void postponeTarget(Target target) {
+        postponedTargets.add(target);
         targets.remove(target);
         targets.add(target);
     }
@@ -265,10 +310,8 @@ public final class Scrubber {
         return shard.isOwned() && holders.get(shard.getIndex() % holders.size()).equals(nodeName);
     }
 
-    private List<String> listHolders(ShardReplica shard) {
-        return Stream.concat(Stream.of(nodeName), shard.getPeers().stream())
-                .sorted()
-                .toList();
+    private static List<String> listHolders(ShardReplica shard) {
+        return shard.getReplicas().stream().sorted().toList();
     }
 
     private void sendMessage(String receiverName, ScrubMessage message) {

@@ -34,6 +34,7 @@ public final class SimulatedDisk implements Disk, StoreProvider {
     private static final class File {
         final ByteWriter bytes = new ByteWriter();
         final BitSet droppedOffsets = new BitSet();
+        int failingReadCount;
         int syncedSize;
 
         File copyPrefix(int size) {
@@ -131,6 +132,11 @@ public final class SimulatedDisk implements Disk, StoreProvider {
         return true;
     }
 
+    /** Makes the next {@code readCount} reads of a file fail. */
+    public void failReads(String name, int readCount) {
+        requireFile(name).failingReadCount = readCount;
+    }
+
     public void corruptByte(String name, int offset) {
         byte[] bytes = requireFile(name).bytes.getArray();
         bytes[offset] = (byte) (bytes[offset] ^ 0x10);
@@ -176,10 +182,22 @@ public final class SimulatedDisk implements Disk, StoreProvider {
 
     @Override
     public byte[] readBytes(String name, long offset, int length) throws IOException {
+        if (getFile(name).failingReadCount > 0) {
+            getFile(name).failingReadCount--;
+            throw new IOException("Input/output error");
+        }
         if (offset + length > getFileSize(name)) {
             throw new EOFException("File %s ends before offset=%d".formatted(name, offset + length));
         }
         return Arrays.copyOfRange(getFile(name).bytes.getArray(), (int) offset, (int) offset + length);
+    }
+
+    @Override
+    public byte[] readFromDevice(String name, long offset, int length) throws IOException {
+        byte[] bytes = readBytes(name, offset, length);
+        getFile(name).droppedOffsets.get((int) offset, (int) offset + length).stream()
+                .forEach(index -> bytes[index] = 0);
+        return bytes;
     }
 
     @Override

@@ -49,6 +49,32 @@ final class LogRecoveryTest {
     }
 
     @Test
+    void skipsUnreadableFileAndKeepsItForNextStart() throws IOException {
+        SimulatedDisk disk = new SimulatedDisk();
+        disk.appendBytes(FILE_NAME, fileBytes, fileBytes.length);
+        disk.failReads(FILE_NAME, Integer.MAX_VALUE);
+
+        assertThat(recoverRecords(disk)).isEmpty();
+        assertThat(metrics.corruptions.count()).isOne();
+
+        disk.failReads(FILE_NAME, 1);
+        assertThat(recoverRecords(disk)).hasSize(RECORD_COUNT);
+    }
+
+    @Test
+    void ignoresCachedRecordsThatFailedFsyncHasNotWritten() throws IOException {
+        SimulatedDisk disk = new SimulatedDisk();
+        int syncedBytes = endOffsets.get(2);
+        disk.appendAndSync(FILE_NAME, Arrays.copyOf(fileBytes, syncedBytes));
+        disk.setSyncMode(SimulatedDisk.SyncMode.FAILING);
+        assertThatThrownBy(() -> recoverRecords(disk, Arrays.copyOfRange(fileBytes, syncedBytes, fileBytes.length)))
+                .isInstanceOf(IOException.class);
+        disk.setSyncMode(SimulatedDisk.SyncMode.WORKING);
+
+        assertThat(recoverRecords(disk)).hasSize(3);
+    }
+
+    @Test
     void truncatesTornTailAtEveryLength() throws IOException {
         for (int length = 0; length <= fileBytes.length; length++) {
             int intactCount = findRecordIndex(length);
@@ -133,6 +159,10 @@ final class LogRecoveryTest {
 
     private List<LogRecord> recoverRecords(Disk disk, byte[] bytes) throws IOException {
         disk.appendBytes(FILE_NAME, bytes, bytes.length);
+        return recoverRecords(disk);
+    }
+
+    private List<LogRecord> recoverRecords(Disk disk) throws IOException {
         StorageContext context = new StorageContext(
                 new SimulatedCluster(1).startNode("a"), StorageSettings.DEFAULT, metrics, disk, failure -> {});
         List<LogRecord> recovered = new ArrayList<>();

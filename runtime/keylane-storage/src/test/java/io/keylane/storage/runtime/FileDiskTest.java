@@ -37,5 +37,6 @@ final class FileDiskTest {
 
         assertThat(disk.getFileSize(name)).isEqualTo(expected.getSize());
         assertThat(disk.readBytes(name, 0, expected.getSize())).isEqualTo(expected.toByteArray());
+        assertThat(disk.readFromDevice(name, 0, expected.getSize())).isEqualTo(expected.toByteArray());
     }
 }

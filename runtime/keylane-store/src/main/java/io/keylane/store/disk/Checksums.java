@@ -29,8 +29,19 @@ public final class Checksums {
         if (contentLength < 0
                 || (computeChecksum(array, offset, contentLength) ^ salt)
                         != (int) INT_VIEW.get(array, offset + contentLength)) {
-            throw StoreException.createCorruption("wrong checksum at address=%d, length=%d".formatted(address, length));
+            throw createMismatch(address, length);
         }
+    }
+
+    /** Checks a range whose content {@code checksum} has consumed. {@code stored} starts with the range's last bytes. */
+    public static void verifyStoredChecksum(CRC32C checksum, byte[] stored, int salt, long address, int length) {
+        if (((int) checksum.getValue() ^ salt) != (int) INT_VIEW.get(stored, 0)) {
+            throw createMismatch(address, length);
+        }
+    }
+
+    private static StoreException createMismatch(long address, int length) {
+        return StoreException.createCorruption("wrong checksum at address=%d, length=%d".formatted(address, length));
     }
 
     private static int computeChecksum(byte[] array, int offset, int length) {

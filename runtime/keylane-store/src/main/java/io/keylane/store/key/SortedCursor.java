@@ -26,6 +26,9 @@ public abstract class SortedCursor {
     /** Moves to the next entry, and returns whether there is one. */
     public abstract boolean advance();
 
+    /** Must precede any access to the current value, which a cursor reads only on demand if it is large. */
+    public void loadValue() {}
+
     /** Returns the expiry time of the current cell, or {@code State.NO_EXPIRY}. */
     public final long getExpiry() {
         return Entries.readExpiry(cellArray, cellOffset);

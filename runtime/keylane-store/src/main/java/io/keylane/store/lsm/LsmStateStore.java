@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -188,6 +189,12 @@ public final class LsmStateStore implements StateStore {
     public boolean isDamaged(long shardId) {
         Shard shard = shards.findShard(shardId);
         return shard != null && shard.corruption != null;
+    }
+
+    @Override
+    public OptionalLong pollSuspectedShard() {
+        Long shardId = context.suspectedShards().poll();
+        return shardId == null ? OptionalLong.empty() : OptionalLong.of(shardId);
     }
 
     @Override

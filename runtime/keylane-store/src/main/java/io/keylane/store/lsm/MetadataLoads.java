@@ -63,7 +63,13 @@ final class MetadataLoads {
                         .filter(load -> load.isCurrent() && claimedRuns.add(load.run))
                         .toList();
             }
+            List<Load> intactLoads = claimedLoads.stream()
+                    .filter(load -> !MetadataLoader.hasUnreadableMetadata(load.run))
+                    .toList();
             action.accept(claimedLoads.stream().map(Load::run).toList());
+            intactLoads.stream()
+                    .filter(load -> MetadataLoader.hasUnreadableMetadata(load.run))
+                    .forEach(load -> context.suspectedShards().add(load.shard.id));
             try (var unused = context.lock().acquire()) {
                 claimedLoads.forEach(load -> claimedRuns.remove(load.run));
             }

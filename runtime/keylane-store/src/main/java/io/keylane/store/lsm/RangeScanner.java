@@ -48,9 +48,11 @@ final class RangeScanner {
                 break;
             }
             if (entry.isPresent()) {
-                if (range.isPageFull(entryCount++, entries.getSize() - startSize)) {
+                if (range.isPageFull(entryCount++, entries.getSize() - startSize)
+                        || !range.tryAdmitCell(entry.getCellLength())) {
                     return false;
                 }
+                entry.loadValue();
                 Entries.writeKey(entries, entry.getKeyArray(), entry.getKeyOffset(), entry.getKeyLength());
                 entries.writeBytes(entry.getCellArray(), entry.getCellOffset(), entry.getCellLength());
             }

@@ -106,6 +106,8 @@ final class RunComparison {
         if (!left.isPresent() || !right.isPresent()) {
             return left.isPresent() == right.isPresent();
         }
+        left.loadValue();
+        right.loadValue();
         return Arrays.equals(
                 left.getCellArray(),
                 left.getCellOffset(),

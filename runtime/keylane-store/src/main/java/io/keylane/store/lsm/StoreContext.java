@@ -14,8 +14,10 @@ import io.keylane.store.run.Run;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ record StoreContext(
         Set<Shard> shardsWithNewRuns,
         Map<Long, Role> roles,
         Map<Long, ImportedRuns> imports,
+        Queue<Long> suspectedShards,
         MeterRegistry meters) {
     static StoreContext create(
             StoreDisk disk, KeyHasher hasher, MemoryBudget budget, StoreRuntime runtime, MeterRegistry meters) {
@@ -60,6 +63,7 @@ record StoreContext(
                 new LinkedHashSet<>(),
                 new ConcurrentHashMap<>(),
                 new ConcurrentSkipListMap<>(),
+                new ConcurrentLinkedQueue<>(),
                 meters);
     }
 

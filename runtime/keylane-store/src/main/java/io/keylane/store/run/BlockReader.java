@@ -49,6 +49,13 @@ final class BlockReader {
         limit = bufferOffset + end - start - Checksums.BYTES;
     }
 
+    /** Moves before the only entry of a block, of which the buffer then holds just {@code head}. */
+    void openHead(byte[] head) {
+        System.arraycopy(head, 0, prepareBuffer(head.length), 0, head.length);
+        position = 0;
+        limit = head.length;
+    }
+
     /** Decodes the header of the next entry, and returns whether the block has one. */
     boolean readEntry() {
         int start = position;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class IndexCache {
     private final DataFile file;
     private final long maxBytes;
+    final LargeBlockHeads largeBlockHeads;
     private @Nullable Table oldest;
     private @Nullable Table newest;
     private final AtomicLong residentBytes = new AtomicLong();
@@ -20,6 +21,7 @@ public final class IndexCache {
     public IndexCache(DataFile file, long maxBytes) {
         this.file = file;
         this.maxBytes = maxBytes;
+        largeBlockHeads = new LargeBlockHeads(file);
     }
 
     public long getResidentBytes() {

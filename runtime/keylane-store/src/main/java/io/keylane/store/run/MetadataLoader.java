@@ -74,6 +74,11 @@ public final class MetadataLoader {
         }
     }
 
+    /** Returns whether a load has found a filter or an index of {@code run} damaged. */
+    public static boolean hasUnreadableMetadata(Run run) {
+        return hasSection(run, (slice, section) -> section.isFilterUnreadable || slice.isIndexUnreadable);
+    }
+
     public static boolean needsLoad(Run run) {
         return hasSection(run, (slice, section) -> needsFilter(slice, section) || needsIndex(slice))
                 || run.streamTableCaches().anyMatch(TableCache::needsLoad);

@@ -1,8 +1,10 @@
 package io.keylane.store.run;
 
+import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.RangeBatch;
 import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** Iterates over a run. Unless it starts at the first key, its first read is one block, and each further read is larger, up to a limit. */
 public final class RunCursor extends SortedCursor {
     private static final int MAX_READ_BYTES = 96 << 10;
+
+    /** Only a table with a large value exceeds this. */
+    private static final int MAX_WHOLE_TABLE_BYTES = 2 << 20;
 
     private final Run run;
     private final BlockReader blocks = new BlockReader();
@@ -26,6 +31,7 @@ public final class RunCursor extends SortedCursor {
     private int bufferEnd;
     private int readAheadBytes;
     private boolean readsWholeTables;
+    private boolean isValueDeferred;
 
     private RunCursor(Run run, byte[] fromKey) {
         this.run = run;
@@ -54,18 +60,22 @@ public final class RunCursor extends SortedCursor {
                 .toArray(Table[]::new);
         byte[][] indexes = runs[0].indexes.getIndexes(tables);
         RangeBatch ranges = new RangeBatch(tables.length);
+        List<RunCursor> readingCursors = new ArrayList<>(tables.length);
         for (int number = 0; number < tables.length; number++) {
             RunCursor cursor = cursors.get(number);
             cursor.seekInIndex(indexes[number], fromKey);
-            cursor.planRead();
-            ranges.addRange(tables[number], cursor.bufferStart, cursor.bufferEnd - cursor.bufferStart);
+            if (!cursor.isNextBlockLarge()) {
+                cursor.planRead();
+                ranges.addRange(tables[number], cursor.bufferStart, cursor.bufferEnd - cursor.bufferStart);
+                readingCursors.add(cursor);
+            }
         }
         runs[0].file.readRanges(
-                ranges, (range, length) -> cursors.get(range).blocks.prepareBuffer(length));
+                ranges, (range, length) -> readingCursors.get(range).blocks.prepareBuffer(length));
         return cursors;
     }
 
-    /** Returns a cursor over all entries, which has read nothing yet. It adds no index to the cache. */
+    /** Returns a cursor over all entries, which has read nothing yet. It caches only the indexes of tables with large values. */
     static RunCursor openCursor(Run run) {
         RunCursor cursor = new RunCursor(run, Keys.EMPTY);
         cursor.tableNumber = -1;
@@ -80,6 +90,11 @@ public final class RunCursor extends SortedCursor {
     private void seekInIndex(byte[] blockIndex, byte[] fromKey) {
         index = blockIndex;
         nextBlock = SparseIndex.findPart(index, fromKey, 0, fromKey.length);
+    }
+
+    private boolean isNextBlockLarge() {
+        return SparseIndex.getPartOffset(index, nextBlock + 1) - SparseIndex.getPartOffset(index, nextBlock)
+                >= LargeBlockHeads.MIN_BLOCK_BYTES;
     }
 
     /** Sets the range of the buffer to the next block and the read-ahead. */
@@ -112,10 +127,23 @@ public final class RunCursor extends SortedCursor {
         return false;
     }
 
+    @Override
+    public void loadValue() {
+        if (isValueDeferred) {
+            Table table = run.tables[tableNumber];
+            int start = SparseIndex.getPartOffset(index, nextBlock - 1);
+            byte[] block = new byte[SparseIndex.getPartOffset(index, nextBlock) - start];
+            run.file.readBytes(table, start, block, block.length);
+            Checksums.verifyChecksum(block, 0, block.length, table.getSalt(start), table.address + start);
+            cellArray = block;
+            isValueDeferred = false;
+        }
+    }
+
     private void openTable(Table table) {
         nextBlock = 0;
         bufferStart = 0;
-        if (readsWholeTables && table.cachedIndex == null) {
+        if (readsWholeTables && table.cachedIndex == null && table.byteCount <= MAX_WHOLE_TABLE_BYTES) {
             blocks.readRange(run.file, table, 0, table.byteCount);
             index = table.extractIndex(blocks.buffer);
             bufferEnd = table.dataBytes;
@@ -126,6 +154,9 @@ public final class RunCursor extends SortedCursor {
     }
 
     private boolean openNextBlock() {
+        // Releases a loaded value.
+        cellArray = Keys.EMPTY;
+        isValueDeferred = false;
         if (tableNumber < 0 || nextBlock == SparseIndex.getPartCount(index)) {
             if (tableNumber + 1 == run.tables.length) {
                 return false;
@@ -135,13 +166,21 @@ public final class RunCursor extends SortedCursor {
         Table table = run.tables[tableNumber];
         int start = SparseIndex.getPartOffset(index, nextBlock);
         int end = SparseIndex.getPartOffset(index, nextBlock + 1);
-        if (end > bufferEnd) {
-            planRead();
-            blocks.readRange(run.file, table, bufferStart, bufferEnd);
+        byte[] head = end > bufferEnd && isNextBlockLarge()
+                ? run.indexes.largeBlockHeads.getHead(table, start, end)
+                : Keys.EMPTY;
+        isValueDeferred = head.length > 0;
+        if (isValueDeferred) {
+            blocks.openHead(head);
+        } else {
+            if (end > bufferEnd) {
+                planRead();
+                blocks.readRange(run.file, table, bufferStart, bufferEnd);
+            }
+            blocks.openBlock(table, start, end, start - bufferStart);
         }
         nextBlock++;
         cellArray = blocks.buffer;
-        blocks.openBlock(table, start, end, start - bufferStart);
         return true;
     }
 }

@@ -49,6 +49,7 @@ public final class RunWriter {
 
     /** Adds the current entry of {@code source}, whose key has {@code hash}, and returns the bytes that it takes. */
     public int addEntry(SortedCursor source, long hash, long expiry) {
+        source.loadValue();
         int start = writeKey(source, hash, source.getCellLength());
         buffer.writeBytes(source.getCellArray(), source.getCellOffset(), source.getCellLength());
         statistics.addEntry(buffer.getSize() - start, expiry, false);

@@ -4,6 +4,7 @@ import static io.keylane.store.StoreFixtures.createPosition;
 import static io.keylane.store.StoreFixtures.flushShard;
 import static io.keylane.store.StoreFixtures.readValue;
 import static io.keylane.store.StoreFixtures.scanShard;
+import static io.keylane.store.StoreFixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -28,6 +29,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -234,6 +236,25 @@ class LsmCorruptionTest {
             assertThat(store.overwriteFreeSpace().join()).isTrue();
         }
         assertThat(disk.getDataBytes()).isZero();
+    }
+
+    @Test
+    void suspectsShardWhoseFilterIsDamaged() {
+        SimulatedStoreDisk disk = new SimulatedStoreDisk();
+        Map<String, String> expectedValues = fillStore(disk);
+        var run = Manifest.decode(disk.readManifests().get(0))
+                .shards()
+                .get(0)
+                .runs()
+                .get(0)
+                .reference();
+        // The small filters follow the directory.
+        disk.flipBit(run.address() + run.directoryBytes(), 0);
+
+        try (StateStore store = openStore(disk)) {
+            waitUntil(() -> store.pollSuspectedShard().equals(OptionalLong.of(0)));
+            assertThat(scanShard(store, 0)).isEqualTo(expectedValues);
+        }
     }
 
     @Test

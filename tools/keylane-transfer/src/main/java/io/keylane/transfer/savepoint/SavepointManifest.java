@@ -44,7 +44,7 @@ public record SavepointManifest(
         Map<String, List<Integer>> formerPartitionCounts) {
     static final String FILE_NAME = "manifest.json";
 
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     private record Envelope(
             int formatVersion, long checksum, @Nullable JsonNode savepoint) {}

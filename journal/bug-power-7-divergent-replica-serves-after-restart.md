@@ -1,0 +1,12 @@
+# A divergent replica answered again after a restart
+
+Found by a model's independent test of durability.
+
+**Symptom.** The scrub took a replica out of service, the node restarted before the repair, and the job read the wrong values again.
+
+**Cause.** Only memory recorded the scrub's result.
+
+**Fix.** The manifest marks the shard until it is replaced. The mark is committed directly after the notice, so only a crash within that commit loses it.
+Checksum and read errors are not recorded: they cannot give a wrong answer, and a restart is the way out if they were transient.
+
+**Tests.** `ScrubTest.keepsDivergentReplicaOutOfServiceAfterRestart`, `StateStoreContract.keepsDivergentShardDamagedUntilItIsDeleted`. **Cost.** One commit per divergent shard. Manifest version 5.
