@@ -18,9 +18,12 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Coordinator} on a {@link RatisLog} in a node process. */
 public final class CoordinatorRole implements NodeRole {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorRole.class);
     private static final Duration METER_INTERVAL = Duration.ofSeconds(1);
 
     @Override
@@ -90,10 +93,12 @@ public final class CoordinatorRole implements NodeRole {
                 .register(context.getMeterRegistry());
         var jobMeters = new JobMeters(context.getMeterRegistry(), environment::getEpochMillis);
         environment.getMainLoop().execute(() -> updateJobMeters(environment, coordinator, jobMeters));
-        context.addReadinessCheck(() -> log.isVerified()
-                ? null
-                : "Coordinator '%s' has not caught up with both others"
-                        .formatted(environment.getEndpoint().name()));
+        context.addReadinessCheck(() -> log.isDiskStalled()
+                ? "The disk has not synced the coordinator log"
+                : log.isVerified()
+                        ? null
+                        : "Coordinator '%s' has not caught up with both others"
+                                .formatted(environment.getEndpoint().name()));
         new AdminRoutes(context, coordinator, log).addRoutes();
         log.open();
         return log;
@@ -101,9 +106,14 @@ public final class CoordinatorRole implements NodeRole {
 
     private static void updateJobMeters(Environment environment, Coordinator coordinator, JobMeters meters) {
         List<String> jobNames = coordinator.isLeader() ? coordinator.getLeader().listJobNames() : List.of();
-        meters.updateMeters(jobNames.stream()
-                .map(name -> coordinator.getLeader().getDashboard(name, false))
-                .toList());
+        try {
+            meters.updateMeters(jobNames.stream()
+                    .map(name -> coordinator.getLeader().getDashboard(name, false))
+                    .toList());
+        } catch (RuntimeException e) {
+            // These values come from the jobs' data, and affect no decision.
+            LOG.warn("Cannot update the metrics of the jobs", e);
+        }
         environment
                 .getMainLoop()
                 .schedule(METER_INTERVAL.toNanos(), () -> updateJobMeters(environment, coordinator, meters));

@@ -1,5 +1,6 @@
 package io.keylane.coordinator.admin;
 
+import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.protocol.KeyReport;
@@ -51,7 +52,12 @@ public record KeyStatus(
             if (catalog.schemas().stream()
                     .anyMatch(schema -> schema.operator().equals(report.operator())
                             && schema.keyFormat().equals(serializer.getFormat()))) {
-                return serializer.fromBytes(report.key()).toString();
+                try {
+                    return serializer.fromBytes(report.key()).toString();
+                } catch (MalformedBytesException e) {
+                    // A job's own serializer may have the name of a built-in format.
+                    break;
+                }
             }
         }
         return HexFormat.of().formatHex(report.key());

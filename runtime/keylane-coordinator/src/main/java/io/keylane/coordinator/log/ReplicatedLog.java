@@ -4,6 +4,9 @@ import java.util.List;
 
 /** The consensus log of one coordinator. Its methods and those of its listener run on the main loop. */
 public interface ReplicatedLog {
+    /** A larger command is never committed. */
+    int MAX_COMMAND_BYTES = 16 << 20;
+
     /** Receives the committed commands in log order, and changes of leadership. */
     interface Listener {
         void applyCommand(byte[] command);

@@ -1,7 +1,9 @@
 package io.keylane.coordinator.raft;
 
+import io.keylane.node.PrivateFiles;
 import io.keylane.protocol.tagged.TaggedCodec;
 import java.io.IOException;
+import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -23,8 +25,10 @@ final class GuardedService implements RaftChannel.Service {
     private final RaftServer.Division division;
     private final RaftServer server;
     private final RestartGuard guard;
+    private final Path groupDirectory;
 
-    GuardedService(RaftServer.Division division, RestartGuard guard) {
+    GuardedService(RaftServer.Division division, RestartGuard guard, Path groupDirectory) {
+        this.groupDirectory = groupDirectory;
         this.division = division;
         this.server = division.getRaftServer();
         this.guard = guard;
@@ -78,8 +82,19 @@ final class GuardedService implements RaftChannel.Service {
     }
 
     private byte @Nullable [] installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        return guard.permitsLeader(request.getLeaderTerm())
-                ? server.installSnapshot(request).toByteArray()
-                : null;
+        if (!guard.permitsLeader(request.getLeaderTerm())) {
+            return null;
+        }
+        byte[] reply = server.installSnapshot(request).toByteArray();
+        if (request.getSnapshotChunk().getDone()) {
+            // Ratis syncs neither the copy nor its rename, though it replaces the log.
+            Path snapshotDirectory = groupDirectory.resolve("sm");
+            for (Path snapshot : TornTailRepair.listFiles(snapshotDirectory, TornTailRepair.SNAPSHOT_PATTERN)) {
+                PrivateFiles.forcePath(snapshot);
+            }
+            PrivateFiles.forcePath(snapshotDirectory);
+            PrivateFiles.forcePath(groupDirectory);
+        }
+        return reply;
     }
 }

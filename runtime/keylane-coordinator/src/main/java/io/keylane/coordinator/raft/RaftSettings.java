@@ -1,5 +1,6 @@
 package io.keylane.coordinator.raft;
 
+import io.keylane.coordinator.log.ReplicatedLog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -20,7 +21,10 @@ import org.apache.ratis.util.TimeDuration;
 public record RaftSettings(Duration electionTimeout, int snapshotEntryCount, long segmentBytes) {
     public static final RaftSettings DEFAULTS = new RaftSettings(Duration.ofMillis(400), 4096, 4 << 20);
 
-    private static final SizeInBytes MAX_MESSAGE_SIZE = SizeInBytes.valueOf("2MB");
+    private static final SizeInBytes MAX_CHUNK_SIZE = SizeInBytes.valueOf("2MB");
+
+    /** An entry has some fields besides its command, and its frame in the write buffer has some more. */
+    private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
     RaftProperties toProperties(Path directory) {
         RaftProperties properties = new RaftProperties();
@@ -46,8 +50,11 @@ public record RaftSettings(Duration electionTimeout, int snapshotEntryCount, lon
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf(segmentBytes));
         RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
-        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, MAX_MESSAGE_SIZE);
-        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, MAX_MESSAGE_SIZE);
+        long maxEntryBytes = ReplicatedLog.MAX_COMMAND_BYTES + ENTRY_OVERHEAD_BYTES;
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(maxEntryBytes));
+        RaftServerConfigKeys.Log.setWriteBufferSize(
+                properties, SizeInBytes.valueOf(maxEntryBytes + ENTRY_OVERHEAD_BYTES));
+        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, MAX_CHUNK_SIZE);
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.ONE_SECOND);
 
         RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);

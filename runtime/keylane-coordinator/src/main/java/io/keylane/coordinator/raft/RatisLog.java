@@ -1,6 +1,7 @@
 package io.keylane.coordinator.raft;
 
 import io.keylane.coordinator.log.ReplicatedLog;
+import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.message.RaftMessage;
 import io.keylane.protocol.runtime.Environment;
@@ -50,6 +51,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private final Consumer<String> failureHandler;
     private final RaftChannel channel;
     private final RestartGuard guard;
+    private final DiskStallDetector diskStall;
     private final Thread queryThread = RaftChannel.createDaemon(this::queryPeers, "raft-restart");
     private final ClientId clientId = ClientId.randomId();
     private @Nullable Listener listener;
@@ -76,6 +78,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         this.failureHandler = failureHandler;
         this.channel = new RaftChannel(environment.getTransport(), environment.createRandom());
         this.guard = new RestartGuard(peerNames);
+        this.diskStall = new DiskStallDetector(settings.electionTimeout().multipliedBy(3), System::nanoTime);
     }
 
     @Override
@@ -85,15 +88,17 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     /** Loads the log and joins the peers. A corrupt log is set aside: the restart rule makes an empty one safe. */
     public void open() throws IOException {
+        requireWritableDisk();
         try {
             TornTailRepair.repairDirectory(
-                    directory.resolve(GROUP_ID.getUuid().toString()),
-                    directory.resolveSibling(directory.getFileName() + "-torn-segment"));
+                    getGroupDirectory(), directory.resolveSibling(directory.getFileName() + "-torn-segment"));
+            LogContinuity.ensureContinuity(getGroupDirectory());
             startServer();
         } catch (IOException | RuntimeException e) {
             if (isAccessFailure(e)) {
                 throw createStartupException(e);
             }
+            requireWritableDisk();
             startOnEmptyLog(e);
         }
         queryThread.start();
@@ -103,6 +108,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     public void proposeCommand(byte[] command) {
         RaftServer currentServer = server;
         if (currentServer == null) {
+            return;
+        }
+        if (command.length > MAX_COMMAND_BYTES) {
+            // Ratis would end the leadership.
+            LOG.error("Dropping a command of {} bytes; the limit is {}", command.length, MAX_COMMAND_BYTES);
             return;
         }
         RaftClientRequest request = RaftClientRequest.newBuilder()
@@ -175,6 +185,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         return guard.isVerified();
     }
 
+    /** Returns whether this coordinator has given up its leadership for a sync that has not returned. */
+    public boolean isDiskStalled() {
+        return diskStall.isStalled();
+    }
+
     /** Returns the peers whose terms this coordinator still needs before it may catch up. */
     public List<String> getUnansweredPeers() {
         return guard.getUnansweredPeers();
@@ -214,7 +229,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setStateMachine(stateMachine)
                 .setProperties(settings.toProperties(directory))
-                .setParameters(TransportRpcType.createParameters(new TransportRpc(channel, guard, peerNames)))
+                .setParameters(
+                        TransportRpcType.createParameters(new TransportRpc(channel, guard, diskStall, peerNames)))
                 .build();
         try {
             newServer.start();
@@ -224,7 +240,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         }
         stateMachine.restoreLoadedSnapshot();
         server = newServer;
-        channel.open(new GuardedService(newServer.getDivision(GROUP_ID), guard));
+        channel.open(new GuardedService(newServer.getDivision(GROUP_ID), guard, getGroupDirectory()));
+    }
+
+    private Path getGroupDirectory() {
+        return directory.resolve(GROUP_ID.getUuid().toString());
     }
 
     private void queryPeers() {
@@ -263,6 +283,21 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 "The coordinator log is corrupt; moved it to '{}' to copy a peer's: {}",
                 corruptDirectory,
                 loadFailure.toString());
+    }
+
+    /** Ratis reports a full disk with the same exceptions as a damaged file. */
+    private void requireWritableDisk() {
+        Path probeFile = directory.resolveSibling(directory.getFileName() + "-probe");
+        try {
+            try {
+                Files.write(probeFile, new byte[Math.toIntExact(settings.segmentBytes())]);
+                PrivateFiles.forcePath(probeFile);
+            } finally {
+                Files.deleteIfExists(probeFile);
+            }
+        } catch (IOException e) {
+            throw createStartupException(e);
+        }
     }
 
     private StartupException createStartupException(Exception cause) {

@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
  */
 final class TornTailRepair {
     private static final Logger LOG = LoggerFactory.getLogger(TornTailRepair.class);
-    private static final String OPEN_SEGMENT_PREFIX = "log_inprogress_";
+    static final String SNAPSHOT_PATTERN = "snapshot\\.\\d+_\\d+";
+    static final String OPEN_SEGMENT_PREFIX = "log_inprogress_";
     private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
 
     private record ValidPrefix(int length, int entryCount) {}
@@ -47,20 +48,16 @@ final class TornTailRepair {
         if (!Files.isDirectory(segmentDirectory)) {
             return;
         }
-        // The members are fixed, and a snapshot has a checksum of its own, so these files can be derived again.
-        Path members = segmentDirectory.resolve("raft-meta.conf");
-        if (members.toFile().length() == 0) {
-            Files.deleteIfExists(members);
-        }
-        for (Path snapshot : listFiles(groupDirectory.resolve("sm"), "snapshot\\.\\d+_\\d+")) {
-            if (MD5FileUtil.getDigestFileForFile(snapshot.toFile()).length() == 0) {
-                MD5FileUtil.computeAndSaveMd5ForFile(snapshot.toFile());
-            }
+        // Ratis trusts these files, which have no checksum. The members are fixed, and a snapshot has a checksum of its
+        // own.
+        Files.deleteIfExists(segmentDirectory.resolve("raft-meta.conf"));
+        for (Path snapshot : listFiles(groupDirectory.resolve("sm"), SNAPSHOT_PATTERN)) {
+            MD5FileUtil.computeAndSaveMd5ForFile(snapshot.toFile());
         }
         repairSegments(segmentDirectory, originalFile);
     }
 
-    private static List<Path> listFiles(Path directory, String namePattern) throws IOException {
+    static List<Path> listFiles(Path directory, String namePattern) throws IOException {
         try (Stream<Path> files = Files.isDirectory(directory) ? Files.list(directory) : Stream.empty()) {
             return files.filter(file -> file.getFileName().toString().matches(namePattern))
                     .toList();
@@ -90,7 +87,7 @@ final class TornTailRepair {
         byte[] bytes = Files.readAllBytes(segment);
         ValidPrefix prefix = findValidPrefix(bytes);
         if (IntStream.range(prefix.length(), bytes.length).anyMatch(offset -> bytes[offset] != 0)) {
-            Files.write(originalFile, bytes);
+            keepOriginal(originalFile, bytes);
             try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
                 channel.truncate(prefix.length()).force(true);
             }
@@ -101,6 +98,19 @@ final class TornTailRepair {
                     originalFile);
         }
         return prefix.entryCount();
+    }
+
+    /** A full disk must not make the log count as corrupt. */
+    private static void keepOriginal(Path originalFile, byte[] bytes) {
+        try {
+            Files.write(originalFile, bytes);
+        } catch (IOException e) {
+            LOG.warn("Cannot write '{}': {}", originalFile, e.toString());
+        }
+    }
+
+    static int countEntries(Path segment) throws IOException {
+        return findValidPrefix(Files.readAllBytes(segment)).entryCount();
     }
 
     private static ValidPrefix findValidPrefix(byte[] bytes) {

@@ -6,6 +6,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -30,12 +32,16 @@ import org.apache.ratis.server.raftlog.RaftLog;
 final class TransportRpc implements RaftServerRpc, ServerFactory {
     private record Follower(long leaderTerm, FollowerInfo info) {}
 
+    private static final long STALLED_CALL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final RaftChannel channel;
     private final RestartGuard guard;
+    private final DiskStallDetector diskStall;
     private final List<String> peerNames;
     private final Map<String, Follower> followers = new ConcurrentHashMap<>();
 
-    TransportRpc(RaftChannel channel, RestartGuard guard, List<String> peerNames) {
+    TransportRpc(RaftChannel channel, RestartGuard guard, DiskStallDetector diskStall, List<String> peerNames) {
+        this.diskStall = diskStall;
         this.channel = channel;
         this.guard = guard;
         this.peerNames = peerNames;
@@ -44,6 +50,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     /** Ratis counts a vote that involves an unverified coordinator only if all other peers grant theirs too. */
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        requireWorkingDisk();
         String voterName = getReceiver(request.getServerRequest());
         boolean isCandidateVerified = guard.isVerified();
         GuardedService.VoteReply vote = callVoter(voterName, request);
@@ -71,6 +78,14 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        diskStall.recordMatchIndex(peerNames.stream()
+                .map(followers::get)
+                .mapToLong(peer -> peer != null && peer.leaderTerm() == request.getLeaderTerm()
+                        ? peer.info().getMatchIndex()
+                        : RaftLog.INVALID_LOG_INDEX)
+                .min()
+                .orElse(RaftLog.INVALID_LOG_INDEX));
+        requireWorkingDisk();
         String peerName = getReceiver(request.getServerRequest());
         AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
                 channel.callPeer(peerName, RaftChannel.CallType.APPEND_ENTRIES, request.toByteArray()));
@@ -100,6 +115,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+        diskStall.handleLeadership(server.getRaftLog()::getFlushIndex);
         followers.put(follower.getId().toString(), new Follower(server.getInfo().getCurrentTerm(), follower));
         return LogAppender.newLogAppenderDefault(server, state, follower);
     }
@@ -132,6 +148,15 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
     @Override
     public void close() {}
+
+    /** Without heartbeats, the followers elect another leader and this one steps down, which needs no disk write. */
+    private void requireWorkingDisk() throws IOException {
+        if (diskStall.isStalled()) {
+            // Ratis repeats a failed call at once.
+            LockSupport.parkNanos(STALLED_CALL_DELAY_NANOS);
+            throw new IOException("This coordinator's disk is stalled");
+        }
+    }
 
     private GuardedService.VoteReply callVoter(String voterName, RequestVoteRequestProto request) throws IOException {
         return GuardedService.VOTE_REPLY_CODEC.fromBytes(

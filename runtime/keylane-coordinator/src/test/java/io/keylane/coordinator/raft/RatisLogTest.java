@@ -1,16 +1,21 @@
 package io.keylane.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +45,14 @@ final class RatisLogTest {
         MISSING_FIRST_SECTOR,
         NEXT_SEGMENT_WITHOUT_RENAME,
         METADATA_FILES
+    }
+
+    /** Damage that leaves each remaining file valid for Ratis. */
+    private enum Damage {
+        SNAPSHOT_DIGEST,
+        MISSING_SNAPSHOTS,
+        LOG_ENDS_BEFORE_SNAPSHOT,
+        MEMBER_NAME
     }
 
     @TempDir
@@ -244,6 +257,97 @@ final class RatisLogTest {
         }
         cluster.startAll();
         assertThat(cluster.waitForConvergence()).containsAll(committed);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Damage.class)
+    void leadsWithAllMembersAfterDamage(Damage damage) throws IOException {
+        cluster.commitCommands(120);
+        List<String> committed = cluster.waitForConvergence();
+        findRoles();
+        cluster.stopNode(follower);
+        try (Stream<Path> paths = Files.walk(cluster.getDirectory(follower))) {
+            damageFiles(paths.toList(), damage);
+        }
+
+        cluster.startNode(follower);
+        cluster.waitForConvergence();
+        RaftCluster.waitUntil("the damaged node leads", () -> {
+            cluster.transferLeadership(cluster.waitForLeader(), follower);
+            return cluster.isLeader(follower);
+        });
+
+        assertThat(cluster.waitForConvergence()).containsAll(committed);
+    }
+
+    private void damageFiles(List<Path> paths, Damage damage) throws IOException {
+        List<Path> segments = paths.stream()
+                .filter(path -> path.getFileName().toString().matches("log_.*"))
+                .sorted(Comparator.comparingLong(
+                        path -> Long.parseLong(path.getFileName().toString().replaceAll("^\\D+|-.*", ""))))
+                .toList();
+        for (Path path : paths) {
+            String name = path.getFileName().toString();
+            if (damage == Damage.SNAPSHOT_DIGEST && name.endsWith(".md5")) {
+                Files.writeString(path, "!" + Files.readString(path).substring(1));
+            } else if ((damage == Damage.MISSING_SNAPSHOTS && name.startsWith("snapshot."))
+                    || (damage == Damage.LOG_ENDS_BEFORE_SNAPSHOT && segments.indexOf(path) > 0)) {
+                Files.delete(path);
+            } else if (damage == Damage.LOG_ENDS_BEFORE_SNAPSHOT && segments.indexOf(path) == 0) {
+                Files.move(path, path.resolveSibling(name.replaceFirst("log_(\\d+)-.*", "log_inprogress_$1")));
+            } else if (damage == Damage.MEMBER_NAME && name.equals("raft-meta.conf")) {
+                String text = Files.readString(path, StandardCharsets.ISO_8859_1);
+                assertThat(text).contains("\u0001" + otherFollower);
+                Files.writeString(path, text.replace("\u0001" + otherFollower, "\u0001x"), StandardCharsets.ISO_8859_1);
+            }
+        }
+    }
+
+    @Test
+    void keepsLogInPlaceWhenDiskIsFull() throws IOException {
+        cluster.stopNode(follower);
+        Files.createSymbolicLink(directory.resolve(follower + "-probe"), Path.of("/dev/full"));
+
+        assertThatThrownBy(() -> cluster.startNode(follower)).hasMessageContaining("Cannot load the coordinator log");
+
+        cluster.stopNode(follower);
+        cluster.startNode(follower);
+        cluster.waitForConvergence();
+        assertThat(directory).isDirectoryNotContaining("glob:**-corrupt-*");
+    }
+
+    @Test
+    void syncsInstalledSnapshot() throws IOException {
+        cluster.commitCommands(120);
+        findRoles();
+        replaceDisk(follower, Disk.EMPTY);
+        Path recordingFile = directory.resolve("recording.jfr");
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            cluster.startNode(follower);
+            cluster.waitForConvergence();
+            recording.dump(recordingFile);
+        }
+
+        assertThat(RecordingFile.readAllEvents(recordingFile))
+                .map(event -> String.valueOf(event.getString("path")))
+                .anyMatch(path -> path.startsWith(cluster.getDirectory(follower).toString())
+                        && path.matches(".*/sm/snapshot\\.\\d+_\\d+"));
+    }
+
+    @Test
+    void commitsCommandOfSeveralMebibytes() {
+        String command = "x".repeat(5 << 20);
+
+        RaftCluster.waitUntil("the command is committed", () -> {
+            String currentLeader = cluster.waitForLeader();
+            cluster.proposeCommand(currentLeader, command);
+            cluster.commitCommands(1);
+            return cluster.getApplied(currentLeader).contains(command);
+        });
+
+        assertThat(cluster.waitForConvergence().contains(command)).isTrue();
     }
 
     private static void tearFile(Path path, TornWrite write) throws IOException {
