@@ -29,7 +29,7 @@ final class ScriptedStorageNode implements MessageHandler {
     String diskFailure = "";
     String zone = "";
     boolean reportsBackups;
-    private List<BackupMessage.BackupPosition> backups = List.of();
+    private final Map<Integer, BackupMessage.BackupPosition> backups = new TreeMap<>();
 
     private final Environment environment;
     private final ReportSender reports;
@@ -49,9 +49,9 @@ final class ScriptedStorageNode implements MessageHandler {
         if (message instanceof PlacementUpdate update) {
             placementVersions.merge(update.jobId(), update.placement().version(), Math::max);
         } else if (reportsBackups && message instanceof BackupMessage.Backup backup) {
-            backups = List.of(backup.position());
+            backups.put(backup.position().jobId(), backup.position());
         } else if (reportsBackups && message instanceof BackupMessage.BackupEntry entry) {
-            backups = List.of(entry.position());
+            backups.put(entry.position().jobId(), entry.position());
         } else if (message instanceof StorageDirective directive) {
             reports.recordDirective(senderName);
             directive
@@ -91,7 +91,7 @@ final class ScriptedStorageNode implements MessageHandler {
                 0,
                 diskFailure,
                 ScrubReport.EMPTY,
-                backups,
+                List.copyOf(backups.values()),
                 DiskUsage.UNKNOWN);
         reports.sendReport(report);
         environment.getMainLoop().schedule(REPORT_INTERVAL_NANOS, this::sendReports);

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The files of the {@link CoordinatorBackups}. A job alternates between two, so that one is intact while the other is
- * replaced. A failed write is only logged: the backup stays in memory, and the segment log reports a failed disk.
+ * replaced.
  *
  * <pre>
  * file:   a record with a Backup, then one with a BackupEntry per later commit
@@ -39,8 +39,6 @@ final class BackupFiles {
 
     /** The jobs whose last write succeeded in this process. Any other file may end in a partial record. */
     private final Set<Integer> appendableJobIds = new HashSet<>();
-
-    private boolean hasLastWriteFailed;
 
     BackupFiles(Disk disk) {
         this.disk = disk;
@@ -64,34 +62,22 @@ final class BackupFiles {
     }
 
     /** {@code backup} is the result of {@code changes}, of which only the first may be a {@link Backup}. The caller passes all changes of a job, in order. */
-    void saveChanges(List<BackupMessage> changes, Backup backup) {
+    void saveChanges(List<BackupMessage> changes, Backup backup) throws IOException {
         int jobId = backup.position().jobId();
-        try {
-            if (appendableJobIds.remove(jobId) && changes.get(0) instanceof BackupEntry) {
-                disk.appendAndSync(getCurrentName(jobId), encodeRecords(changes));
-            } else {
-                replaceFile(jobId, backup);
-            }
-            appendableJobIds.add(jobId);
-            hasLastWriteFailed = false;
-        } catch (IOException e) {
-            if (!hasLastWriteFailed) {
-                LOGGER.warn("Cannot save the coordinators' backup of jobId={}: {}", jobId, e.toString());
-            }
-            hasLastWriteFailed = true;
+        if (appendableJobIds.remove(jobId) && changes.get(0) instanceof BackupEntry) {
+            disk.appendAndSync(getCurrentName(jobId), encodeRecords(changes));
+        } else {
+            replaceFile(jobId, backup);
         }
+        appendableJobIds.add(jobId);
     }
 
-    void deleteFiles(int jobId) {
+    void deleteFiles(int jobId) throws IOException {
         appendableJobIds.remove(jobId);
-        try {
-            disk.deleteFile(getAlternateName(jobId));
-            disk.deleteFile(getCurrentName(jobId));
-            disk.syncDirectory();
-            fileNames.remove(jobId);
-        } catch (IOException e) {
-            LOGGER.warn("Cannot delete the coordinators' backup of jobId={}: {}", jobId, e.toString());
-        }
+        disk.deleteFile(getAlternateName(jobId));
+        disk.deleteFile(getCurrentName(jobId));
+        disk.syncDirectory();
+        fileNames.remove(jobId);
     }
 
     private void replaceFile(int jobId, Backup backup) throws IOException {

@@ -11,23 +11,31 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's backups of the coordinators' state, one per job. Each change is synced as soon as it arrives, on a loop of
  * its own, so it neither waits for segments nor delays them. Changes that arrive during a sync share the next one, so a
- * slow disk builds no backlog.
+ * slow disk builds no backlog. A failed write is repeated, and reported until it succeeds.
  *
  * <p>Thread ownership: the main loop. After the constructor, only {@code fileLoop} uses {@code files}. Both use
  * {@code pendingWrites}.
  */
 final class CoordinatorBackups {
-    /** {@code result} is the backup after {@code changes}. */
-    private record PendingWrite(List<BackupMessage> changes, Backup result) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorBackups.class);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** {@code result} is the backup after {@code changes}, or null for a deletion. */
+    private record PendingWrite(
+            List<BackupMessage> changes, @Nullable Backup result) {
         PendingWrite appendWrite(PendingWrite next) {
-            boolean isReplaced = next.changes.get(0) instanceof Backup;
+            boolean isReplaced = next.result == null || next.changes.get(0) instanceof Backup;
             return new PendingWrite(
                     isReplaced
                             ? next.changes
@@ -44,6 +52,11 @@ final class CoordinatorBackups {
     /** By job id. Each has one queued task, which removes it. */
     private final Map<Integer, PendingWrite> pendingWrites = new ConcurrentHashMap<>();
 
+    /** By job id, why its last write failed. */
+    private final TreeMap<Integer, String> failures = new TreeMap<>();
+
+    private boolean isRetryScheduled;
+
     /** Null until this node holds a backup. */
     private @Nullable EventLoop fileLoop;
 
@@ -56,6 +69,11 @@ final class CoordinatorBackups {
 
     List<BackupPosition> listPositions() {
         return backups.values().stream().map(Backup::position).toList();
+    }
+
+    /** Returns why a backup is only in memory, or an empty string. */
+    String getFailure() {
+        return failures.isEmpty() ? "" : failures.firstEntry().getValue();
     }
 
     void handleMessage(String senderName, BackupMessage message) {
@@ -79,20 +97,58 @@ final class CoordinatorBackups {
 
     void deleteBackup(int jobId) {
         if (backups.remove(jobId) != null) {
-            context.runTask(getFileLoop(), () -> files.deleteFiles(jobId));
+            queueWrite(jobId, new PendingWrite(List.of(), null));
         }
     }
 
     private void saveChange(BackupMessage change, Backup result) {
         int jobId = result.position().jobId();
         backups.put(jobId, result);
-        var write = new PendingWrite(List.of(change), result);
+        queueWrite(jobId, new PendingWrite(List.of(change), result));
+    }
+
+    private void queueWrite(int jobId, PendingWrite write) {
         if (pendingWrites.computeIfPresent(jobId, (unused, pending) -> pending.appendWrite(write)) == null) {
             pendingWrites.put(jobId, write);
-            context.runTask(getFileLoop(), () -> {
-                PendingWrite pending = Objects.requireNonNull(pendingWrites.remove(jobId));
-                files.saveChanges(pending.changes(), pending.result());
-            });
+            context.computeResult(getFileLoop(), () -> writeFiles(jobId), failure -> recordOutcome(jobId, failure));
+        }
+    }
+
+    /** Runs on {@code fileLoop}. Returns why the write failed, or an empty string. */
+    private String writeFiles(int jobId) {
+        PendingWrite pending = Objects.requireNonNull(pendingWrites.remove(jobId));
+        Backup result = pending.result();
+        try {
+            if (result == null) {
+                files.deleteFiles(jobId);
+            } else {
+                files.saveChanges(pending.changes(), result);
+            }
+            return "";
+        } catch (IOException exception) {
+            return "Cannot write the coordinators' backup of jobId=%d: %s".formatted(jobId, exception);
+        }
+    }
+
+    private void recordOutcome(int jobId, String failure) {
+        if (failure.isEmpty()) {
+            failures.remove(jobId);
+            return;
+        }
+        if (failures.put(jobId, failure) == null) {
+            LOGGER.warn("{}", failure);
+        }
+        if (!isRetryScheduled) {
+            isRetryScheduled = true;
+            context.schedule(RETRY_DELAY_NANOS, this::repeatFailedWrites);
+        }
+    }
+
+    private void repeatFailedWrites() {
+        isRetryScheduled = false;
+        for (int jobId : failures.keySet()) {
+            Backup backup = backups.get(jobId);
+            queueWrite(jobId, new PendingWrite(backup == null ? List.of() : List.of(backup), backup));
         }
     }
 

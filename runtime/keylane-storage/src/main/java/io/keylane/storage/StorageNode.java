@@ -156,7 +156,7 @@ public final class StorageNode implements MessageHandler {
         } else if (service != null && message instanceof RunMessage runMessage) {
             service.handleRunMessage(senderName, runMessage);
         } else if (service != null
-                && ((message instanceof StorageDirective directive && service.handleDirective(directive))
+                && ((message instanceof StorageDirective directive && service.handleDirective(senderName, directive))
                         || (message instanceof PlacementUpdate update && service.handlePlacement(update)))) {
             sendReport();
         }
@@ -258,6 +258,11 @@ public final class StorageNode implements MessageHandler {
         }
     }
 
+    private String describeWriteFailure(StorageService openService) {
+        String logFailure = openService.getLogFailure();
+        return logFailure.isEmpty() && backups != null ? backups.getFailure() : logFailure;
+    }
+
     /** The first report waits for recovery, so that it does not describe an empty disk. */
     private void sendReport() {
         if (service == null && storeFailure.isEmpty()) {
@@ -272,7 +277,7 @@ public final class StorageNode implements MessageHandler {
                 incarnation,
                 jobs,
                 (long) metrics.repairedBytes.count(),
-                service == null ? storeFailure : service.getLogFailure(),
+                service == null ? storeFailure : describeWriteFailure(service),
                 service == null ? ScrubReport.EMPTY : service.getScrubber().createReport(),
                 backups == null ? List.of() : backups.listPositions(),
                 diskUsage);

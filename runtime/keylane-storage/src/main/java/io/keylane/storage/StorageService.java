@@ -5,6 +5,7 @@ import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.StorageDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobDirective;
 import io.keylane.protocol.message.ControlMessage.StorageJobReport;
+import io.keylane.protocol.message.DirectiveRejection;
 import io.keylane.protocol.message.EditMessage;
 import io.keylane.protocol.message.EditMessage.JobDeletion;
 import io.keylane.protocol.message.EditMessage.PurgeRequest;
@@ -141,12 +142,14 @@ final class StorageService {
     }
 
     /** Returns whether the directive names a new job. */
-    boolean handleDirective(StorageDirective directive) {
+    boolean handleDirective(String senderName, StorageDirective directive) {
         boolean isLatest = directive.term() > directiveTerm
                 || (directive.term() == directiveTerm && directive.sequenceNumber() >= directiveSequenceNumber);
         if (isLatest) {
             directiveTerm = directive.term();
             directiveSequenceNumber = directive.sequenceNumber();
+        } else {
+            context.sendMessage(senderName, new DirectiveRejection(directiveTerm));
         }
         int jobCount = jobs.size();
         for (StorageJobDirective jobDirective : directive.jobs()) {

@@ -78,6 +78,34 @@ class CoordinatorBackupsTest {
         assertThat(new BackupFiles(disk).loadBackups().get(1).entries()).hasSize(101 - Math.max(1, replacementEpoch));
     }
 
+    @Test
+    void reportsFailedWriteAndRepeatsItWithoutFurtherCommit() throws IOException {
+        var backups = new CoordinatorBackups(context);
+        sendCommit(backups, 1, false);
+        disk.setSyncMode(SimulatedDisk.SyncMode.FAILING);
+        BackupPosition position = sendCommit(backups, 2, true);
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(backups.getFailure()).contains("jobId=1", "Input/output error");
+
+        disk.setSyncMode(SimulatedDisk.SyncMode.WORKING);
+        simulation.runFor(Duration.ofSeconds(1));
+        disk.simulatePowerLoss(simulation.createRandom());
+
+        assertThat(backups.getFailure()).isEmpty();
+        assertThat(new CoordinatorBackups(context).listPositions()).containsExactly(position);
+    }
+
+    @Test
+    void savesBackupThatFollowsQueuedSaveAndDeletion() throws IOException {
+        var backups = new CoordinatorBackups(context);
+        queueCommit(backups, 1, false);
+        backups.deleteBackup(1);
+
+        BackupPosition position = sendCommit(backups, 2, false);
+
+        assertThat(new CoordinatorBackups(context).listPositions()).containsExactly(position);
+    }
+
     private BackupPosition sendCommit(CoordinatorBackups backups, int epoch, boolean isEntry) {
         BackupPosition position = queueCommit(backups, epoch, isEntry);
         simulation.runFor(Duration.ofMillis(5));

@@ -8,8 +8,11 @@ import io.keylane.protocol.message.BackupMessage;
 import io.keylane.protocol.testing.SimulatedNetwork.Interceptor;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.storage.testing.SimulatedDisk;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,6 +84,26 @@ final class CoordinatorLossScenarioTest {
         assertThat(cluster.getJobRecord().lifecycle().failure()).isNull();
 
         network.removeInterceptor(slowHolder);
+        assertJobContinues();
+    }
+
+    @Test
+    void continuesWhenTwoBackupsHaveMalformedRecord() throws IOException {
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        appendRecords();
+
+        cluster.loseCoordinatorEntries(1000);
+        for (SimulatedDisk disk : cluster.disks.subList(0, 2)) {
+            String name = disk.listFiles().stream()
+                    .filter(file -> file.startsWith("coordinator-backup-1"))
+                    .findFirst()
+                    .orElseThrow();
+            disk.corruptByte(name, (int) disk.getFileSize(name) / 2);
+        }
+        cluster.restartStorageAfterPowerLoss();
+        cluster.startCoordinators();
+
         assertJobContinues();
     }
 

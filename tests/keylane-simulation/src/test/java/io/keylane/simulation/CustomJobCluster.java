@@ -8,6 +8,7 @@ import io.keylane.api.serialization.Serializers;
 import io.keylane.coordinator.Coordinator;
 import io.keylane.coordinator.CoordinatorSettings;
 import io.keylane.coordinator.leader.Leader;
+import io.keylane.coordinator.state.ClusterState;
 import io.keylane.coordinator.state.JobRecord;
 import io.keylane.coordinator.testing.SimulatedLog;
 import io.keylane.engine.model.EncodingSink;
@@ -85,6 +86,18 @@ final class CustomJobCluster implements Job {
         log.loseEntries(entryCount);
     }
 
+    int getCoordinatorEntryCount() {
+        return log.getEntryCount();
+    }
+
+    ClusterState getClusterState() {
+        return log.getCommittedState();
+    }
+
+    void changeLeader() {
+        log.changeLeader();
+    }
+
     void restartStorageAfterPowerLoss() {
         STORAGE_NAMES.forEach(name -> simulation.findRunningNode(name).crashSilently());
         disks.forEach(disk -> disk.simulatePowerLoss(simulation.createRandom()));
@@ -92,6 +105,7 @@ final class CustomJobCluster implements Job {
     }
 
     void startCoordinators() {
+        coordinators.clear();
         var settings = new CoordinatorSettings(
                 4, 1, 3, CoordinatorSettings.Checkpoints.DEFAULTS, CoordinatorSettings.Timeouts.DEFAULTS);
         COORDINATOR_NAMES.forEach(name -> coordinators.add(log.startCoordinator(simulation.startNode(name), settings)));
@@ -171,7 +185,7 @@ final class CustomJobCluster implements Job {
                         .allMatch(position -> position.offset() == input.getEndOffset(position.partition())));
     }
 
-    private void startStorageNode(String name) {
+    void startStorageNode(String name) {
         int index = STORAGE_NAMES.indexOf(name);
         SimulatedNode node = simulation.startNode(name);
         SimulatedDisk disk = disks.get(index);

@@ -72,7 +72,9 @@ final class EditScheduler {
                 && plan != null
                 && (job.jobId() == request.jobId() || job.instanceId().equals(plan.instanceId()))) {
             return createDirective(request, EditStatus.FINISHED, "The import has finished");
-        } else if (job != null && plan != null && !plan.replacesJob()) {
+        } else if (plan != null
+                && !plan.replacesJob()
+                && (job != null || state.findLostJob(request.jobName()) != null)) {
             return createDirective(
                     request,
                     EditStatus.REFUSED,
@@ -196,7 +198,8 @@ final class EditScheduler {
                 plan.positions(),
                 watermarks,
                 plan.eventTime(),
-                plan.formerPartitionCounts());
+                plan.formerPartitionCounts(),
+                storage.recovery.findHighestAttempt(request.jobName()));
     }
 
     private @Nullable Editor findEditor() {

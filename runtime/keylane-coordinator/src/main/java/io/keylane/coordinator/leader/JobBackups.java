@@ -35,7 +35,7 @@ final class JobBackups {
     private static final int MAX_ENTRY_COUNT = 256;
 
     /** How long a restoration waits for a holder that has not reported, and may have a newer backup. */
-    private static final Duration HOLDER_TIMEOUT = Duration.ofSeconds(30);
+    static final Duration HOLDER_TIMEOUT = Duration.ofSeconds(30);
 
     private final LeaderContext context;
     private final StorageRegistry storage;
@@ -69,10 +69,7 @@ final class JobBackups {
 
     void handleReport(StorageReport report, JobRecord job) {
         String nodeName = report.endpoint().name();
-        BackupPosition position = report.backups().stream()
-                .filter(candidate -> candidate.jobId() == job.jobId())
-                .findFirst()
-                .orElse(null);
+        BackupPosition position = findPosition(report, job.jobId());
         if (position != null && position.isAfter(getPosition(job))) {
             if (!receivedPositions.contains(position)) {
                 requestDeadlinesNanos.put(
@@ -93,8 +90,7 @@ final class JobBackups {
     void handleBackup(String nodeName, Backup backup, JobRecord job) {
         receivedPositions.add(backup.position());
         requestDeadlinesNanos.keySet().removeIf(backup.position()::includes);
-        JobRecord candidate = JobRestoration.replayCommands(
-                backup.entries().stream().map(Command::fromBytes).toList());
+        JobRecord candidate = replayBackup(backup);
         if (!backup.position().isAfter(getPosition(restoredJob == null ? job : restoredJob))) {
             return;
         }
@@ -115,10 +111,31 @@ final class JobBackups {
         requestDeadlinesNanos.values().removeIf(deadlineNanos -> context.clock.getNanos() >= deadlineNanos);
         return !requestDeadlinesNanos.isEmpty()
                 || (planRestoration(job) instanceof Change.RestoreJob restoration
-                        && !context.clock.hasElapsed(restoredJobNanos, HOLDER_TIMEOUT)
-                        && listHolders(restoration.job()).stream()
-                                .map(storage::findReport)
-                                .anyMatch(Objects::isNull));
+                        && isAwaitingHolder(context, storage, restoration.job(), restoredJobNanos));
+    }
+
+    /** Returns whether a holder of {@code backup}, which arrived at {@code arrivalNanos}, may yet report a newer one. */
+    static boolean isAwaitingHolder(
+            LeaderContext context, StorageRegistry storage, JobRecord backup, long arrivalNanos) {
+        return !context.clock.hasElapsed(arrivalNanos, HOLDER_TIMEOUT)
+                && listHolders(backup).stream().map(storage::findReport).anyMatch(Objects::isNull);
+    }
+
+    static @Nullable BackupPosition findPosition(StorageReport report, int jobId) {
+        return report.backups().stream()
+                .filter(candidate -> candidate.jobId() == jobId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    static JobRecord replayBackup(Backup backup) {
+        return JobRestoration.replayCommands(
+                backup.entries().stream().map(Command::fromBytes).toList());
+    }
+
+    /** Replaces the backups after a change that {@link JobRestoration#replayCommands} cannot apply. */
+    void broadcastBackup(JobRecord job) {
+        listHolders(job).forEach(nodeName -> context.sendMessage(nodeName, createBackup(job)));
     }
 
     /** A backup may be ahead only because a later leader exists. The command's expected revision is then stale. */

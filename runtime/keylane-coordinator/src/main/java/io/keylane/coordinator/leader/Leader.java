@@ -25,6 +25,7 @@ import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.ControlMessage.WorkerRegistration;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import io.keylane.protocol.message.ControlMessage.WorkerStatistics;
+import io.keylane.protocol.message.DirectiveRejection;
 import io.keylane.protocol.message.EditMessage.EditDirective;
 import io.keylane.protocol.message.EditMessage.EditRequest;
 import io.keylane.protocol.message.HealthMessage.HealthReport;
@@ -75,18 +76,23 @@ public final class Leader implements MessageHandler {
 
     @Override
     public void handleMessage(String senderName, Message message) {
-        if (message instanceof StorageReport report) {
+        if (message instanceof StorageReport received) {
+            StorageReport report = storage.recovery.clusterBackups.maskOtherHistory(received);
             storage.handleReport(report);
             context.state
                     .getJobs()
                     .forEach(
                             job -> controllers.getController(job.name()).backups.handleReport(report, job));
         } else if (message instanceof BackupMessage.Backup backup) {
+            storage.recovery.handleBackup(senderName, backup);
             context.state.getJobs().stream()
                     .filter(job -> job.jobId() == backup.position().jobId())
                     .forEach(
                             job -> controllers.getController(job.name()).backups.handleBackup(senderName, backup, job));
+        } else if (message instanceof DirectiveRejection rejection) {
+            storage.recovery.handleRejection(rejection.term());
         } else if (message instanceof WorkerReport report) {
+            storage.recovery.recordWorkerAttempt(report.jobName(), report.attempt());
             JobController controller = controllers.claimWorker(senderName, report.jobName());
             monitors.getPhases(report.jobName())
                     .handleAcknowledgments(senderName, report.attempt(), report.acknowledgments());
@@ -120,7 +126,11 @@ public final class Leader implements MessageHandler {
 
     /** Reacts to a command that has just taken effect. */
     public void handleCommit(Command command, byte[] encodedCommand) {
-        if (command.change() instanceof Change.RegisterSavepoint) {
+        if (command.change().affectsClusterRecord()) {
+            storage.recovery.handleCommit();
+        }
+        if (command.change() instanceof Change.RegisterSavepoint
+                || command.change() instanceof Change.MergeClusterRecord) {
             return;
         } else if (command.change() instanceof DecommissionNode) {
             storageAdmin.update();
@@ -130,7 +140,8 @@ public final class Leader implements MessageHandler {
             if (command.change() instanceof Change.FinishImport) {
                 // The workers register again, and are admitted against the new state.
                 dropController(ImportNames.toJobName(command.jobName()));
-                controllers.getController(ImportNames.toJobName(command.jobName()));
+                JobController imported = controllers.getController(ImportNames.toJobName(command.jobName()));
+                imported.backups.broadcastBackup(getJob(imported));
             }
             return;
         }
@@ -241,6 +252,9 @@ public final class Leader implements MessageHandler {
 
     /** Returns whether {@code change} is committed. Otherwise it proposes it, and the caller asks again. */
     public boolean tryRegisterSavepoint(Change.RegisterSavepoint change) {
+        if (!storage.recovery.clusterBackups.isRecordCurrent()) {
+            return false;
+        }
         var savepoints = context.state.getSavepoints();
         if (!savepoints.isApplied(change)) {
             context.log.proposeCommand(new Command("", savepoints.revision(), change).toBytes());
@@ -285,6 +299,7 @@ public final class Leader implements MessageHandler {
 
     private void handleTick() {
         context.clock.getNanos();
+        storage.recovery.update();
         controllers.removeUnusedControllers();
         controllers.forEachController(JobController::update);
         controllers.forEachController(monitors::updateProgress);

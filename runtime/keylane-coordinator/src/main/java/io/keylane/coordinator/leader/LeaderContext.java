@@ -39,6 +39,11 @@ final class LeaderContext {
         this.clock = new ObservedClock(environment.getMainLoop(), timeouts.tick());
     }
 
+    /** Returns the term of this leader's directives, which also exceeds those of the leaders of a lost log. */
+    long getDirectiveTerm() {
+        return term + state.getIdentity().termOffset();
+    }
+
     long allocateSequenceNumber() {
         return ++sequenceNumber;
     }

@@ -1,6 +1,7 @@
 package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.state.JobRecord;
+import io.keylane.coordinator.state.Lifecycle;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
 import org.jspecify.annotations.Nullable;
@@ -38,15 +39,12 @@ final class LogLossDetector {
         if (evidence == null) {
             return null;
         }
-        String message = ("The coordinators have lost committed log entries: %s, but the log ends at attempt=%d,"
-                        + " checkpoint=%s, placementVersion=%d. Start all storage nodes, which hold backups."
-                        + " If the job stays FAILED, run 'keylane savepoint restore --replace --repeat-output'")
+        return Lifecycle.describeLogLoss("%s, but the log ends at attempt=%d, checkpoint=%s, placementVersion=%d"
                 .formatted(
                         evidence,
                         job.attempt().number(),
                         job.getCompleted(),
-                        job.placement().version());
-        return new Failure(true, message, "", -1, -1);
+                        job.placement().version()));
     }
 
     private static boolean isAhead(WorkerReport report, @Nullable JobRecord job) {

@@ -86,11 +86,14 @@ final class StorageRegistry {
         }
     }
 
+    final LogLossRecovery recovery;
+
     private final LeaderContext context;
     private final Map<String, Node> nodes = new TreeMap<>();
 
     StorageRegistry(LeaderContext context) {
         this.context = context;
+        this.recovery = new LogLossRecovery(context, this);
     }
 
     void handleReport(StorageReport report) {
@@ -109,12 +112,27 @@ final class StorageRegistry {
         if (isNewProcess || context.clock.hasElapsed(node.lastBroadcastNanos, context.timeouts.tick())) {
             sendDirective(report);
         }
-        IntStream.concat(
-                        report.jobs().stream().mapToInt(StorageJobReport::jobId),
-                        report.backups().stream().mapToInt(BackupMessage.BackupPosition::jobId))
-                .distinct()
+        recovery.handleReport(report);
+        listJobIds(report)
                 .filter(context.state::isDeleted)
                 .forEach(jobId -> context.sendMessage(report.endpoint().name(), new JobDeletion(jobId)));
+    }
+
+    /** Returns the ids of the jobs of which the node has data or a backup. */
+    static IntStream listJobIds(StorageReport report) {
+        return IntStream.concat(
+                        report.jobs().stream().mapToInt(StorageJobReport::jobId),
+                        report.backups().stream().mapToInt(BackupMessage.BackupPosition::jobId))
+                .distinct();
+    }
+
+    /** Returns the last report of each node that is alive. */
+    List<StorageReport> listLiveReports() {
+        return nodes.values().stream()
+                .filter(node -> node.detector.isAlive())
+                .map(node -> node.report)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     void handleDisconnect(String nodeName) {
@@ -141,6 +159,9 @@ final class StorageRegistry {
     /** Returns the placement of a new job, or null while it must wait for more nodes. {@code requestNanos} is when the wait began. */
     @Nullable
     Placement planFirstPlacement(int keyGroupCount, List<SourcePosition> positions, long requestNanos) {
+        if (recovery.isPending()) {
+            return null;
+        }
         // Such a node may have failed before the request.
         if (nodes.values().stream()
                 .anyMatch(node -> node.detector.isAlive() && node.detector.getLastMessageNanos() < requestNanos)) {
@@ -219,7 +240,7 @@ final class StorageRegistry {
                                 report.placementVersion());
             }
         }
-        return null;
+        return recovery.findSuccessor(job);
     }
 
     private static boolean isAhead(StorageJobReport report, JobRecord job) {
@@ -279,7 +300,8 @@ final class StorageRegistry {
                         job.recoveryPoint().getEventTime().expiryLimit()))
                 .toList();
         context.sendMessage(
-                report.endpoint().name(), new StorageDirective(context.term, context.allocateSequenceNumber(), jobs));
+                report.endpoint().name(),
+                new StorageDirective(context.getDirectiveTerm(), context.allocateSequenceNumber(), jobs));
     }
 
     private List<JobRecord> getJobsOfNode(StorageReport report) {

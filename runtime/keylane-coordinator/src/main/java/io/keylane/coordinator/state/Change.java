@@ -17,6 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A transition of one job. The names of these records are stored, as checksums. */
 public sealed interface Change {
+    /** Returns whether this change can alter the {@link ClusterRecord}. */
+    default boolean affectsClusterRecord() {
+        return this instanceof CreateJob
+                || this instanceof DeleteJob
+                || this instanceof FinishImport
+                || this instanceof RestoreJob
+                || this instanceof DecommissionNode
+                || this instanceof RegisterSavepoint
+                || this instanceof MergeClusterRecord;
+    }
 
     record CreateJob(String instanceId, Placement placement) implements Change {}
 
@@ -107,14 +117,19 @@ public sealed interface Change {
             String progress,
             @Nullable Long maxWatermark) implements Change {}
 
-    /** Renames an import's job to its real name, in place of an existing job if {@code replacesJob}. */
+    /**
+     * Renames an import's job to its real name, in place of an existing job if {@code replacesJob}.
+     *
+     * @param highestReportedAttempt of the replaced job, on any node; it exceeds the log's if that has lost entries
+     */
     record FinishImport(
             boolean replacesJob,
             StateCatalog catalog,
             List<SourcePosition> positions,
             long[] keyGroupWatermarks,
             @Nullable EventTimeState eventTime,
-            Map<String, List<Integer>> formerPartitionCounts)
+            Map<String, List<Integer>> formerPartitionCounts,
+            int highestReportedAttempt)
             implements Change {}
 
     /** Ends the attempt, so that none that has read the record completes a checkpoint. Later attempts skip it. */
@@ -127,6 +142,9 @@ public sealed interface Change {
 
     /** Replaces a job whose commands the log has lost with a backup from a storage node. */
     record RestoreJob(JobRecord job) implements Change {}
+
+    /** Adds what {@code record} knows and the log lacks. Its command names no job, and expects no revision. */
+    record MergeClusterRecord(ClusterRecord record) implements Change {}
 
     /** Changes the {@link StorageMembership}, whose revision its command expects. That command names no job. */
     record DecommissionNode(String nodeName, boolean isDecommissioned) implements Change {}

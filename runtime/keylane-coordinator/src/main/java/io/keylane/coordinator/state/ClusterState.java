@@ -2,6 +2,9 @@ package io.keylane.coordinator.state;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.state.Change.CreateJob;
+import io.keylane.coordinator.state.ClusterRecord.KnownJob;
+import io.keylane.coordinator.state.ClusterRecord.LogIdentity;
+import io.keylane.protocol.Failure;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -10,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All jobs of the cluster. Equal on each coordinator that has applied the same commands. Not thread-safe. */
@@ -54,7 +58,9 @@ public final class ClusterState {
             int highestJobId,
             Map<String, Integer> retiredAttempts,
             List<JobSnapshot> jobs,
-            @Nullable SavepointRegistry savepoints) {}
+            @Nullable SavepointRegistry savepoints,
+            @Nullable LogIdentity identity,
+            List<KnownJob> lostJobs) {}
 
     private final Map<String, JobRecord> jobs = new TreeMap<>();
     private final Map<String, CheckpointHistory> histories = new HashMap<>();
@@ -62,7 +68,39 @@ public final class ClusterState {
     private final Map<String, Integer> retiredAttempts = new TreeMap<>();
     private StorageMembership storageMembership = StorageMembership.INITIAL;
     private SavepointRegistry savepoints = SavepointRegistry.EMPTY;
-    private int highestJobId;
+    private JobIds jobIds = new JobIds(0, List.of());
+    private LogIdentity identity = LogIdentity.NONE;
+
+    public LogIdentity getIdentity() {
+        return identity;
+    }
+
+    public int getHighestJobId() {
+        return jobIds.getHighest();
+    }
+
+    /** Returns the jobs that an earlier log had, and that no backup has restored. */
+    public List<KnownJob> listLostJobs() {
+        return jobIds.listLostJobs();
+    }
+
+    /** Returns a lost job that may be {@code jobName}. An unnamed one is not, once a job of that name has been ended. */
+    public @Nullable KnownJob findLostJob(String jobName) {
+        return jobIds.findLostJob(jobName, !jobs.containsKey(jobName) && !retiredAttempts.containsKey(jobName));
+    }
+
+    public ClusterRecord createClusterRecord() {
+        return new ClusterRecord(
+                identity,
+                jobIds.getHighest(),
+                Stream.concat(
+                                jobs.values().stream().map(job -> new KnownJob(job.jobId(), job.name(), "")),
+                                listLostJobs().stream())
+                        .toList(),
+                new TreeMap<>(retiredAttempts),
+                storageMembership,
+                savepoints);
+    }
 
     public SavepointRegistry getSavepoints() {
         return savepoints;
@@ -82,7 +120,10 @@ public final class ClusterState {
 
     /** Returns whether a job had this id, which no other job will get. */
     public boolean isDeleted(int jobId) {
-        return jobId > 0 && jobId <= highestJobId && jobs.values().stream().noneMatch(job -> job.jobId() == jobId);
+        return jobId > 0
+                && jobId <= jobIds.getHighest()
+                && !jobIds.isLost(jobId)
+                && jobs.values().stream().noneMatch(job -> job.jobId() == jobId);
     }
 
     /** Returns the last attempt of the deleted or replaced jobs of this name, or 0. */
@@ -100,7 +141,20 @@ public final class ClusterState {
 
     /** Applies {@code command} unless it is stale or invalid, and returns whether it did. */
     public boolean applyCommand(Command command) {
-        if (command.change() instanceof Change.DecommissionNode change) {
+        boolean isApplied = applyChange(command);
+        // A restoration must not make the log look newer than a backup that it has yet to merge.
+        boolean isRestoration =
+                command.change() instanceof Change.MergeClusterRecord || command.change() instanceof Change.RestoreJob;
+        if (isApplied && command.change().affectsClusterRecord() && !isRestoration) {
+            identity = identity.advanceRevision();
+        }
+        return isApplied;
+    }
+
+    private boolean applyChange(Command command) {
+        if (command.change() instanceof Change.MergeClusterRecord merge) {
+            return mergeRecord(merge.record());
+        } else if (command.change() instanceof Change.DecommissionNode change) {
             boolean isCurrent = command.expectedRevision() == storageMembership.revision();
             storageMembership = isCurrent ? storageMembership.applyChange(change) : storageMembership;
             return isCurrent;
@@ -111,11 +165,14 @@ public final class ClusterState {
         }
         String jobName = command.jobName();
         JobRecord job = jobs.get(jobName);
-        if (job == null) {
+        if (command.change() instanceof Change.RestoreJob restoration
+                && (job == null || job.jobId() != restoration.job().jobId())) {
+            return command.expectedRevision() == (job == null ? 0 : job.revision()) && restoreLostJob(restoration, job);
+        } else if (job == null) {
             if (!(command.change() instanceof CreateJob creation)) {
                 return false;
             }
-            addJob(JobRecord.create(++highestJobId, jobName, creation, getRetiredAttempt(jobName)), List.of());
+            createJob(jobName, creation);
             return true;
         }
         if (command.expectedRevision() != job.revision() || !job.permitsChange(command.change())) {
@@ -125,6 +182,7 @@ public final class ClusterState {
             return finishImport(job, finish);
         } else if (command.change() instanceof Change.DeleteJob) {
             removeJob(jobName);
+            jobIds.deletePredecessors(jobName, Integer.MAX_VALUE);
         } else {
             jobs.put(jobName, job.applyChange(command.change()));
             getHistory(jobName).recordChange(command.change());
@@ -136,8 +194,14 @@ public final class ClusterState {
         List<JobSnapshot> snapshots = jobs.values().stream()
                 .map(job -> JobSnapshot.packJob(job, getHistory(job.name())))
                 .toList();
-        return StoredFormat.SNAPSHOT.encodeValue(
-                new Snapshot(storageMembership, highestJobId, retiredAttempts, snapshots, savepoints));
+        return StoredFormat.SNAPSHOT.encodeValue(new Snapshot(
+                storageMembership,
+                jobIds.getHighest(),
+                retiredAttempts,
+                snapshots,
+                savepoints,
+                identity,
+                listLostJobs()));
     }
 
     public static ClusterState fromBytes(byte[] bytes) {
@@ -145,7 +209,8 @@ public final class ClusterState {
         Snapshot stored = StoredFormat.SNAPSHOT.decodeValue(bytes);
         state.storageMembership = stored.storageMembership();
         state.savepoints = Objects.requireNonNullElse(stored.savepoints(), SavepointRegistry.EMPTY);
-        state.highestJobId = stored.highestJobId();
+        state.jobIds = new JobIds(stored.highestJobId(), stored.lostJobs());
+        state.identity = Objects.requireNonNullElse(stored.identity(), LogIdentity.NONE);
         state.retiredAttempts.putAll(stored.retiredAttempts());
         for (JobSnapshot snapshot : stored.jobs()) {
             state.addJob(snapshot.job(), snapshot.unpackHistory());
@@ -153,6 +218,54 @@ public final class ClusterState {
                     Objects.requireNonNullElse(snapshot.incidents(), IncidentHistory.EMPTY);
         }
         return state;
+    }
+
+    /** A job that may be a lost one must not start on empty state. It waits for a backup or for the operator. */
+    private void createJob(String jobName, CreateJob creation) {
+        KnownJob lostJob = ImportNames.isImportName(jobName) ? null : findLostJob(jobName);
+        JobRecord job = JobRecord.create(jobIds.allocateJobId(), jobName, creation, getRetiredAttempt(jobName));
+        if (lostJob != null) {
+            Failure failure = Lifecycle.describeLogLoss(lostJob.describeJob() + ", which the log lacks");
+            var lifecycle = new Lifecycle(Lifecycle.Phase.LOG_LOST, failure, 1, new long[0]);
+            job = job.applyChange(new Change.HaltJob(lifecycle, List.of(), List.of()));
+        }
+        addJob(job, List.of());
+    }
+
+    private boolean restoreLostJob(Change.RestoreJob restoration, @Nullable JobRecord replaced) {
+        JobRecord job = restoration.job();
+        if (!jobIds.isLost(job.jobId()) || (replaced != null && JobRestoration.isReplacedBy(job, replaced))) {
+            return false;
+        }
+        removeJob(job.name());
+        jobIds.removeLostJob(job.jobId());
+        jobIds.deletePredecessors(job.name(), job.jobId());
+        addJob(job.applyChange(restoration), List.of());
+        return true;
+    }
+
+    private boolean mergeRecord(ClusterRecord record) {
+        if (!identity.isSameHistory(record.identity().historyId())) {
+            return false;
+        }
+        jobIds.mergeRecord(record);
+        if (record.identity().revision() > identity.revision()) {
+            // The log may have lost the end of an import.
+            for (KnownJob known : record.jobs()) {
+                JobRecord imported = jobs.get(ImportNames.toImportName(known.name()));
+                if (imported != null && imported.jobId() == known.jobId()) {
+                    removeJob(imported.name());
+                    jobIds.addLostJob(known);
+                }
+            }
+            record.retiredAttempts().forEach((name, attempt) -> retiredAttempts.merge(name, attempt, Math::max));
+            savepoints = savepoints.mergeRegistry(record.savepoints());
+            if (record.storageMembership().revision() > storageMembership.revision()) {
+                storageMembership = record.storageMembership();
+            }
+        }
+        identity = identity.mergeIdentity(record.identity());
+        return true;
     }
 
     private void addJob(JobRecord job, List<CheckpointSummary> summaries) {
@@ -164,11 +277,15 @@ public final class ClusterState {
 
     private boolean finishImport(JobRecord imported, Change.FinishImport finish) {
         String jobName = ImportNames.toJobName(imported.name());
-        if (jobs.containsKey(jobName) && !finish.replacesJob()) {
+        if ((jobs.containsKey(jobName) || findLostJob(jobName) != null) && !finish.replacesJob()) {
             return false;
         }
         removeJob(imported.name());
         removeJob(jobName);
+        jobIds.deletePredecessors(jobName, imported.jobId());
+        if (finish.highestReportedAttempt() > 0) {
+            retiredAttempts.merge(jobName, finish.highestReportedAttempt(), Math::max);
+        }
         addJob(imported.finishImport(finish, getRetiredAttempt(jobName)), List.of());
         return true;
     }
@@ -177,7 +294,7 @@ public final class ClusterState {
         JobRecord job = jobs.remove(jobName);
         histories.remove(jobName);
         if (job != null && !ImportNames.isImportName(jobName)) {
-            retiredAttempts.put(jobName, job.attempt().number());
+            retiredAttempts.merge(jobName, job.attempt().number(), Math::max);
         }
     }
 }

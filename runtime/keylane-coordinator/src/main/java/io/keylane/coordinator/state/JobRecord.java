@@ -134,7 +134,7 @@ public record JobRecord(
     /** Returns whether {@code change} keeps attempts, checkpoints and placements moving forward. */
     boolean permitsChange(Change change) {
         if (lifecycle.phase() == Lifecycle.Phase.LOG_LOST) {
-            return change instanceof Change.RestoreJob;
+            return change instanceof Change.RestoreJob || change instanceof Change.DeleteJob;
         } else if (change instanceof StartAttempt start) {
             return start.attempt().number() == attempt.number() + 1;
         } else if (change instanceof CompleteCheckpoint completion) {

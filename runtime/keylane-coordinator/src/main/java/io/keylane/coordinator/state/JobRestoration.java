@@ -1,5 +1,6 @@
 package io.keylane.coordinator.state;
 
+import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.tagged.TaggedCodec;
 import java.util.Arrays;
@@ -21,13 +22,22 @@ public final class JobRestoration {
         return job;
     }
 
+    /**
+     * Returns whether {@code job}, which has the name of the lost job {@code backup}, has replaced it. A job that a worker
+     * has created while it was lost has replaced nothing.
+     */
+    public static boolean isReplacedBy(JobRecord backup, JobRecord job) {
+        boolean isPlaceholder = job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST
+                && job.getCompleted().equals(CheckpointId.INITIAL);
+        return job.jobId() > backup.jobId() && !isPlaceholder;
+    }
+
     /** Returns false if the log has meanwhile used an attempt number or a placement version of {@code backup} again. */
     public static boolean isSuccessor(JobRecord backup, JobRecord job) {
-        if (backup.jobId() != job.jobId() || !backup.name().equals(job.name())) {
+        if (backup.jobId() != job.jobId()
+                || !backup.name().equals(job.name())
+                || !backup.instanceId().equals(job.instanceId())) {
             return false;
-        } else if (!backup.instanceId().equals(job.instanceId())) {
-            // The log had lost the job's creation too, and a worker has created it again.
-            return job.attempt().number() == 0;
         }
         return (backup.attempt().number() > job.attempt().number()
                         || Arrays.equals(ATTEMPT_CODEC.toBytes(backup.attempt()), ATTEMPT_CODEC.toBytes(job.attempt())))

@@ -23,8 +23,16 @@ public record Lifecycle(Phase phase, @Nullable Failure failure, int failureCount
         STOPPED,
         /** A new worker process starts the next attempt. */
         FAILED,
-        /** The log lacks commands that other nodes have acted on. Only a backup ends this phase. */
+        /** The log lacks commands that other nodes have acted on. A backup, an import or a deletion ends this phase. */
         LOG_LOST
+    }
+
+    /** Returns the failure of a job in {@link Phase#LOG_LOST}. */
+    public static Failure describeLogLoss(String evidence) {
+        String message = ("The coordinators have lost committed log entries: %s. Start all storage nodes, which hold"
+                        + " backups. If the job stays FAILED, run 'keylane savepoint restore --replace --repeat-output'")
+                .formatted(evidence);
+        return new Failure(true, message, "", -1, -1);
     }
 
     public boolean isActive() {

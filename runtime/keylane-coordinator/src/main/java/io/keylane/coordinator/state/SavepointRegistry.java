@@ -3,6 +3,7 @@ package io.keylane.coordinator.state;
 import io.keylane.coordinator.admin.SavepointLocation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The savepoints from which an erasure must remove its keys. They outlive a deleted or replaced job.
@@ -20,6 +21,15 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
 
     public boolean isApplied(Change.RegisterSavepoint change) {
         return locations.contains(change.location()) == change.isRegistered();
+    }
+
+    /** A location of either registry stays: one too many makes an erasure name it, and one too few would keep its keys. */
+    SavepointRegistry mergeRegistry(SavepointRegistry other) {
+        return new SavepointRegistry(
+                Math.max(revision, other.revision) + 1,
+                Stream.concat(locations.stream(), other.locations.stream())
+                        .distinct()
+                        .toList());
     }
 
     SavepointRegistry applyChange(Change.RegisterSavepoint change) {

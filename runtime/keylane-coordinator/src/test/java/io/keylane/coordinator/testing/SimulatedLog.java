@@ -94,13 +94,18 @@ public final class SimulatedLog {
         return committedState;
     }
 
-    /** Drops the last entries, as the loss of the two coordinators that had them does. All must be down. */
+    /** Drops the last entries, as the loss of the two coordinators that had them does. All must be down. An empty log starts at term 1 again. */
     public void loseEntries(int entryCount) {
         entries.subList(Math.max(0, entries.size() - entryCount), entries.size())
                 .clear();
         committedState = new ClusterState();
         entries.forEach(entry -> committedState.applyCommand(Command.fromBytes(entry)));
         snapshotEntryCount = 0;
+        term = entries.isEmpty() ? 0 : term;
+    }
+
+    public int getEntryCount() {
+        return entries.size();
     }
 
     /** Returns the name of the last elected leader, or null. It may have crashed since. */

@@ -3,6 +3,7 @@ package io.keylane.engine.worker;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
 import io.keylane.protocol.message.ControlMessage.WorkerReport;
+import io.keylane.protocol.message.DirectiveRejection;
 import io.keylane.protocol.message.Message;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
@@ -58,6 +59,7 @@ final class CoordinatorLink {
                 && (directive.term() < newest.term()
                         || (directive.term() == newest.term()
                                 && directive.sequenceNumber() < newest.sequenceNumber()))) {
+            transport.sendMessage(senderName, new DirectiveRejection(newest.term()));
             return newest;
         }
         newestDirective = directive;

@@ -4,6 +4,7 @@ package io.keylane.protocol.message;
 public sealed interface Message
         permits BackupMessage,
                 ControlMessage,
+                DirectiveRejection,
                 EditMessage,
                 ExchangeMessage,
                 HealthMessage,

@@ -1,0 +1,195 @@
+package io.keylane.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.SavepointLocation;
+import io.keylane.coordinator.state.Change;
+import io.keylane.coordinator.state.JobRecord;
+import io.keylane.engine.edit.StateEditor;
+import io.keylane.engine.task.TaskLimits;
+import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.message.EditMessage.ImportPlan;
+import io.keylane.simulation.CustomJobCluster.Event;
+import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.storage.testing.SimulatedDisk;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The coordinators' log has lost the creation of a job, and with it job ids, terms and the list of savepoints. */
+final class LostJobScenarioTest {
+    private static final WorkerSettings WORKER = WorkerSettings.createDefault(TaskLimits.createDefault(1 << 24));
+    private static final int ALL_ENTRIES = Integer.MAX_VALUE;
+
+    private final CustomJobCluster cluster = new CustomJobCluster(new RunningCount(), 1, StorageSettings.DEFAULT);
+
+    @ParameterizedTest(name = "keepsReplacedJob={0} hasClusterBackup={1}")
+    @CsvSource({"false,true", "true,true", "false,false", "true,false"})
+    void restoresJobThatHasReplacedAnother(boolean keepsReplacedJob, boolean hasClusterBackup) {
+        startWorkerAndCommit();
+        int survivingEntryCount = keepsReplacedJob ? cluster.getCoordinatorEntryCount() : 0;
+        replaceJob(cluster.getJobRecord());
+        appendRecords();
+
+        cluster.loseCoordinatorEntries(cluster.getCoordinatorEntryCount() - survivingEntryCount);
+        deleteBackups(hasClusterBackup ? "none" : "coordinator-backup-0");
+        cluster.startCoordinators();
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+
+        assertThat(cluster.getJobRecord().jobId()).isEqualTo(2);
+        assertThat(cluster.getOutputs()).isEqualTo(listCounts(20));
+    }
+
+    @Test
+    void replacesLostJobByImportBeforeAnyWorkerStarts() {
+        startWorkerAndCommit();
+        JobRecord lostJob = cluster.getJobRecord();
+        cluster.simulation.findRunningNode("worker-0").crash();
+
+        cluster.loseCoordinatorEntries(ALL_ENTRIES);
+        cluster.startCoordinators();
+        replaceJob(lostJob);
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+
+        assertThat(cluster.getJobRecord().jobId()).isEqualTo(2);
+        assertThat(cluster.getClusterState().isDeleted(1)).isTrue();
+        assertThat(cluster.getOutputs()).isEqualTo(listCounts(10));
+    }
+
+    @ParameterizedTest(name = "losesCreation={0}")
+    @ValueSource(booleans = {false, true})
+    void resumesRunningWorkerAfterImportReplacesJobWithoutBackup(boolean losesCreation) {
+        startWorkerAndCommit();
+        JobRecord lostJob = cluster.getJobRecord();
+        int survivingEntryCount = losesCreation ? 0 : cluster.getCoordinatorEntryCount();
+        for (int restart = 0; restart < 4; restart++) {
+            startWorkerAndCommit();
+        }
+        cluster.loseCoordinatorEntries(cluster.getCoordinatorEntryCount() - survivingEntryCount);
+        deleteBackups("coordinator-backup-");
+        cluster.startCoordinators();
+        appendRecords();
+        assertThat(cluster.getLeader().getStatus(null).jobState()).isEqualTo(JobState.FAILED);
+        assertThat(cluster.getOutputs()).isEmpty();
+
+        replaceJob(lostJob);
+        appendRecords();
+
+        assertThat(cluster.getOutputs()).isEqualTo(listCounts(20));
+    }
+
+    @Test
+    void keepsDataOfLostJobUntilItsBackupReturns() {
+        appendRecords();
+        startWorkerAndCommit();
+        appendRecords();
+        cluster.loseCoordinatorEntries(ALL_ENTRIES);
+        SimulatedDisk holderDisk = cluster.disks.get(2).copyDurableState();
+        deleteBackups("coordinator-backup-1");
+        cluster.startCoordinators();
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+        assertThat(cluster.getLeader().getStatus(null).jobState()).isEqualTo(JobState.FAILED);
+
+        cluster.disks.set(2, holderDisk);
+        cluster.restartStorageAfterPowerLoss();
+        appendRecords();
+
+        assertThat(cluster.getOutputs()).isEqualTo(listCounts(40));
+    }
+
+    @Test
+    void restoresListOfSavepoints() {
+        startWorkerAndCommit();
+        var location = new SavepointLocation("custom", "host", "/savepoint", "instance", CheckpointId.INITIAL);
+        cluster.getLeader().tryRegisterSavepoint(new Change.RegisterSavepoint(location, true));
+        runFor(1);
+
+        cluster.loseCoordinatorEntries(ALL_ENTRIES);
+        cluster.startCoordinators();
+        runFor(3);
+
+        assertThat(cluster.getLeader().listSavepoints("custom")).containsExactly(location);
+    }
+
+    @Test
+    void usesNoDataOfNodeFromEarlierClusterWithSameJobId() {
+        cluster.hasSink = false;
+        appendRecords();
+        startWorkerAndCommit();
+        runFor(1);
+        cluster.simulation.findRunningNode("worker-0").crash();
+        cluster.loseCoordinatorEntries(ALL_ENTRIES);
+        SimulatedDisk earlierDisk = cluster.disks.get(2).copyDurableState();
+        cluster.hasSink = true;
+        cluster.disks.replaceAll(disk -> new SimulatedDisk());
+        cluster.restartStorageAfterPowerLoss();
+        cluster.startCoordinators();
+        startWorkerAndCommit();
+        runFor(5);
+
+        cluster.disks.set(2, earlierDisk);
+        cluster.restartStorageAfterPowerLoss();
+        appendRecords();
+
+        assertThat(cluster.getLeader().getStatus(null).storageNodes().get(2).diskFailure())
+                .contains("before the cluster was started again");
+        assertThat(cluster.getOutputs()).isEqualTo(listCounts(20));
+    }
+
+    private void startWorkerAndCommit() {
+        int attempt = cluster.getJobRecord() == null
+                ? 0
+                : cluster.getJobRecord().attempt().number();
+        cluster.startWorker("worker-0", WORKER);
+        cluster.runUntil(() -> cluster.getJobRecord() != null
+                && cluster.getJobRecord().getCompleted().attempt() > attempt);
+        cluster.commitInput();
+    }
+
+    /** Imports empty state with the catalog and the source positions of {@code job}. */
+    private void replaceJob(JobRecord job) {
+        var plan = new ImportPlan("imported", 4, job.recoveryPoint().positions(), job.catalog(), true, null, Map.of());
+        var editor = new StateEditor(
+                cluster.simulation.startNode("tool"), CustomJobCluster.COORDINATORS, "custom", plan, WORKER.client());
+        long[] watermarks = new long[4];
+        Arrays.fill(watermarks, Long.MIN_VALUE);
+        CompletableFuture<CheckpointId> result = editor.startEdit().thenCompose(grant -> editor.finishEdit(watermarks));
+        cluster.simulation.runUntil(result::isDone, Duration.ofSeconds(20));
+        assertThat(result).isCompleted();
+    }
+
+    private void deleteBackups(String namePrefix) {
+        for (SimulatedDisk disk : cluster.disks) {
+            disk.listFiles().stream()
+                    .filter(name -> name.startsWith(namePrefix))
+                    .forEach(disk::deleteFile);
+            disk.syncDirectory();
+        }
+        cluster.restartStorageAfterPowerLoss();
+    }
+
+    private void appendRecords() {
+        IntStream.range(0, 10).forEach(index -> cluster.input.appendRecord(0, new Event("key", 0, "")));
+        runFor(10);
+    }
+
+    private void runFor(int seconds) {
+        cluster.simulation.runFor(Duration.ofSeconds(seconds));
+    }
+
+    private static List<String> listCounts(int count) {
+        return IntStream.rangeClosed(1, count).mapToObj(Integer::toString).toList();
+    }
+}
