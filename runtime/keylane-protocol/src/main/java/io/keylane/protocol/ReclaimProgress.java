@@ -5,19 +5,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets storage reclaim entries only up to a watermark that later input has confirmed, so that an operator can still lower
- * a wrong one. The {@code candidate} is confirmed when the watermark has advanced in {@link #MIN_ADVANCE_COUNT} further
- * epochs, and by as much as the largest step that led to it. After a record that is far ahead, it does neither.
+ * a wrong one. The {@code candidate} is confirmed when the watermark has advanced by as much as the largest step that led
+ * to it, and after a jump also in {@link #ADVANCE_COUNT_AFTER_JUMP} further epochs. After a record that is far ahead, it
+ * does neither.
  *
  * @param limit the confirmed watermark
  * @param confirmingWatermark what the watermark must reach to confirm {@code candidate}
  * @param watermark the job's highest watermark
- * @param advanceCount the advances since {@code candidate}, up to {@link #MIN_ADVANCE_COUNT}
- * @param maxStepMillis the largest of these advances, up to {@link #MAX_DELAY}
+ * @param remainingAdvanceCount the further epochs in which the watermark must advance to confirm {@code candidate}
+ * @param maxStepMillis the largest advance since {@code candidate}, up to {@link #MAX_DELAY}
  */
 public record ReclaimProgress(
-        long limit, long candidate, long confirmingWatermark, long watermark, int advanceCount, long maxStepMillis) {
+        long limit,
+        long candidate,
+        long confirmingWatermark,
+        long watermark,
+        int remainingAdvanceCount,
+        long maxStepMillis) {
     public static final ReclaimProgress INITIAL = startAt(Long.MIN_VALUE);
-    public static final int MIN_ADVANCE_COUNT = 16;
+    private static final int ADVANCE_COUNT_AFTER_JUMP = 16;
+    private static final long MIN_JUMP_MILLIS = Duration.ofMinutes(1).toMillis();
 
     /** The longest wait for a confirmation, in event time and in processing time. */
     public static final Duration MAX_DELAY = Duration.ofDays(1);
@@ -40,16 +47,22 @@ public record ReclaimProgress(
                 candidate,
                 confirmingWatermark,
                 newWatermark,
-                Math.min(MIN_ADVANCE_COUNT, advanceCount + 1),
+                Math.max(0, remainingAdvanceCount - 1),
                 Math.max(maxStepMillis, stepMillis));
-        return advanced.advanceCount == MIN_ADVANCE_COUNT && newWatermark >= confirmingWatermark
+        return advanced.remainingAdvanceCount == 0 && newWatermark >= confirmingWatermark
                 ? advanced.confirmCandidate()
                 : advanced;
     }
 
     /** Makes {@code candidate} the limit, and the current watermark the next candidate. */
     public ReclaimProgress confirmCandidate() {
-        return new ReclaimProgress(candidate, watermark, watermark + maxStepMillis, watermark, 0, 0);
+        return new ReclaimProgress(
+                candidate,
+                watermark,
+                watermark + maxStepMillis,
+                watermark,
+                maxStepMillis >= MIN_JUMP_MILLIS ? ADVANCE_COUNT_AFTER_JUMP : 0,
+                0);
     }
 
     /** Returns the progress after all watermarks were lowered to {@code maxWatermark}. */

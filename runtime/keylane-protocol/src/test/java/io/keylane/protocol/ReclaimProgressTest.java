@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReclaimProgressTest {
     private static final long START_MILLIS = 1_000_000_000_000L;
@@ -20,11 +20,11 @@ class ReclaimProgressTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 50, 1_000_000_000})
-    void trailsSteadyWatermarkByFewEpochsAtAnySpeed(long stepMillis) {
+    @CsvSource({"1, 1", "59999, 1", "60000, 16", "1000000000, 16"})
+    void trailsSteadyWatermarkByFewEpochsAtAnySpeed(long stepMillis, long lagStepCount) {
         ReclaimProgress progress = advanceInSteps(ReclaimProgress.INITIAL.advanceTo(START_MILLIS), 1000, stepMillis);
 
-        assertThat((progress.watermark() - progress.limit()) / stepMillis).isBetween(16L, 32L);
+        assertThat((progress.watermark() - progress.limit()) / stepMillis).isBetween(lagStepCount, 2 * lagStepCount);
     }
 
     @Test
@@ -48,8 +48,7 @@ class ReclaimProgressTest {
 
     @Test
     void forgetsWrongCandidateWhenLowered() {
-        ReclaimProgress wrong =
-                ReclaimProgress.INITIAL.advanceTo(2 * START_MILLIS).confirmCandidate();
+        ReclaimProgress wrong = ReclaimProgress.INITIAL.advanceTo(START_MILLIS).advanceTo(2 * START_MILLIS);
 
         ReclaimProgress lowered = wrong.lowerTo(START_MILLIS).advanceTo(START_MILLIS);
 

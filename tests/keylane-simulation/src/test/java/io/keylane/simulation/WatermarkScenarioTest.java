@@ -108,7 +108,7 @@ class WatermarkScenarioTest {
             sendEvent(new Event("key" + index, 1000L * index, ""));
         }
 
-        assertThat(cluster.disks.get(0).getStore().getEntryCount()).isBetween(16, 34);
+        assertThat(cluster.disks.get(0).getStore().getEntryCount()).isBetween(1, 4);
     }
 
     @Test

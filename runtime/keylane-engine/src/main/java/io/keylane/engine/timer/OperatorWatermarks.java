@@ -39,7 +39,10 @@ public final class OperatorWatermarks {
         this.keyGroupWatermarks = keyGroupWatermarks;
         this.restored = restored;
         expiryLimit = restored.expiryLimit();
-        reclaimProgress = Objects.requireNonNullElse(restored.reclaimProgress(), ReclaimProgress.INITIAL);
+        reclaimProgress = Objects.requireNonNullElse(
+                restored.reclaimProgress(),
+                ReclaimProgress.INITIAL.advanceTo(
+                        Arrays.stream(keyGroupWatermarks).min().orElseThrow()));
     }
 
     /** Returns the restored watermarks of {@code operator} by key group. */
