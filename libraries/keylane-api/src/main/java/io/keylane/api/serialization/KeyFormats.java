@@ -21,7 +21,7 @@ public final class KeyFormats {
                     .equals(declared == null ? declaredFormat : declared.encoding());
         }
         return stored.encoding().equals(declared.encoding())
-                && (isAnnotated(stored) && isAnnotated(declared)
+                && ((isAnnotated(stored) && isAnnotated(declared))
                         ? stored.structure().equals(declared.structure())
                         : stored.parseStructure().equals(declared.parseStructure()));
     }

@@ -42,7 +42,7 @@ final class DiskStallDetectorTest {
     void reportsNoStallWhileLeaderFlushesBehindFollowers() {
         for (int step = 0; step < 10; step++) {
             flushIndex++;
-            recordMatchIndexAt(step * 60, flushIndex + 1);
+            recordMatchIndexAt(step * 60L, flushIndex + 1);
             assertThat(detector.isStalled()).isFalse();
         }
     }
