@@ -46,6 +46,11 @@ final class KafkaStreamWriter implements StreamWriter {
     }
 
     @Override
+    public void discardProgress() {
+        runAction(producer::discardProgress);
+    }
+
+    @Override
     public void startAttempt(byte[] progress) {
         runAction(() -> producer.startAttempt(progress));
     }
@@ -77,6 +82,16 @@ final class KafkaStreamWriter implements StreamWriter {
     }
 
     @Override
+    public void finishStream() {
+        runAction(producer::finishStream);
+    }
+
+    @Override
+    public long getMaxPublicationBytes() {
+        return producer.getMaxPublicationBytes();
+    }
+
+    @Override
     public void close() {
         producer.cancelCalls();
         // A cancelled call may still be in a DNS lookup.
@@ -86,12 +101,13 @@ final class KafkaStreamWriter implements StreamWriter {
     }
 
     private void appendRecord(ByteReader reader, RecordTarget target) {
+        int storedBytes = reader.getRemainingBytes();
         OutputRecord record = decoder.decodeRecord(reader);
         int partition = decoder.getPartition();
         if (partition == RecordDecoder.NO_PARTITION) {
             partition = selectPartition(record, target);
         }
-        target.appendRecord(decoder.getTopic(), partition, record);
+        target.appendRecord(decoder.getTopic(), partition, record, storedBytes);
     }
 
     /** A takeover drops published records by their count in each partition, so it must repeat the former writer's selection. */

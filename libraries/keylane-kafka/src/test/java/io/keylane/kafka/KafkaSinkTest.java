@@ -13,6 +13,9 @@ import io.keylane.api.connector.StreamWriter;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
+import io.keylane.kafka.client.ClusterAdmin;
+import java.io.DataOutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -28,11 +33,16 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KafkaSinkTest extends BrokerFixture {
@@ -318,6 +328,88 @@ class KafkaSinkTest extends BrokerFixture {
         broker.expireProducerStates(new TopicPartition(topic, 0));
 
         assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.SHARED);
+    }
+
+    @Test
+    void knowsThatFormatVersion1WritesOtherTopicsOnlyIfNoRecordWasDeleted() throws Exception {
+        try (var former = broker.openProducer("keylane-" + topic + "-0")) {
+            former.beginTransaction();
+            former.send(new ProducerRecord<>(topic + "-progress", "keylane-" + topic + "-0", "\1"))
+                    .get();
+            former.commitTransaction();
+        }
+        broker.produceRecords(List.of(new ProducerRecord<>(topic, "of another producer")));
+        assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.NONE);
+
+        broker.deleteRecords(new TopicPartition(topic, 0), -1);
+        assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.UNKNOWN);
+    }
+
+    @Test
+    void sharesRecreatedTopicButNoTopicOfDiscardedProgress() throws Exception {
+        broker.createTopic("reserved", Map.of());
+        Destination shadow = openSink(createClusterBuilder(broker.getAddress()).build(), "reserved")
+                .getDestination();
+        try (StreamWriter reservation = shadow.openStream(topic, 0)) {
+            reservation.publishRecords(consumer -> {}, new byte[] {7});
+        }
+        assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.NONE);
+        try (StreamWriter writer = openStream(0)) {
+            assertThat(writer.readProgress()).containsExactly(7);
+            writer.discardProgress();
+            writer.startAttempt(new byte[1]);
+        }
+        broker.recreateTopic(cluster, topic, 1);
+
+        assertThat(shadow.inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.NONE);
+        assertThat(sink.getDestination().inspectStream(topic, 0).overlap()).isEqualTo(StreamSnapshot.Overlap.SHARED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"missing, 60000", "inherited, 60000", "own, 123456"})
+    void shortensMarkerRetentionUnlessProgressTopicHasItsOwn(String variant, String expectedMillis) throws Exception {
+        String name = topic + "-" + variant;
+        if (variant.equals("inherited")) {
+            broker.createTopic(name, Map.of("cleanup.policy", "compact"));
+        } else if (variant.equals("own")) {
+            broker.createTopic(name, Map.of("cleanup.policy", "compact", "delete.retention.ms", "123456"));
+        }
+        openSink(
+                KafkaCluster.builder(broker.getAddress()).setProgressTopic(name).build(), topic);
+        // The broker applies changes in order.
+        broker.createTopic(name + "-later", Map.of());
+
+        Map<String, String> config = SharedClients.forProperties(cluster.getProperties())
+                .runRequests("read settings", retries -> new ClusterAdmin(retries).describeTopicConfig(name));
+        assertThat(config).containsEntry("delete.retention.ms", expectedMillis);
+    }
+
+    @Test
+    void waitsForProgressTopicThatAppearsLate() throws Exception {
+        var interception = broker.getProxy().holdNextRequest(ApiKeys.CREATE_TOPICS);
+        var opening = CompletableFuture.runAsync(() -> openSink(
+                KafkaCluster.builder(broker.getProxy().getAddress())
+                        .setProgressTopic("late")
+                        .build(),
+                topic));
+        RequestProxy.HeldRequest creation = interception.get();
+        ByteBuffer frame = ByteBuffer.wrap(creation.frame());
+        RequestHeader header = RequestHeader.parse(frame.position(Integer.BYTES));
+        var result = new CreateTopicsResponseData();
+        result.topics().add(new CreateTopicsResponseData.CreatableTopicResult().setName("late"));
+        ByteBuffer response = RequestUtils.serialize(
+                header.toResponseHeader().data(),
+                header.toResponseHeader().headerVersion(),
+                result,
+                header.apiVersion());
+        var output = new DataOutputStream(creation.client().getOutputStream());
+        output.writeInt(response.remaining());
+        output.write(Utils.toArray(response));
+
+        assertThatThrownBy(() -> opening.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        creation.deliverRequest();
+        creation.client().close();
+        opening.get();
     }
 
     @Test

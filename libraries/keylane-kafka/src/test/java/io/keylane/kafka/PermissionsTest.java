@@ -63,6 +63,27 @@ class PermissionsTest {
                         sink, writer, KafkaSource.builder(cluster, "job-output").build(), "a");
                 assertThat(writer.defersProgress()).isTrue();
             }
+            assertFinishedStreamNeedsNoFormerTopic(broker, cluster);
+        }
+    }
+
+    /** Only the broker's anonymous user may use the former topic. */
+    private static void assertFinishedStreamNeedsNoFormerTopic(TestBroker broker, KafkaCluster cluster) {
+        broker.createTopic("former-output", Map.of());
+        KafkaSink<String> formerSink = TestOutput.openSink(
+                KafkaCluster.builder(broker.getAddress())
+                        .setProgressTopic("job-progress")
+                        .build(),
+                "former-output");
+        try (StreamWriter writer = formerSink.getDestination().openStream("job", 1)) {
+            TestOutput.publishRecords(formerSink, writer, List.of("a"), 5);
+        }
+        try (StreamWriter takeover = formerSink.getDestination().openStream("job", 1)) {
+            assertThat(takeover.readProgress()).containsExactly(5);
+            takeover.finishStream();
+        }
+        try (StreamWriter takeover = cluster.getDestination().openStream("job", 1)) {
+            assertThat(takeover.readProgress()).containsExactly(5);
         }
     }
 

@@ -200,6 +200,46 @@ class RepeatedTakeoverTest extends BrokerFixture {
         }
     }
 
+    @Test
+    void limitsTransactionsAfterAbortAndDoublesLimitWhileTheyAreFast() throws Exception {
+        endTransaction(false);
+
+        try (StreamWriter takeover = openStream()) {
+            assertThat(takeover.readProgress()).containsExactly(0);
+            assertThat(takeover.getMaxPublicationBytes()).isEqualTo(16 << 10);
+            TestOutput.publishRecords(sink, takeover, List.of("a".repeat(16 << 10)), 1);
+            assertThat(takeover.getMaxPublicationBytes()).isBetween(32L << 10, 33L << 10);
+        }
+        try (StreamWriter takeover = openStream()) {
+            assertThat(takeover.readProgress()).containsExactly(1);
+            assertThat(takeover.getMaxPublicationBytes()).isEqualTo(256 << 10);
+        }
+    }
+
+    /** An omitted marker can be written only under the producer id of its transaction. */
+    @ParameterizedTest
+    @ValueSource(ints = {70, 3, 1})
+    void leavesEpochsForTakeoversAfterEachTransactionOfProducerId(int remainingEpochCount) throws Exception {
+        broker.awaitCommit("keylane-" + topic + "-0");
+        broker.setProducerEpoch("keylane-" + topic + "-0", Short.MAX_VALUE - remainingEpochCount);
+        String[] values = IntStream.range(0, 12).mapToObj(Integer::toString).toArray(String[]::new);
+        try (StreamWriter writer = openStream()) {
+            for (String value : values) {
+                TestOutput.publishRecords(sink, writer, List.of(value), 1);
+            }
+        }
+
+        assertThat(countBatches(
+                        new TopicPartition(topic, 0),
+                        2L * values.length,
+                        batch -> batch.producerEpoch() > Short.MAX_VALUE - 64))
+                .isZero();
+        try (StreamWriter takeover = openStream()) {
+            assertThat(takeover.readProgress()).containsExactly(1);
+            TestOutput.assertVisibleOutput(sink, takeover, source, values);
+        }
+    }
+
     /** It runs last, because the restart raises the coordinator epoch of the other tests' markers. */
     @Test
     @Order(Integer.MAX_VALUE)

@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.Writer;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
+import kafka.server.BrokerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
@@ -29,6 +31,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
+import scala.Option;
 
 /** A real Kafka broker in the test's JVM. It has a second listener that clients reach through a {@link RequestProxy}. */
 final class TestBroker implements AutoCloseable {
@@ -150,6 +153,21 @@ final class TestBroker implements AutoCloseable {
         Files.delete(directory.resolveSibling("recovery-point-offset-checkpoint"));
         Files.delete(directory.resolveSibling(".kafka_cleanshutdown"));
         startServer();
+    }
+
+    /** Saves the thousands of transactions that would lead to {@code producerEpoch}. */
+    void setProducerEpoch(String transactionalId, int producerEpoch) throws ReflectiveOperationException {
+        Method getBroker = KafkaRaftServer.class.getDeclaredMethod("broker");
+        getBroker.setAccessible(true);
+        var broker = (BrokerServer) ((Option<?>) getBroker.invoke(server)).get();
+        broker.transactionCoordinator()
+                .transactionManager()
+                .getTransactionState(transactionalId)
+                .toOption()
+                .get()
+                .get()
+                .transactionMetadata()
+                .setProducerEpoch((short) producerEpoch);
     }
 
     /** Returns once the broker reports the new value. */

@@ -17,6 +17,9 @@ public interface StreamWriter extends AutoCloseable {
      */
     byte @Nullable [] readProgress();
 
+    /** Declares that the progress that was read is that of a job with other targets, and that this stream has no output yet. */
+    default void discardProgress() {}
+
     /** Stores {@code progress} after all records of earlier attempts, and before the first record of this writer's own. */
     default void startAttempt(byte[] progress) {
         publishRecords(consumer -> {}, progress);
@@ -54,6 +57,18 @@ public interface StreamWriter extends AutoCloseable {
      * @param isFinal whether to end the deferral; a later publication may begin it again, which the writer stores first
      */
     default void storeProgress(boolean isFinal) {}
+
+    /** Follows the last publication of a stream that no worker continues. Afterwards the writer defers no progress. */
+    default void finishStream() {
+        if (defersProgress()) {
+            storeProgress(true);
+        }
+    }
+
+    /** Returns how many bytes of records the next publication should have at most. One record may exceed it. Does not block. */
+    default long getMaxPublicationBytes() {
+        return Long.MAX_VALUE;
+    }
 
     /** Releases resources without waiting. Any thread may call it, also to end a blocked call. */
     @Override

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
@@ -21,15 +23,21 @@ import org.apache.kafka.common.requests.DescribeClusterResponse;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
+import org.apache.kafka.common.requests.IncrementalAlterConfigsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Blocking administrative requests under one deadline. Unlike Kafka's admin client, it never selects a broker that hangs or
  * that the controller has fenced.
  */
 public final class ClusterAdmin {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterAdmin.class);
+
     /** Brokers learn of a new topic at different times. */
     private static final long PROPAGATION_TIMEOUT_MILLIS = 2000;
 
@@ -149,8 +157,46 @@ public final class ClusterAdmin {
         }
     }
 
-    /** Creates a topic with one partition, unless it exists. */
+    /** Gives {@code topic} a setting unless it has one of its own. A refusal, as for lack of the permission, is only logged. */
+    public void replaceInheritedSetting(String topic, String name, String value) {
+        var current = retries.callAnyBroker(
+                        createConfigRequest(ConfigResource.Type.TOPIC, topic, List.of(name)),
+                        DescribeConfigsResponse.class)
+                .data()
+                .results()
+                .get(0)
+                .configs();
+        if (current.stream()
+                .allMatch(entry -> entry.configSource() == DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG.id())) {
+            return;
+        }
+        var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+        var request =
+                new IncrementalAlterConfigsRequest.Builder(List.of(resource), Map.of(resource, List.of(change)), false);
+        var result = retries.callAnyBroker(request, IncrementalAlterConfigsResponse.class)
+                .data()
+                .responses()
+                .get(0);
+        if (result.errorCode() != Errors.NONE.code()) {
+            LOGGER.warn(
+                    "Cannot set {}={} on topic '{}': {}",
+                    name,
+                    value,
+                    topic,
+                    Errors.forCode(result.errorCode()).message());
+        }
+    }
+
+    /** Creates a topic with one partition unless it exists, and waits for its metadata, which a busy broker applies late. */
     public void createTopic(String name, int replicaCount, Map<String, String> config) {
+        requestTopic(name, replicaCount, config);
+        while (findTopic(name, any -> true) == null) {
+            retries.waitBeforeRetry();
+        }
+    }
+
+    private void requestTopic(String name, int replicaCount, Map<String, String> config) {
         var metadata = retries.callAnyBroker(new MetadataRequest.Builder(List.of(name), false), MetadataResponse.class);
         if (metadata.errors().get(name) != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
             return;

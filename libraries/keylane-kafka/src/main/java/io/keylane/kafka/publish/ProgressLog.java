@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -96,17 +96,10 @@ final class ProgressLog {
         long end = endOffset;
         for (long length = INITIAL_RANGE_LENGTH; end > 0; length *= RANGE_GROWTH_FACTOR) {
             long start = Math.max(0, end - length);
-            for (Entry entry : readBackwards(retries, start, end, candidates)) {
-                if (entry.marker != null) {
-                    nextMarkers.put(entry.producerId, entry.marker);
-                    continue;
-                }
-                TransactionMarker marker = nextMarkers.get(entry.producerId);
-                if (marker == null || marker.isCommit() || !ProgressRecord.isVersion1(entry.value)) {
-                    candidates.add(new Entry(
-                            entry.value, entry.offset, entry.timestamp, entry.producerId, entry.producerEpoch, marker));
-                    return selectLastEntry(candidates);
-                }
+            Entry entry = findLastEntry(retries, start, end, nextMarkers, candidates);
+            if (entry != null) {
+                candidates.add(entry);
+                break;
             }
             end = start;
         }
@@ -121,24 +114,51 @@ final class ProgressLog {
     }
 
     /**
-     * Returns an entry without a value for each marker, and one without a marker for each of the stream's records. Adds the
-     * stream's replacements to {@code replacements}.
+     * Searches one range, in memory that does not depend on its number of markers. Adds the stream's replacements to {@code
+     * replacements}.
+     *
+     * @param nextMarkers each producer's first marker from {@code endOffset} on; afterwards from {@code startOffset} on
      */
-    private ArrayDeque<Entry> readBackwards(
-            RetryLoop retries, long startOffset, long endOffset, List<Entry> replacements) {
-        ArrayDeque<Entry> entries = new ArrayDeque<>();
+    private @Nullable Entry findLastEntry(
+            RetryLoop retries,
+            long startOffset,
+            long endOffset,
+            Map<Long, TransactionMarker> nextMarkers,
+            List<Entry> replacements) {
+        Map<Long, TransactionMarker> firstMarkers = new HashMap<>();
+        Map<Long, Entry> openEntries = new HashMap<>();
+        ArrayDeque<Entry> lastEntry = new ArrayDeque<>();
+        BiConsumer<Entry, @Nullable TransactionMarker> closeEntry = (entry, marker) -> {
+            if ((marker == null || marker.isCommit() || !ProgressRecord.isVersion1(entry.value))
+                    && (lastEntry.isEmpty() || entry.offset > lastEntry.getFirst().offset)) {
+                lastEntry.clear();
+                lastEntry.add(new Entry(
+                        entry.value, entry.offset, entry.timestamp, entry.producerId, entry.producerEpoch, marker));
+            }
+        };
         String replacementPrefix = transactionalId + REPLACEMENT_SEPARATOR;
-        byte[] empty = {};
         LogScanner.scanBatches(retries, partition, startOffset, endOffset, batch -> {
             if (batch.isControlBatch()) {
-                entries.addFirst(createEntry(batch, empty, TransactionMarker.parseBatch(batch)));
+                firstMarkers.computeIfAbsent(batch.producerId(), unused -> TransactionMarker.parseBatch(batch));
+                Entry entry = openEntries.remove(batch.producerId());
+                if (entry != null) {
+                    closeEntry.accept(entry, TransactionMarker.parseBatch(batch));
+                }
                 return true;
             }
             for (var record : batch) {
                 String key = record.hasKey() ? Utils.utf8(record.key()) : "";
                 if (key.equals(transactionalId)) {
-                    entries.addFirst(
-                            createEntry(batch, record.hasValue() ? Utils.toArray(record.value()) : empty, null));
+                    byte[] value = record.hasValue() ? Utils.toArray(record.value()) : new byte[0];
+                    openEntries.put(
+                            batch.producerId(),
+                            new Entry(
+                                    value,
+                                    batch.baseOffset(),
+                                    batch.maxTimestamp(),
+                                    batch.producerId(),
+                                    batch.producerEpoch(),
+                                    null));
                 } else if (key.startsWith(replacementPrefix) && record.hasValue()) {
                     var value = new ByteReader(Utils.toArray(record.value()));
                     long producerId = value.readLong();
@@ -155,11 +175,8 @@ final class ProgressLog {
             }
             return true;
         });
-        return entries;
-    }
-
-    private static Entry createEntry(RecordBatch batch, byte[] value, @Nullable TransactionMarker marker) {
-        return new Entry(
-                value, batch.baseOffset(), batch.maxTimestamp(), batch.producerId(), batch.producerEpoch(), marker);
+        openEntries.forEach((producerId, entry) -> closeEntry.accept(entry, nextMarkers.get(producerId)));
+        nextMarkers.putAll(firstMarkers);
+        return lastEntry.peekFirst();
     }
 }

@@ -8,15 +8,22 @@ public final class RecordTarget {
     private final StreamState state;
     private final ClusterAdmin admin;
     private String lastTopic = "";
+    private long byteCount;
 
     RecordTarget(StreamState state, ClusterAdmin admin) {
         this.state = state;
         this.admin = admin;
     }
 
-    public void appendRecord(String topic, int partition, OutputRecord record) {
+    public void appendRecord(String topic, int partition, OutputRecord record, int storedBytes) {
         registerTopic(topic);
         state.getOutput(topic, partition).appendRecord(record);
+        byteCount += storedBytes;
+    }
+
+    /** Returns the size of the appended records as the engine stores them. */
+    long getByteCount() {
+        return byteCount;
     }
 
     /** Returns the count with which all writers of this stream distribute the records that name no partition. */

@@ -60,35 +60,49 @@ public record StreamConfig(
 
     /** Version 1 does not name its topics, so only the state or the batches of its producer show them. */
     private StreamSnapshot.Overlap findOverlap(RetryLoop retries, ProgressLog.Entry entry, ProgressRecord record) {
+        if (!ProgressRecord.isVersion1(entry.value())) {
+            // A job also writes to a topic that was recreated.
+            return record.topics().stream().anyMatch(written -> topics.contains(written.name()))
+                    ? StreamSnapshot.Overlap.SHARED
+                    : StreamSnapshot.Overlap.NONE;
+        }
         List<TopicPartition> partitions = new ArrayList<>();
         for (String name : topics) {
             ClusterView.Topic topic = new ClusterAdmin(retries).describeTopic(name);
-            if (record.topics().stream().anyMatch(written -> written.id().equals(topic.id()))) {
-                return StreamSnapshot.Overlap.SHARED;
-            }
             IntStream.range(0, topic.partitions().size())
                     .forEach(index -> partitions.add(new TopicPartition(name, index)));
         }
-        if (!ProgressRecord.isVersion1(entry.value())) {
-            return StreamSnapshot.Overlap.NONE;
-        }
         var states = ProducerStates.lookUpStates(retries, partitions, catalog::getMinInSyncReplicas);
-        boolean isShared = states.values().stream().anyMatch(found -> found.findState(entry.producerId()) != null)
-                || states.entrySet().stream()
-                        .anyMatch(found -> hasBatchBeforeEntry(
-                                retries, found.getKey(), found.getValue().endOffset(), entry));
-        return isShared ? StreamSnapshot.Overlap.SHARED : StreamSnapshot.Overlap.UNKNOWN;
+        if (states.values().stream().anyMatch(found -> found.findState(entry.producerId()) != null)) {
+            return StreamSnapshot.Overlap.SHARED;
+        }
+        var overlap = StreamSnapshot.Overlap.NONE;
+        for (var found : states.entrySet()) {
+            var partitionOverlap =
+                    searchPartition(retries, found.getKey(), found.getValue().endOffset(), entry);
+            if (partitionOverlap == StreamSnapshot.Overlap.SHARED) {
+                return partitionOverlap;
+            } else if (partitionOverlap == StreamSnapshot.Overlap.UNKNOWN) {
+                overlap = partitionOverlap;
+            }
+        }
+        return overlap;
     }
 
     /** Searches the last offsets that {@code partition} had when the transaction of {@code entry} ended. */
-    private boolean hasBatchBeforeEntry(
+    private StreamSnapshot.Overlap searchPartition(
             RetryLoop retries, TopicPartition partition, long endOffset, ProgressLog.Entry entry) {
         long laterOffset = endOffset == 0
                 ? 0
                 : LogScanner.findOffset(retries, partition, entry.timestamp() + settings.transactionTimeoutMillis());
         long searchEnd = laterOffset < 0 ? endOffset : Math.min(laterOffset, endOffset);
-        return !new ProducerHistory(retries, partition, entry.producerId(), searchEnd)
-                .listMarkers(Math.max(0, searchEnd - SEARCHED_OFFSET_COUNT), 0, 0)
-                .isEmpty();
+        long searchStart = Math.max(0, searchEnd - SEARCHED_OFFSET_COUNT);
+        var history = new ProducerHistory(retries, partition, entry.producerId(), searchEnd);
+        if (!history.listMarkers(searchStart, 0, 0).isEmpty()) {
+            return StreamSnapshot.Overlap.SHARED;
+        }
+        return searchStart == 0 && history.hasOnlyOtherProducers(0)
+                ? StreamSnapshot.Overlap.NONE
+                : StreamSnapshot.Overlap.UNKNOWN;
     }
 }

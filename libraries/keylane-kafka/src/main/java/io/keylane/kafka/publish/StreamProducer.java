@@ -1,5 +1,6 @@
 package io.keylane.kafka.publish;
 
+import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.ClusterAdmin;
 import io.keylane.kafka.client.OffsetQuery;
 import io.keylane.kafka.client.RetryLoop;
@@ -46,6 +47,7 @@ public final class StreamProducer implements AutoCloseable {
     private final TransactionSession session;
     private final TransactionCommitter committer;
 
+    private final TransactionSizeLimit sizeLimit;
     private final AtomicInteger announcedCount = new AtomicInteger();
     private volatile int pendingPublicationCount;
     private volatile boolean defersProgress;
@@ -59,6 +61,7 @@ public final class StreamProducer implements AutoCloseable {
         transactions = new LockedClient(config.clients().openClient(), failure);
         session = new TransactionSession(transactions.client, config.transactionalId(), config.settings());
         committer = new TransactionCommitter(transactions.client, session, log, config);
+        sizeLimit = new TransactionSizeLimit(config.settings().transactionTimeoutMillis());
         data.client.watchTopic(config.progressTopic());
     }
 
@@ -75,6 +78,14 @@ public final class StreamProducer implements AutoCloseable {
         });
     }
 
+    /** Forgets the topics of a progress record that another job has stored. */
+    public void discardProgress() {
+        data.runLocked(() -> {
+            state = new StreamState(ProgressRecord.wrapProgress(new byte[0]), config.settings());
+            config.topics().forEach(createTarget()::registerTopic);
+        });
+    }
+
     public boolean defersProgress() {
         return defersProgress;
     }
@@ -85,6 +96,22 @@ public final class StreamProducer implements AutoCloseable {
             recoverState();
             replaceProducer(progress, config.readCheckedSettings(data.client));
         });
+    }
+
+    /** Stores the progress without positions, so that later takeovers of an unused stream need none of its topics. */
+    public void finishStream() {
+        data.runLocked(() -> {
+            recoverState();
+            byte[] progress = getState().getProgress();
+            if (progress.length > 0) {
+                replaceProducer(progress, List.of());
+            }
+        });
+    }
+
+    /** Any thread may call it. */
+    public long getMaxPublicationBytes() {
+        return sizeLimit.getMaxBytes();
     }
 
     /** Lets the previous publication return early. Any thread may call it. */
@@ -103,14 +130,19 @@ public final class StreamProducer implements AutoCloseable {
         data.runLocked(() -> {
             recoverState();
             followTopicSettings();
-            records.accept(createTarget());
+            RecordTarget target = createTarget();
+            records.accept(target);
             var outputsByMode = getState().selectOutputs(PartitionOutput::hasUnconfirmedRecords).stream()
                     .collect(Collectors.partitioningBy(PartitionOutput::usesSequences));
             List<PartitionOutput> sequenced = outputsByMode.getOrDefault(true, List.of());
             List<PartitionOutput> transactional = outputsByMode.getOrDefault(false, List.of());
             publishWithSequences(sequenced, transactional.isEmpty());
             if (sequenced.isEmpty() || !transactional.isEmpty()) {
+                long startMillis = BrokerClient.getMonotonicMillis();
                 publishInTransaction(transactional, progress);
+                sizeLimit.recordCommit(target.getByteCount(), BrokerClient.getMonotonicMillis() - startMillis);
+            } else {
+                sizeLimit.recordCommit(target.getByteCount(), 0);
             }
             getState().addPublication(progress);
             pendingPublicationCount = getState().completePublications();
@@ -121,6 +153,7 @@ public final class StreamProducer implements AutoCloseable {
     public void storeProgress(boolean sealsStream) {
         List<PartitionOutput> outputs =
                 data.callLocked(() -> getState().selectOutputs(output -> isOwner && output.usesSequences()));
+        transactions.runLocked(committer::renewExhaustedProducer);
         Map<TopicPartition, Long> highWatermarks = transactions.callLocked(() -> OffsetQuery.sampleOffsets(
                 session.beginOperation("read end offsets"),
                 transactions.client.getView(),
@@ -171,8 +204,11 @@ public final class StreamProducer implements AutoCloseable {
         if (state == null) {
             transactions.runLocked(() -> {
                 stateProducerId = session.getProducer().producerId;
-                state = new StreamRecovery(session, committer, log, config.catalog())
-                        .recoverStream(config.topics(), config.settings());
+                var recovery = new StreamRecovery(session, committer, log, config.catalog());
+                state = recovery.recoverStream(config.topics(), config.settings());
+                if (recovery.hasAbortedOutput()) {
+                    sizeLimit.recordAbort();
+                }
             });
             defersProgress = !getState().isSealed();
             config.topics().forEach(createTarget()::registerTopic);
@@ -202,6 +238,7 @@ public final class StreamProducer implements AutoCloseable {
     private void publishInTransaction(List<PartitionOutput> outputs, byte[] progress) {
         getState().completePublications();
         transactions.runLocked(() -> {
+            committer.renewExhaustedProducer();
             observeProducerId();
             committer.beginTransaction(outputs);
             committer.commitTransaction(createRecord(progress, Map.of()), outputs);
@@ -212,6 +249,7 @@ public final class StreamProducer implements AutoCloseable {
         boolean usesSequences =
                 topics.stream().anyMatch(topic -> topic.sequenceProblem().isEmpty());
         transactions.runLocked(() -> {
+            committer.renewExhaustedProducer();
             state = getState()
                     .createSuccessor(usesSequences ? session.allocateProducerId() : RecordBatch.NO_PRODUCER_ID, topics);
             isOwner = true;

@@ -33,6 +33,7 @@ final class StreamRecovery {
     private final TopicCatalog catalog;
     private final RetryLoop retries;
     private final Map<TopicPartition, ProducerStates> states = new HashMap<>();
+    private boolean hasAbortedOutput;
 
     StreamRecovery(TransactionSession session, TransactionCommitter committer, ProgressLog log, TopicCatalog catalog) {
         this.session = session;
@@ -54,6 +55,7 @@ final class StreamRecovery {
                 ? Set.of()
                 : new TransactionAudit(retries, log.getPartition().topic(), entry, states)
                         .findUncommittedPartitions(record, topicIds);
+        hasAbortedOutput = !uncommitted.isEmpty();
         boolean hasSameProducer = entry != null && entry.producerId() == session.getProducer().producerId;
 
         List<ProgressRecord.Topic> resolvedTopics = new ArrayList<>();
@@ -90,6 +92,11 @@ final class StreamRecovery {
             committer.commitTransaction(state.createRecord(null, Map.of()), List.of());
         }
         return state;
+    }
+
+    /** Returns whether {@link #recoverStream} has found records of the last transaction that are not committed. */
+    boolean hasAbortedOutput() {
+        return hasAbortedOutput;
     }
 
     private static boolean hasCommittedOutput(ProgressRecord record, Set<TopicPartition> uncommitted) {

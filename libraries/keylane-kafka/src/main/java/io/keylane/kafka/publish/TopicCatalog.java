@@ -17,6 +17,9 @@ public final class TopicCatalog {
     /** The active segment is never compacted, and a new stream reads the whole topic. */
     private static final int PROGRESS_SEGMENT_BYTES = 4 << 20;
 
+    /** Each transaction leaves a marker, which compaction keeps for this time after it has removed the transaction's record. */
+    private static final String MARKER_RETENTION_MILLIS = "60000";
+
     /** A writer does not rely on older settings. A running worker reads them more often. */
     private static final long MAX_AGE_MILLIS = 60_000;
 
@@ -51,6 +54,8 @@ public final class TopicCatalog {
                         TopicConfig.CLEANUP_POLICY_COMPACT,
                         TopicConfig.SEGMENT_BYTES_CONFIG,
                         Integer.toString(PROGRESS_SEGMENT_BYTES),
+                        TopicConfig.DELETE_RETENTION_MS_CONFIG,
+                        MARKER_RETENTION_MILLIS,
                         TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
                         Integer.toString(Math.min(replicaCount, TopicSettings.SAFE_REPLICA_COUNT)),
                         TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
@@ -60,6 +65,7 @@ public final class TopicCatalog {
             throw new ConnectorException(
                     "Progress topic '%s' has cleanup.policy=%s, expected compact".formatted(topic, policy));
         }
+        admin.replaceInheritedSetting(topic, TopicConfig.DELETE_RETENTION_MS_CONFIG, MARKER_RETENTION_MILLIS);
         return readSettings(admin, topic);
     }
 

@@ -21,6 +21,9 @@ final class TransactionCommitter {
     /** Markers usually arrive sooner. A later one may be missing, or another producer's transaction hides it. */
     private static final long MARKER_DELAY_MILLIS = 50;
 
+    /** The producer epochs before a change of the producer id that are left to takeovers. Each takeover uses one or two. */
+    private static final int RESERVED_EPOCH_COUNT = 64;
+
     private final BrokerClient client;
     private final TransactionSession session;
     private final ProgressLog log;
@@ -33,6 +36,28 @@ final class TransactionCommitter {
         this.log = log;
         this.config = config;
         sender = new BatchSender(client, config.settings(), config.catalog(), config.transactionalId());
+    }
+
+    /**
+     * Changes the producer id before its epochs are exhausted, while all its transactions have their markers. Only that id can
+     * write a marker that Kafka has omitted. It must precede the creation of the next progress record.
+     */
+    void renewExhaustedProducer() {
+        long producerId = session.getProducer().producerId;
+        if (session.getProducer().epoch < Short.MAX_VALUE - RESERVED_EPOCH_COUNT) {
+            return;
+        }
+        RetryLoop retries = session.beginOperation("change the producer id");
+        while (session.isWritingMarkers(retries)) {
+            retries.waitBeforeRetry();
+        }
+        // A commit awaits all markers but this one.
+        List<TopicPartition> open = TransactionSession.findOpenPartitions(
+                retries, List.of(log.getPartition()), producerId, config.catalog());
+        session.writeMarkers(open, true, config.catalog());
+        while (session.getProducer().producerId == producerId) {
+            session.endTransaction(false);
+        }
     }
 
     /** Afterwards the positions of {@code outputs} have the offsets from which a takeover searches for their records. */

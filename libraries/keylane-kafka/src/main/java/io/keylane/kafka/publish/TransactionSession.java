@@ -132,7 +132,7 @@ final class TransactionSession {
         return state == TransactionState.PREPARE_COMMIT || state == TransactionState.PREPARE_ABORT;
     }
 
-    private static List<TopicPartition> findOpenPartitions(
+    static List<TopicPartition> findOpenPartitions(
             RetryLoop retries, List<TopicPartition> partitions, long producerId, TopicCatalog catalog) {
         return ProducerStates.lookUpStates(retries, partitions, catalog::getMinInSyncReplicas).entrySet().stream()
                 .filter(entry -> entry.getValue().findOpenEpoch(producerId) >= 0)

@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  * @param streamCount the predecessor's output streams at the savepoint; it may have added more since
  */
 public record OutputSuccession(Destination destination, String predecessorId, CheckpointId savepoint, int streamCount) {
-    /** A worker that finds this attempt in its stream stops the job. */
-    private static final int RETIRED_ATTEMPT = Integer.MAX_VALUE;
+    /** With the predecessor's id, it names a stream that no worker reads, for the restores that do not retire that job. */
+    private static final String CONTINUATION_SUFFIX = "-continued";
+
+    private static final String ALREADY_CONTINUED = "Another restore has already continued the job's output";
 
     /**
      * Returns why the restored job would repeat output, or null. It only reads the streams of a predecessor that it
@@ -32,11 +34,21 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
      *     continues them
      */
     public @Nullable String findRepeatedOutput(String successorId, boolean retiresPredecessor) {
-        var marker = new StreamProgress(
-                RETIRED_ATTEMPT,
-                savepoint.epoch() + 1,
-                UUID.fromString(successorId).getLeastSignificantBits());
+        StreamProgress marker = createMarker(StreamProgress.RETIRED_ATTEMPT, successorId);
+        StreamProgress reservation = createMarker(StreamProgress.RESERVED_ATTEMPT, successorId);
+        if (isContinuedByOther(destination.inspectStream(predecessorId + CONTINUATION_SUFFIX, 0), reservation)) {
+            return ALREADY_CONTINUED;
+        }
         Map<Integer, StreamSnapshot> streams = inspectStreams();
+        StreamSnapshot first = streams.get(0);
+        if (first == null || isReservation(first.progress())) {
+            if (isContinuedByOther(first, reservation)) {
+                return ALREADY_CONTINUED;
+            } else if (retiresPredecessor && !storeReservation(predecessorId, reservation)) {
+                return findRepeatedOutput(successorId, true);
+            }
+            streams.remove(0);
+        }
         if (streams.values().stream().allMatch(stream -> stream.overlap() == StreamSnapshot.Overlap.NONE)) {
             return null;
         }
@@ -45,11 +57,50 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
-        boolean sharesOutput =
-                streams.values().stream().anyMatch(stream -> stream.overlap() == StreamSnapshot.Overlap.SHARED);
-        return conflict == null && sharesOutput && retiresPredecessor
-                ? retireStreams(streams.keySet(), marker)
-                : conflict;
+        if (conflict != null) {
+            return conflict;
+        } else if (streams.values().stream().anyMatch(stream -> stream.overlap() == StreamSnapshot.Overlap.SHARED)) {
+            return retiresPredecessor ? retireStreams(streams.keySet(), marker) : null;
+        }
+        // Each attempt writes stream 0, so it shows what the predecessor would write now.
+        return first != null && first.overlap() == StreamSnapshot.Overlap.UNKNOWN
+                ? "The job's progress is of release 0.1.0, and no remaining output shows whether it writes the same topics."
+                        + " Unless it is first started and stopped with this release, it cannot be blocked and could resume"
+                : null;
+    }
+
+    /** Records a restore that leaves the predecessor untouched, so that a later one does not repeat its output unasked. */
+    public void recordContinuation(String successorId) {
+        storeReservation(
+                predecessorId + CONTINUATION_SUFFIX, createMarker(StreamProgress.RESERVED_ATTEMPT, successorId));
+    }
+
+    private StreamProgress createMarker(int attempt, String successorId) {
+        return new StreamProgress(
+                attempt, savepoint.epoch() + 1, UUID.fromString(successorId).getLeastSignificantBits());
+    }
+
+    private static boolean isReservation(byte[] progress) {
+        return StreamProgress.decodeProgress(progress).attempt() == StreamProgress.RESERVED_ATTEMPT;
+    }
+
+    private static boolean isContinuedByOther(@Nullable StreamSnapshot stream, StreamProgress reservation) {
+        return stream != null
+                && stream.overlap() != StreamSnapshot.Overlap.NONE
+                && !StreamProgress.decodeProgress(stream.progress()).equals(reservation);
+    }
+
+    /** Returns false if a worker has stored progress in stream 0 of {@code instanceId}. The destination adds the successor's targets. */
+    private boolean storeReservation(String instanceId, StreamProgress reservation) {
+        destination.acceptExistingOutput(instanceId);
+        try (StreamWriter writer = destination.openStream(instanceId, 0)) {
+            byte[] progress = writer.readProgress();
+            if (progress != null && !isReservation(progress)) {
+                return false;
+            }
+            writer.publishRecords(consumer -> {}, reservation.encodeProgress());
+            return true;
+        }
     }
 
     /** Returns the streams that have progress, by index. */
@@ -85,8 +136,8 @@ public record OutputSuccession(Destination destination, String predecessorId, Ch
 
     private @Nullable String findConflict(byte[] storedProgress, boolean isDeferred, StreamProgress marker) {
         StreamProgress progress = StreamProgress.decodeProgress(storedProgress);
-        if (progress.attempt() == RETIRED_ATTEMPT) {
-            return progress.equals(marker) ? null : "Another restore has already continued the job's output";
+        if (progress.attempt() == StreamProgress.RETIRED_ATTEMPT) {
+            return progress.equals(marker) ? null : ALREADY_CONTINUED;
         }
         long lastEpoch = progress.recordIndex() > 0 ? progress.epoch() : progress.epoch() - 1;
         if (isDeferred && lastEpoch <= savepoint.epoch()) {

@@ -4,6 +4,7 @@ import io.keylane.api.serialization.ByteReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,13 +50,13 @@ final class OutputQueue {
     }
 
     private final StreamProgress start;
-    private final long maxTransactionBytes;
+    private final LongSupplier maxTransactionBytes;
 
     /** Only epochs with remaining records. */
     private final ArrayDeque<EpochOutput> epochs = new ArrayDeque<>();
 
     /** The records of the first epoch that precede {@code start} are dropped when they are added. */
-    OutputQueue(StreamProgress start, long maxTransactionBytes) {
+    OutputQueue(StreamProgress start, LongSupplier maxTransactionBytes) {
         this.start = start;
         this.maxTransactionBytes = maxTransactionBytes;
     }
@@ -86,7 +87,7 @@ final class OutputQueue {
     @Nullable
     Transaction removeTransaction(long throughEpoch) {
         List<Transaction.Slice> slices = new ArrayList<>();
-        long remainingBytes = maxTransactionBytes;
+        long remainingBytes = maxTransactionBytes.getAsLong();
         StreamProgress progress = null;
         while (getFirstEpoch() <= throughEpoch && epochs.getFirst().remainingBytes <= remainingBytes) {
             EpochOutput output = epochs.removeFirst();
@@ -102,7 +103,7 @@ final class OutputQueue {
 
     private Transaction splitFirstEpoch() {
         EpochOutput output = epochs.getFirst();
-        List<Transaction.Slice> slices = output.removeRecords(Long.MAX_VALUE, maxTransactionBytes);
+        List<Transaction.Slice> slices = output.removeRecords(Long.MAX_VALUE, maxTransactionBytes.getAsLong());
         if (output.remainingBytes > 0) {
             return new Transaction(
                     slices, new StreamProgress(start.attempt(), output.epoch, output.removedRecordCount));

@@ -98,7 +98,7 @@ public final class Publisher {
                 (isFinal, onStored) -> streams.get(0).storeProgress(isFinal, onStored),
                 listener::handlePublisherProgress);
         startMarker = new StreamProgress(assignment.attempt(), completedEpoch + 1, 0, getStreamCount(assignment));
-        queue = new OutputQueue(startMarker, settings.maxTransactionBytes());
+        queue = new OutputQueue(startMarker, () -> getMaxTransactionBytes(streams.get(0)));
     }
 
     static int getStreamCount(ControlMessage.Assignment assignment) {
@@ -188,7 +188,7 @@ public final class Publisher {
                         assignment,
                         streamIndex,
                         pageReader,
-                        settings,
+                        settings::maxTransactionBytes,
                         (transaction, onCommitted) -> reportConflict(message),
                         this::handleStreamFinished)
                 .resumeFromPublishedEpoch();
@@ -203,11 +203,18 @@ public final class Publisher {
                     assignment,
                     stream.getStreamIndex(),
                     pageReader,
-                    settings,
+                    () -> getMaxTransactionBytes(stream),
                     (transaction, onVisible) -> stream.publishTransaction(transaction, unused -> onVisible.run()),
                     () -> handleParentOutputPublished(stream));
-            stream.readProgress(stored -> takeover.resumeFromProgress(stored, this::reportConflict));
+            stream.readProgress(
+                    Objects.requireNonNull(destination),
+                    assignment.jobInstanceId(),
+                    stored -> takeover.resumeFromProgress(stored, this::reportConflict));
         }
+    }
+
+    private long getMaxTransactionBytes(StreamHandle stream) {
+        return Math.min(settings.maxTransactionBytes(), stream.getMaxPublicationBytes());
     }
 
     private void handleParentOutputPublished(StreamHandle stream) {

@@ -2,6 +2,7 @@ package io.keylane.engine.output;
 
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.runtime.Environment;
@@ -40,6 +41,7 @@ final class StreamHandle {
     private final AtomicReference<@Nullable StreamWriter> writer = new AtomicReference<>();
 
     private volatile boolean isClosed;
+    private volatile long maxPublicationBytes = Long.MAX_VALUE;
 
     /** Keeps queued calls from a writer that has thrown. */
     private volatile boolean hasFailed;
@@ -70,12 +72,27 @@ final class StreamHandle {
                 onOpened);
     }
 
-    void readProgress(Consumer<Optional<StreamProgress>> onRead) {
+    /** Ignores the reservation of a restored job that writes other output. */
+    void readProgress(Destination destination, String jobInstanceId, Consumer<Optional<StreamProgress>> onRead) {
         runCall(
                 blockingLoop,
                 "read the progress of",
-                () -> Optional.ofNullable(getWriter().readProgress()).map(StreamProgress::decodeProgress),
+                () -> {
+                    var progress =
+                            Optional.ofNullable(getWriter().readProgress()).map(StreamProgress::decodeProgress);
+                    if (progress.isPresent()
+                            && progress.get().attempt() == StreamProgress.RESERVED_ATTEMPT
+                            && !sharesOutput(destination.inspectStream(jobInstanceId, streamIndex))) {
+                        getWriter().discardProgress();
+                        return Optional.empty();
+                    }
+                    return progress;
+                },
                 onRead);
+    }
+
+    private static boolean sharesOutput(@Nullable StreamSnapshot stream) {
+        return stream == null || stream.overlap() != StreamSnapshot.Overlap.NONE;
     }
 
     /** {@code onStarted} receives {@link StreamWriter#defersProgress}. */
@@ -110,15 +127,13 @@ final class StreamHandle {
         }
     }
 
-    /** Ends any deferral of progress. */
     void finishStream(Runnable onFinished) {
-        runWrite(
-                open -> {
-                    if (open.defersProgress()) {
-                        open.storeProgress(true);
-                    }
-                },
-                unused -> onFinished.run());
+        runWrite(StreamWriter::finishStream, unused -> onFinished.run());
+    }
+
+    /** Returns {@link StreamWriter#getMaxPublicationBytes} as of the last call whose callback has run, or a later one. */
+    long getMaxPublicationBytes() {
+        return maxPublicationBytes;
     }
 
     void close() {
@@ -189,6 +204,10 @@ final class StreamHandle {
             }
             try {
                 T result = call.get();
+                StreamWriter openWriter = writer.get();
+                if (openWriter != null) {
+                    maxPublicationBytes = openWriter.getMaxPublicationBytes();
+                }
                 executeUnlessClosed(() -> onSuccess.accept(result));
             } catch (RuntimeException exception) {
                 hasFailed = true;

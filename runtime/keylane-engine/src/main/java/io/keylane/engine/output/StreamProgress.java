@@ -16,6 +16,12 @@ import java.util.zip.CRC32C;
  * @param streamCount in a start marker, the streams that the job has had; otherwise, and in version 1, which lacks it, 0
  */
 public record StreamProgress(int attempt, long epoch, long recordIndex, int streamCount) {
+    /** A restore has continued the stream. A worker that finds this attempt stops the job. */
+    public static final int RETIRED_ATTEMPT = Integer.MAX_VALUE;
+
+    /** A restore has continued a job that had no stream yet. That job stops only if it writes the same output. */
+    public static final int RESERVED_ATTEMPT = RETIRED_ATTEMPT - 1;
+
     private static final int VERSION = 2;
     private static final int VERSION_1_CHECKED_BYTES = 1 + Integer.BYTES + 2 * Long.BYTES;
 

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ final class StreamTakeover {
     private final CheckpointId parent;
     private final int streamIndex;
     private final PageReader pageReader;
-    private final PublisherSettings settings;
+    private final LongSupplier maxTransactionBytes;
     private final BiConsumer<Transaction, Runnable> publisher;
     private final Runnable onFinished;
 
@@ -41,14 +42,14 @@ final class StreamTakeover {
             ControlMessage.Assignment assignment,
             int streamIndex,
             PageReader pageReader,
-            PublisherSettings settings,
+            LongSupplier maxTransactionBytes,
             BiConsumer<Transaction, Runnable> publisher,
             Runnable onFinished) {
         this.assignment = assignment;
         this.parent = assignment.parent();
         this.streamIndex = streamIndex;
         this.pageReader = pageReader;
-        this.settings = settings;
+        this.maxTransactionBytes = maxTransactionBytes;
         this.publisher = publisher;
         this.onFinished = onFinished;
         List<int[]> outboxShards = assignment.takeover().outboxShards();
@@ -78,6 +79,11 @@ final class StreamTakeover {
     }
 
     private @Nullable String findConflict(@Nullable StreamProgress progress) {
+        if (progress != null && progress.attempt() >= StreamProgress.RESERVED_ATTEMPT) {
+            return ("Output stream %d is ahead of attempt=%d, because a job that was restored from a savepoint has continued"
+                            + " it. This job would repeat that job's output.")
+                    .formatted(streamIndex, assignment.attempt());
+        }
         if (progress != null && (progress.attempt() >= assignment.attempt() || isBeyondParent(progress))) {
             return ("Output stream %d is at attempt=%d epoch=%d, ahead of attempt=%d with parent checkpoint %s. Either"
                             + " this worker was replaced, or the coordinators have lost part of their log. %s")
@@ -132,7 +138,7 @@ final class StreamTakeover {
     }
 
     private void publishFrom(StreamProgress start) {
-        publishLoadedEpochs(new OutputQueue(start, settings.maxTransactionBytes()), start.epoch() - 1);
+        publishLoadedEpochs(new OutputQueue(start, maxTransactionBytes), start.epoch() - 1);
     }
 
     private void publishLoadedEpochs(OutputQueue queue, long loadedEpoch) {

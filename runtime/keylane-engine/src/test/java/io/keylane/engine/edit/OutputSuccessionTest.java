@@ -56,7 +56,7 @@ class OutputSuccessionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"NONE, 41, false", "NONE, 50, false", "UNKNOWN, 41, false", "UNKNOWN, 50, true", "SHARED, 50, true"})
+    @CsvSource({"NONE, 41, false", "NONE, 50, false", "UNKNOWN, 41, true", "UNKNOWN, 50, true", "SHARED, 50, true"})
     void leavesOriginalUntouchedByShadowOrRefusedRestore(
             StreamSnapshot.Overlap overlap, long epoch, boolean isRefused) {
         StreamWriter original = destination.openStream("original", 0);
@@ -65,6 +65,26 @@ class OutputSuccessionTest {
         assertThat(succession.findRepeatedOutput(SUCCESSOR_ID, true) != null).isEqualTo(isRefused);
         original.startAttempt(original.readProgress());
         assertThat(readProgress(0)).isEqualTo(new StreamProgress(3, epoch, 0));
+    }
+
+    @Test
+    void refusesRestoreAfterOneThatLeftOriginalUntouched() {
+        publishProgress(0, new StreamProgress(3, 41, 0));
+        succession.recordContinuation(SUCCESSOR_ID);
+
+        assertThat(readProgress(0)).isEqualTo(new StreamProgress(3, 41, 0));
+        assertThat(succession.findRepeatedOutput(SUCCESSOR_ID, false)).isNull();
+        assertThat(succession.findRepeatedOutput(OTHER_SUCCESSOR_ID, true)).startsWith("Another restore");
+        destination.overlap = StreamSnapshot.Overlap.NONE;
+        assertThat(succession.findRepeatedOutput(OTHER_SUCCESSOR_ID, true)).isNull();
+    }
+
+    @Test
+    void letsOnlyOneRestoreContinueOriginalWithoutStreams() {
+        assertThat(succession.findRepeatedOutput(SUCCESSOR_ID, true)).isNull();
+
+        assertThat(succession.findRepeatedOutput(SUCCESSOR_ID, true)).isNull();
+        assertThat(succession.findRepeatedOutput(OTHER_SUCCESSOR_ID, true)).startsWith("Another restore");
     }
 
     @Test

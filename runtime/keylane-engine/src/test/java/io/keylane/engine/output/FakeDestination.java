@@ -23,6 +23,7 @@ public final class FakeDestination implements Destination {
     /** Whether a publication stays pending while another is announced. */
     boolean returnsEarly;
 
+    long maxPublicationBytes = Long.MAX_VALUE;
     int transactionCount;
     int openWriterCount;
 
@@ -37,7 +38,8 @@ public final class FakeDestination implements Destination {
     }
 
     @Override
-    public StreamWriter openStream(String jobInstanceId, int streamIndex) {
+    public StreamWriter openStream(String jobInstanceId, int index) {
+        int streamIndex = toStreamIndex(jobInstanceId, index);
         calls.add("open");
         openWriterCount++;
         StreamWriter writer = new FakeWriter(streamIndex);
@@ -46,9 +48,15 @@ public final class FakeDestination implements Destination {
     }
 
     @Override
-    public @Nullable StreamSnapshot inspectStream(String jobInstanceId, int streamIndex) {
+    public @Nullable StreamSnapshot inspectStream(String jobInstanceId, int index) {
+        int streamIndex = toStreamIndex(jobInstanceId, index);
         byte[] progress = progressByStream.get(streamIndex);
         return progress == null ? null : new StreamSnapshot(progress, deferredStreams.contains(streamIndex), overlap);
+    }
+
+    /** All jobs share their streams, but the record of a continuation is separate. */
+    private static int toStreamIndex(String jobInstanceId, int index) {
+        return jobInstanceId.endsWith("-continued") ? -1 : index;
     }
 
     private final class FakeWriter implements StreamWriter {
@@ -107,6 +115,11 @@ public final class FakeDestination implements Destination {
             if (isFinal) {
                 deferredStreams.remove(streamIndex);
             }
+        }
+
+        @Override
+        public long getMaxPublicationBytes() {
+            return maxPublicationBytes;
         }
 
         @Override

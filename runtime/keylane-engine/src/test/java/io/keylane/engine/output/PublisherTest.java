@@ -3,11 +3,13 @@ package io.keylane.engine.output;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.engine.client.ClientContext;
 import io.keylane.engine.client.ClientSettings;
 import io.keylane.engine.client.FakeStorageNode;
 import io.keylane.engine.client.PageReader;
+import io.keylane.engine.edit.OutputSuccession;
 import io.keylane.engine.epoch.OutboxCodec;
 import io.keylane.engine.worker.TestAssignments;
 import io.keylane.protocol.CheckpointId;
@@ -22,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -184,6 +187,39 @@ class PublisherTest {
                     .isFalse();
             assertSingleFailure(true, "lost part of their log");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SHARED, false", "NONE, true"})
+    void startsAfterRestoreOfItsFirstSavepointOnlyWithOtherOutput(StreamSnapshot.Overlap overlap, boolean starts) {
+        var imported = new CheckpointId(1, 1);
+        new OutputSuccession(destination, "instance", imported, 0).findRepeatedOutput(new UUID(0, 1).toString(), true);
+        destination.overlap = overlap;
+        var takeover = new ControlMessage.Takeover(1, List.of(), 1, List.of());
+        Publisher publisher =
+                createPublisher(TestAssignments.createAssignment(3, imported, 1, 2, takeover), 0, destination);
+        publisher.start();
+        cluster.runFor(SETTLE_TIME);
+
+        assertThat(publisher.isTakeoverComplete()).isEqualTo(starts);
+        if (!starts) {
+            assertSingleFailure(true, "restored from a savepoint");
+        }
+    }
+
+    @Test
+    void cutsPublicationsAndTakeoversAtWritersLimit() {
+        destination.maxPublicationBytes = 1;
+        Publisher publisher = startFirstAttempt().get(0);
+        addEpoch(publisher, 0, 1, 2, 1);
+        addEpoch(publisher, 0, 2, 2, 2);
+        publisher.completeCheckpoint(1);
+        cluster.runFor(SETTLE_TIME);
+        assertThat(destination.transactionCount).isEqualTo(STREAM_COUNT + 3);
+
+        startSingleWorker(2, new CheckpointId(1, 2));
+        assertThat(destination.transactionCount).isEqualTo(STREAM_COUNT + 3 + 4 + 1);
+        assertThat(destination.getRecords(0)).isEqualTo(expectedRecords.get(0));
     }
 
     @Test

@@ -3,6 +3,8 @@ package io.keylane.transfer.savepoint;
 import io.keylane.admin.ClusterClient;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.Destination;
+import io.keylane.api.graph.Operation;
 import io.keylane.engine.edit.OutputSuccession;
 import io.keylane.node.StartupException;
 import io.keylane.protocol.StateSchema;
@@ -10,6 +12,7 @@ import io.keylane.transfer.load.OutputGuard;
 import io.keylane.transfer.load.StateImporter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Restores a savepoint as an import, after checking that the job can read it and will repeat no output. */
@@ -32,17 +35,11 @@ public final class SavepointRestorer {
                 throw new StartupException("The job cannot read the savepoint: " + conflict);
             }
 
+            Function<Destination, OutputSuccession> successionFactory = destination -> new OutputSuccession(
+                    destination, manifest.jobInstanceId(), manifest.checkpoint(), manifest.streamCount());
             OutputGuard guard = repeatsOutput
-                    ? OutputGuard.NONE
-                    : OutputGuard.continueOutput(
-                            client,
-                            graph,
-                            manifest.sourceOffsets(),
-                            destination -> new OutputSuccession(
-                                    destination,
-                                    manifest.jobInstanceId(),
-                                    manifest.checkpoint(),
-                                    manifest.streamCount()));
+                    ? createRecordingGuard(graph, successionFactory)
+                    : OutputGuard.continueOutput(client, graph, manifest.sourceOffsets(), successionFactory);
             new RegisteredSavepoints(client, jobName)
                     .registerSavepoint(directory, manifest.jobInstanceId(), manifest.checkpoint());
             new StateImporter(client, jobName, graph, source, replacesJob, guard.withExistingOutput(graph))
@@ -51,5 +48,20 @@ public final class SavepointRestorer {
         } catch (ConnectorException exception) {
             throw new StartupException(String.valueOf(exception.getMessage()), exception);
         }
+    }
+
+    /** Returns a guard that refuses nothing, and records that the savepoint's output was continued. */
+    private static OutputGuard createRecordingGuard(
+            JobGraph graph, Function<Destination, OutputSuccession> successionFactory) {
+        Destination destination = graph.getDestination();
+        if (destination == null) {
+            return OutputGuard.NONE;
+        }
+        graph.getOperations(Operation.Write.class).forEach(write -> write.sink().open());
+        return (instanceId, isFinal) -> {
+            if (isFinal) {
+                successionFactory.apply(destination).recordContinuation(instanceId);
+            }
+        };
     }
 }
