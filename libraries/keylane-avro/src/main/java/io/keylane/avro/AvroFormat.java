@@ -33,6 +33,7 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     private final GenericData model;
     private final Schema schema;
+    private final Schema writerSchema;
     private final DatumWriter<T> datumWriter;
     private final DatumReader<T> datumReader;
 
@@ -40,6 +41,7 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
     private AvroFormat(GenericData model, Schema schema, Schema writerSchema) {
         this.model = model;
         this.schema = schema;
+        this.writerSchema = writerSchema;
         this.datumWriter =
                 model instanceof SpecificData ? model.createDatumWriter(schema) : new CheckedDatumWriter<>(schema);
         this.datumReader = model.createDatumReader(writerSchema, schema);
@@ -84,6 +86,19 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @Override
     public T read(ByteReader reader) {
+        BinaryDecoder decoder = DecoderFactory.get()
+                .binaryDecoder(reader.getArray(), reader.getPosition(), reader.getRemainingBytes(), null);
+        T record = readRecord(reader);
+        try {
+            StringCheck.checkValue(writerSchema, decoder);
+        } catch (IOException exception) {
+            throw createReadError(exception);
+        }
+        return record;
+    }
+
+    /** Omits the check of strings, which stored values may never have had. */
+    private T readRecord(ByteReader reader) {
         int length = reader.getRemainingBytes();
         BinaryDecoder decoder =
                 DecoderFactory.get().binaryDecoder(reader.getArray(), reader.skipBytes(length), length, null);
@@ -146,8 +161,9 @@ public final class AvroFormat<T> implements Serializer<T>, JsonMapping<T> {
                 history,
                 VersionedSerializer.Prefix.INDEX,
                 index -> index == history.declaredIndex()
-                        ? this::read
-                        : new AvroFormat<T>(model, schema, StoredSchemas.createWriterSchema(history, index))::read);
+                        ? this::readRecord
+                        : new AvroFormat<T>(model, schema, StoredSchemas.createWriterSchema(history, index))
+                                ::readRecord);
     }
 
     @Override

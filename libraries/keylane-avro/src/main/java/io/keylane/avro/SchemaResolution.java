@@ -53,8 +53,10 @@ final class SchemaResolution {
         boolean isRounded = (writer.getType() == Schema.Type.LONG && reader.getType() != Schema.Type.LONG)
                 || (writer.getType() == Schema.Type.INT && reader.getType() == Schema.Type.FLOAT);
         boolean isText = writer.getType() == Schema.Type.STRING && reader.getType() == Schema.Type.STRING;
+        boolean isDecoded = writer.getType() == Schema.Type.BYTES && reader.getType() == Schema.Type.STRING;
         return isText
                 || (!isRounded
+                        && !isDecoded
                         && Objects.equals(writer.getProp("logicalType"), reader.getProp("logicalType"))
                         && getNumber(writer, "scale") == getNumber(reader, "scale")
                         && getNumber(writer, "precision") <= getNumber(reader, "precision"));

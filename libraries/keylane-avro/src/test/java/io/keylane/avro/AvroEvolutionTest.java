@@ -69,6 +69,20 @@ class AvroEvolutionTest {
     }
 
     @Test
+    void refusesMalformedUtf8InInputButNotInState() {
+        var format = createFormat("{'name': 'notes', 'type': {'type': 'array', 'items': ['null', 'string']}}");
+        byte[] malformed = {4, 0, 2, 2, (byte) 0xff, 0};
+
+        assertThatThrownBy(() -> format.fromBytes(malformed)).isInstanceOf(MalformedBytesException.class);
+        assertThat(format.withFormatHistory(List.of(format.getFormat()))
+                        .fromBytes(new byte[] {0, 2, 2, 2, (byte) 0xff, 0}))
+                .isNotNull();
+        Schema bytesSchema = new Schema.Parser().parse("""
+                {"type": "record", "name": "User", "fields": [{"name": "notes", "type": {"type": "array", "items": "bytes"}}]}""");
+        assertThatThrownBy(() -> format.createDecoder(bytesSchema)).hasMessageContaining("could change its value");
+    }
+
+    @Test
     void convertsOldValuesToAGeneratedClassWithLogicalTypes() {
         AvroFormat<Order> declared = AvroFormat.forClass(Order.class);
         Schema olderSchema = new Schema.Parser()

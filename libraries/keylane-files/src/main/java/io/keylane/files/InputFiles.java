@@ -18,12 +18,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The files of a source in the order of their paths. The index of a file is its partition. */
 final class InputFiles {
-    private static final int GZIP_BUFFER_BYTES = 64 << 10;
     private static final int CHECKSUM_BUFFER_BYTES = 256 << 10;
 
     private final Path root;
@@ -59,14 +57,18 @@ final class InputFiles {
     /** Decompresses gzip. A file of another kind fails as a whole, rather than line by line. */
     static InputStream openFile(Path file, JsonFormat<?> format) throws IOException {
         FileSignature signature = FileSignature.findSignature(file);
-        if (signature == FileSignature.GZIP) {
-            return new GZIPInputStream(Files.newInputStream(file), GZIP_BUFFER_BYTES);
-        } else if (signature == null
+        boolean isCompressed = signature == FileSignature.GZIP;
+        if (isCompressed) {
+            try (InputStream content = new GzipMembers(Files.newInputStream(file))) {
+                signature = FileSignature.findSignature(content);
+            }
+        }
+        if (signature == null
                 || signature == FileSignature.UTF_16
                 || (signature == FileSignature.JSON_ARRAY && !readsObjects(format))) {
-            return Files.newInputStream(file);
+            return isCompressed ? new GzipMembers(Files.newInputStream(file)) : Files.newInputStream(file);
         }
-        throw new ConnectorException(signature.describeMismatch(file));
+        throw new ConnectorException((isCompressed ? "After decompression, " : "") + signature.describeMismatch(file));
     }
 
     private static boolean readsObjects(JsonFormat<?> format) {
@@ -74,6 +76,10 @@ final class InputFiles {
                 .parseStructure()
                 .kind();
         return kind.equals("record") || kind.equals("Map");
+    }
+
+    List<Path> getFiles() {
+        return files;
     }
 
     int getCount() {

@@ -25,6 +25,7 @@ final class JsonLinesReader<T> implements SourceReader<T> {
     private static final int MAX_BATCH_RECORD_COUNT = 1024;
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int MAX_QUEUED_BATCH_COUNT = 16;
+    private static final int MAX_QUEUED_BYTES = 4 << 20;
     private static final int PARSER_COUNT = Math.min(4, (Runtime.getRuntime().availableProcessors() + 1) / 2);
 
     /** Consecutive lines of one file; without {@code lines}, its end or a failure. */
@@ -52,6 +53,9 @@ final class JsonLinesReader<T> implements SourceReader<T> {
     private final ExecutorService parsers =
             Executors.newFixedThreadPool(PARSER_COUNT, action -> new Thread(action, "json-lines-parser"));
     private final BlockingQueue<Batch<T>> batches = new ArrayBlockingQueue<>(MAX_QUEUED_BATCH_COUNT);
+
+    /** The size of the lines in {@code batches}. It is guarded by this reader, which is notified when it falls. */
+    private long queuedBytes;
 
     /** In the first of {@code batches}. Only the task's thread uses it. */
     private int nextIndex;
@@ -92,6 +96,7 @@ final class JsonLinesReader<T> implements SourceReader<T> {
             }
             if (nextIndex == lines.getLineCount()) {
                 batches.remove();
+                addQueuedBytes(-lines.getByteCount());
                 nextIndex = 0;
             }
         }
@@ -127,8 +132,17 @@ final class JsonLinesReader<T> implements SourceReader<T> {
         try {
             try {
                 InputFiles files = InputFiles.listFiles(root);
-                for (PartitionOffset partition : partitions) {
-                    splitFile(files.findUnchangedFile(partition), partition);
+                InputSnapshot snapshot = InputSnapshot.findOrTakeSnapshot(root);
+                for (int index = 0; index < partitions.size(); index++) {
+                    PartitionOffset partition = partitions.get(index);
+                    Path file = files.findUnchangedFile(partition);
+                    splitFile(file, partition);
+                    if (index == partitions.size() - 1) {
+                        // This may be the end of the source, so the check comes as late as it can.
+                        waitUntilQueuedBytesAtMost(0);
+                        snapshot.checkUnchanged();
+                    }
+                    queueBatch(new Batch<>(partition.partition(), file, null));
                 }
             } catch (RuntimeException exception) {
                 Batch<T> batch = new Batch<>(-1, root, null);
@@ -146,18 +160,31 @@ final class JsonLinesReader<T> implements SourceReader<T> {
         try (InputStream input = InputFiles.openFile(file, format)) {
             JsonLinesParser<T> parser = format.parseLines(input);
             FileTime modificationTime = Files.getLastModifiedTime(file);
-            Batch<T> batch;
-            do {
+            while (true) {
+                waitUntilQueuedBytesAtMost(MAX_QUEUED_BYTES);
                 LineBlock<T> lines = parser.readBlock(start.offset(), MAX_BATCH_RECORD_COUNT, MAX_BATCH_BYTES);
-                batch = new Batch<>(start.partition(), file, lines.getLineCount() == 0 ? null : lines);
                 if (!Files.getLastModifiedTime(file).equals(modificationTime)) {
                     throw new ConnectorException(
                             "The input file %s was modified while the job read it".formatted(file));
+                } else if (lines.getLineCount() == 0) {
+                    return;
                 }
-                queueBatch(batch);
-            } while (batch.lines != null);
+                addQueuedBytes(lines.getByteCount());
+                queueBatch(new Batch<>(start.partition(), file, lines));
+            }
         } catch (IOException exception) {
             throw InputFiles.createReadError(file, exception);
+        }
+    }
+
+    private synchronized void addQueuedBytes(int byteCount) {
+        queuedBytes += byteCount;
+        notifyAll();
+    }
+
+    private synchronized void waitUntilQueuedBytesAtMost(long maxByteCount) throws InterruptedException {
+        while (queuedBytes > maxByteCount) {
+            wait();
         }
     }
 

@@ -6,7 +6,6 @@ import io.keylane.api.connector.SourceReader;
 import io.keylane.json.JsonFormat;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +31,7 @@ public final class JsonLinesSource<T> implements Source<T> {
     @Override
     public synchronized List<PartitionOffset> discoverPartitions() {
         if (partitions == null) {
-            InputFiles files = InputFiles.listFiles(path);
-            partitions = IntStream.range(0, files.getCount())
-                    .mapToObj(partition -> new PartitionOffset(partition, files.computeIdentity(partition), 0))
-                    .toList();
+            partitions = InputSnapshot.takeSnapshot(path).listPartitions();
         }
         return partitions;
     }

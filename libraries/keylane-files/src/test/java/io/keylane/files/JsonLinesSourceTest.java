@@ -1,6 +1,7 @@
 package io.keylane.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.api.connector.ConnectorException;
@@ -9,15 +10,19 @@ import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.json.JsonFormat;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +46,7 @@ class JsonLinesSourceTest {
 
     private final List<Long> offsets = new ArrayList<>();
     private final List<String> malformedLines = new ArrayList<>();
+    private Consumer<Row> recordListener = row -> {};
     private boolean acceptsMalformedLines;
 
     @ParameterizedTest
@@ -121,6 +127,102 @@ class JsonLinesSourceTest {
     }
 
     @Test
+    void readsAllGzipMembersBeforeZeroPadding() throws Exception {
+        byte[] members = joinBytes(
+                compressText((FIRST_LINE + "\n").repeat(50_000)),
+                compressText(""),
+                compressText(SECOND_LINE),
+                new byte[512]);
+
+        assertThat(readRows(Files.write(directory.resolve("rows.gz"), members)))
+                .hasSize(50_001)
+                .endsWith(ROWS.get(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\u001f", "\0\0{}", "{\"amount\":2}\n"})
+    void refusesOtherDataAfterAGzipMember(String suffix) throws Exception {
+        Path file = Files.write(
+                directory.resolve("rows.gz"),
+                joinBytes(compressText(FIRST_LINE), suffix.getBytes(StandardCharsets.UTF_8)));
+
+        assertThatThrownBy(() -> readRows(file)).hasMessageContaining("after 1 gzip members has no valid gzip header");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16", "x-UTF-16LE-BOM", "UTF-16LE", "UTF-32BE", "X-UTF-32BE-BOM"})
+    void namesAJsonArrayInEachEncoding(String charset) throws Exception {
+        acceptsMalformedLines = true;
+        Path file = Files.writeString(
+                directory.resolve("rows.json"), "[" + FIRST_LINE + ",\n" + SECOND_LINE + "]", Charset.forName(charset));
+
+        assertThatThrownBy(() -> readRows(file)).hasMessageContaining("rows.json is a JSON array");
+    }
+
+    @Test
+    void namesTheKindOfCompressedContent() throws Exception {
+        acceptsMalformedLines = true;
+        Path array = Files.write(directory.resolve("array.gz"), compressText("[\n" + FIRST_LINE + "\n]"));
+        Path archive = Files.write(
+                directory.resolve("rows.tgz"),
+                compressText("a" + "\0".repeat(256) + "ustar\0" + "\0".repeat(249) + FIRST_LINE));
+
+        assertThatThrownBy(() -> readRows(array)).hasMessageContaining("array.gz is a JSON array");
+        assertThatThrownBy(() -> readRows(archive)).hasMessageContaining("rows.tgz is a tar archive");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 100_000})
+    void losesOnlyTheFirstLineToAPrefixOfZeroBytes(int zeroCount) throws Exception {
+        acceptsMalformedLines = true;
+
+        assertThat(readRows(writeFile("rows.jsonl", "\0".repeat(zeroCount) + "{}\n" + FIRST_LINE + "\n" + SECOND_LINE)))
+                .isEqualTo(ROWS);
+        assertThat(malformedLines).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UTF-8, c0af", "UTF-8, eda080", "UTF-16LE, 00d84100"})
+    void rejectsOnlyTheLineWithMalformedText(String charset, String malformedHex) throws Exception {
+        acceptsMalformedLines = true;
+        byte[] content = joinBytes(
+                (FIRST_LINE + "\n{\"amount\":1,\"name\":\"").getBytes(charset),
+                HexFormat.of().parseHex(malformedHex),
+                ("\"}\n" + SECOND_LINE).getBytes(charset));
+
+        assertThat(readRows(Files.write(directory.resolve("rows.jsonl"), content)))
+                .isEqualTo(ROWS);
+        assertThat(malformedLines).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a.jsonl, modified", "c.jsonl, added"})
+    void refusesChangeOfAnotherFileBeforeTheLastRecord(String name, String change) throws Exception {
+        writeFile("a.jsonl", FIRST_LINE);
+        writeFile("b.jsonl", SECOND_LINE);
+        recordListener = row -> {
+            if (row.equals(ROWS.get(1))) {
+                assertThatCode(() -> writeFile(name, FIRST_LINE + "\n" + FIRST_LINE))
+                        .doesNotThrowAnyException();
+            }
+        };
+
+        assertThatThrownBy(() -> readRows(directory)).hasMessageEndingWith(name + " was " + change);
+    }
+
+    @Test
+    void readsOnlyOneLargeLineAheadOfTheTask() throws Exception {
+        String line = "{\"amount\":1,\"name\":\"" + "a".repeat(5 << 20) + "\"}\n";
+        Path file = writeFile("rows.jsonl", line.repeat(2));
+        // Only a reader that has not yet read the second line notices this.
+        recordListener = row -> assertThatCode(() -> Files.setLastModifiedTime(file, FileTime.fromMillis(0)))
+                .doesNotThrowAnyException();
+
+        assertThatThrownBy(() -> readRows(file)).hasMessageContaining("was modified while the job read it");
+        assertThat(offsets).containsExactly(1L);
+    }
+
+    @Test
     void namesAJsonArray() {
         assertThatThrownBy(() -> readRows(writeFile("rows.json", "[\n  " + FIRST_LINE + "\n]")))
                 .hasMessageContaining("rows.json is a JSON array");
@@ -180,6 +282,20 @@ class JsonLinesSourceTest {
                 .hasMessageEndingWith("missing: it does not exist");
     }
 
+    private static byte[] compressText(String text) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var output = new GZIPOutputStream(bytes)) {
+            output.write(text.getBytes(StandardCharsets.UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+
+    private static byte[] joinBytes(byte[]... parts) {
+        var bytes = new ByteArrayOutputStream();
+        Arrays.stream(parts).forEach(bytes::writeBytes);
+        return bytes.toByteArray();
+    }
+
     private Path writeFile(String name, String content) throws IOException {
         Files.createDirectories(directory.resolve(name).getParent());
         return Files.writeString(directory.resolve(name), content);
@@ -211,6 +327,7 @@ class JsonLinesSourceTest {
         @Override
         public void emitRecord(int partition, long offset, Row row) {
             assertThat(partition).isEqualTo(endedCount);
+            recordListener.accept(row);
             rows.add(row);
             offsets.add(offset);
         }

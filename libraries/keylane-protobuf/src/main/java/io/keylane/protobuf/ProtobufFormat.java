@@ -1,6 +1,7 @@
 package io.keylane.protobuf;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -40,6 +41,11 @@ public final class ProtobufFormat<T extends Message> implements Serializer<T> {
 
     @Override
     public void write(T message, ByteWriter writer) {
+        if (!message.isInitialized()) {
+            throw new IllegalArgumentException(
+                    "Cannot write a %s message that lacks a required field, since it could not be read"
+                            .formatted(descriptor.getFullName()));
+        }
         byte[] bytes = new byte[message.getSerializedSize()];
         CodedOutputStream output = CodedOutputStream.newInstance(bytes);
         // Sorts map entries, so that equal keys give equal bytes.
@@ -89,15 +95,22 @@ public final class ProtobufFormat<T extends Message> implements Serializer<T> {
         FormatHistory history = FormatHistory.findFormat(formats, getValueFormat());
         return new VersionedSerializer<>(this, history, VersionedSerializer.Prefix.OPTIONAL_INDEX, index -> {
             Set<String> removedFields = history.findRemovedFields(index);
-            return removedFields.isEmpty() ? this::read : reader -> readWithoutFields(reader, removedFields);
+            return reader -> readStored(reader, removedFields);
         });
     }
 
-    private T readWithoutFields(ByteReader reader, Set<String> paths) {
+    /** Reads a message of any depth, since the writer has no limit. */
+    private T readStored(ByteReader reader, Set<String> removedFields) {
         int length = reader.getRemainingBytes();
+        int offset = reader.skipBytes(length);
         try {
-            var bytes = ByteString.copyFrom(reader.getArray(), reader.skipBytes(length), length);
-            return parser.parseFrom(RemovedFields.removeFields(bytes, descriptor, paths));
+            CodedInputStream input = removedFields.isEmpty()
+                    ? CodedInputStream.newInstance(reader.getArray(), offset, length)
+                    : CodedInputStream.newInstance(RemovedFields.removeFields(
+                                    ByteString.copyFrom(reader.getArray(), offset, length), descriptor, removedFields)
+                            .toByteArray());
+            input.setRecursionLimit(Integer.MAX_VALUE);
+            return parser.parseFrom(input);
         } catch (InvalidProtocolBufferException exception) {
             throw createReadError(exception);
         }

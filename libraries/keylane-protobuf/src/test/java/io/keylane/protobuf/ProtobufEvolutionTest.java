@@ -1,10 +1,12 @@
 package io.keylane.protobuf;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.DescriptorProtos.UninterpretedOption.NamePart;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import io.keylane.api.serialization.FormatEvolution;
@@ -107,6 +109,21 @@ class ProtobufEvolutionTest {
 
         assertThat(either.withFormatHistory(formats).fromBytes(stored).toByteArray())
                 .containsExactly(0x08, 1);
+    }
+
+    @Test
+    void readsBackDeepMessageAndRefusesIncompleteOne() {
+        var format = ProtobufFormat.forMessage(DescriptorProto.getDefaultInstance());
+        var state = format.withFormatHistory(List.of(format.getValueFormat()));
+        DescriptorProto message = DescriptorProto.getDefaultInstance();
+        for (int depth = 0; depth < 120; depth++) {
+            message = DescriptorProto.newBuilder().addNestedType(message).build();
+        }
+        NamePart incomplete = NamePart.newBuilder().buildPartial();
+
+        assertThat(state.fromBytes(state.toBytes(message))).isEqualTo(message);
+        assertThatThrownBy(() -> ProtobufFormat.forMessage(incomplete).toBytes(incomplete))
+                .hasMessageContaining("lacks a required field");
     }
 
     @Test

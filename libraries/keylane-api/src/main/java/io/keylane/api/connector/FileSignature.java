@@ -16,11 +16,19 @@ public enum FileSignature {
     BZIP2("compressed with bzip2", "BZh\\d1AY"),
     XZ("compressed with xz", "\\xfd7zXZ"),
     ZIP("a ZIP archive", "PK\\x03\\x04"),
+    SEVEN_ZIP("a 7z archive", "7z\\xbc\\xaf"),
+    LZ4("compressed with LZ4", "\\x04\\x22\\x4d\\x18"),
+    TAR("a tar archive", "(?s).{257}ustar *\\x00"),
     PARQUET("Parquet", "PAR1"),
     AVRO("an Avro container", "Obj\\x01"),
-    UTF_16("UTF-16", "\\xff\\xfe|\\xfe\\xff"),
-    JSON_ARRAY("a JSON array (jq -c '.[]' converts it)", "(\\xef\\xbb\\xbf)?\\s*+\\[\\s*+[{\\]]");
+    /** An array that its first line does not close. It and {@link #JSON_ARRAY} match in each Unicode encoding. */
+    MULTILINE_JSON_ARRAY(
+            "a JSON array (jq -c '.[]' converts it)",
+            FileSignature.ARRAY_START + "([ \\t\\x00]*+|[^\\r\\n]*,[ \\t\\x00]*+)[\\r\\n]"),
+    JSON_ARRAY("a JSON array (jq -c '.[]' converts it)", FileSignature.ARRAY_START + "[\\s\\x00]*+[{\\]]"),
+    UTF_16("UTF-16", "\\xff\\xfe|\\xfe\\xff");
 
+    private static final String ARRAY_START = "(\\xef\\xbb\\xbf|\\xff\\xfe|\\x00*\\xfe\\xff)?[\\s\\x00]*+\\[";
     private static final int PREFIX_BYTES = 1024;
 
     private final String description;
@@ -34,12 +42,17 @@ public enum FileSignature {
     /** Returns null if {@code file} has none of the signatures. */
     public static @Nullable FileSignature findSignature(Path file) throws IOException {
         try (InputStream input = Files.newInputStream(file)) {
-            String prefix = new String(input.readNBytes(PREFIX_BYTES), StandardCharsets.ISO_8859_1);
-            return Arrays.stream(values())
-                    .filter(signature -> signature.prefixPattern.matcher(prefix).lookingAt())
-                    .findFirst()
-                    .orElse(null);
+            return findSignature(input);
         }
+    }
+
+    /** Consumes the first bytes of {@code input}. */
+    public static @Nullable FileSignature findSignature(InputStream input) throws IOException {
+        String prefix = new String(input.readNBytes(PREFIX_BYTES), StandardCharsets.ISO_8859_1);
+        return Arrays.stream(values())
+                .filter(signature -> signature.prefixPattern.matcher(prefix).lookingAt())
+                .findFirst()
+                .orElse(null);
     }
 
     public String describeMismatch(Path file) {

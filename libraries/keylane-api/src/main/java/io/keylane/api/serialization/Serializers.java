@@ -57,8 +57,12 @@ public final class Serializers {
 
     /** Replacing malformed bytes would make different keys equal. */
     private static String readValidUtf8(ByteReader reader) {
+        return readValidUtf8(reader.getRemainingBytes(), reader);
+    }
+
+    static String readValidUtf8(int length, ByteReader reader) {
         int start = reader.getPosition();
-        String text = reader.readUtf8(reader.getRemainingBytes());
+        String text = reader.readUtf8(length);
         if (text.indexOf('\uFFFD') >= 0) {
             byte[] encoded = text.getBytes(UTF_8);
             if (!Arrays.equals(encoded, 0, encoded.length, reader.getArray(), start, reader.getPosition())) {

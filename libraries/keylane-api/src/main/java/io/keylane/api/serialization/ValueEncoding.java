@@ -139,7 +139,7 @@ final class ValueEncoding {
     }
 
     static String readString(int length, ByteReader reader) {
-        return reader.readUtf8(length);
+        return Serializers.readValidUtf8(length, reader);
     }
 
     static void writeEnum(Enum<?> value, ByteWriter writer) {

@@ -125,6 +125,16 @@ class FormatEvolutionTest {
     }
 
     @Test
+    void refusesMalformedUtf8InAField() {
+        record Note(String text) {}
+        byte[] bytes = Serializers.forRecord(Note.class).toBytes(new Note("a"));
+        bytes[bytes.length - 1] = (byte) 0xff;
+
+        assertThatThrownBy(() -> Serializers.forRecord(Note.class).fromBytes(bytes))
+                .hasMessageContaining("not valid UTF-8");
+    }
+
+    @Test
     void readsReaddedFieldOfAMapValueAsDefaultThoughTheMapKeyHasItsName() {
         record OnlyA(long a) {}
         record Full(Map<Left, Left> items) {}

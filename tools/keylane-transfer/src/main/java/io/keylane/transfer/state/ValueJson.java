@@ -42,6 +42,8 @@ public final class ValueJson<T> {
                     .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxStringLength(2 * Limits.MAX_VALUE_BYTES)
+                            .maxNameLength(2 * Limits.MAX_VALUE_BYTES)
+                            .maxNumberLength(2 * Limits.MAX_VALUE_BYTES)
                             .build())
                     .build())
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

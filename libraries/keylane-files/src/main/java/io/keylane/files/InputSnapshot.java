@@ -1,0 +1,84 @@
+package io.keylane.files;
+
+import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.PartitionOffset;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** All files of a source as this process discovered them, so that a reader also notices a change of other readers' files. */
+final class InputSnapshot {
+    /** The latest snapshot of each root. The discovery and each task have sources of their own. */
+    private static final Map<Path, InputSnapshot> SNAPSHOTS_BY_ROOT = new ConcurrentHashMap<>();
+
+    private record FileVersion(long byteCount, FileTime modificationTime) {}
+
+    private final Path root;
+    private final InputFiles files;
+    private final List<FileVersion> versions = new ArrayList<>();
+    private final List<PartitionOffset> partitions = new ArrayList<>();
+
+    private InputSnapshot(Path root) {
+        this.root = root;
+        this.files = InputFiles.listFiles(root);
+        for (int partition = 0; partition < files.getCount(); partition++) {
+            versions.add(readVersion(files.getFiles().get(partition)));
+            partitions.add(new PartitionOffset(partition, files.computeIdentity(partition), 0));
+        }
+    }
+
+    /** Reads all files. */
+    static InputSnapshot takeSnapshot(Path root) {
+        InputSnapshot snapshot = new InputSnapshot(root);
+        SNAPSHOTS_BY_ROOT.put(root, snapshot);
+        return snapshot;
+    }
+
+    static InputSnapshot findOrTakeSnapshot(Path root) {
+        InputSnapshot snapshot = SNAPSHOTS_BY_ROOT.get(root);
+        return snapshot == null ? takeSnapshot(root) : snapshot;
+    }
+
+    List<PartitionOffset> listPartitions() {
+        return List.copyOf(partitions);
+    }
+
+    /** Reads only the files whose size or time differs, and throws a {@link ConnectorException} if the input has changed. */
+    void checkUnchanged() {
+        Set<Path> addedFiles = new HashSet<>(InputFiles.listFiles(root).getFiles());
+        for (PartitionOffset partition : partitions) {
+            Path file = files.getFiles().get(partition.partition());
+            if (!addedFiles.remove(file)) {
+                throw createChangeError(file, "removed");
+            } else if (!readVersion(file).equals(versions.get(partition.partition()))
+                    && !files.computeIdentity(partition.partition()).equals(partition.identity())) {
+                throw createChangeError(file, "modified");
+            }
+        }
+        if (!addedFiles.isEmpty()) {
+            throw createChangeError(addedFiles.iterator().next(), "added");
+        }
+    }
+
+    private ConnectorException createChangeError(Path file, String change) {
+        return new ConnectorException(
+                "The input %s has changed since the job started: the file %s was %s".formatted(root, file, change));
+    }
+
+    private static FileVersion readVersion(Path file) {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            return new FileVersion(attributes.size(), attributes.lastModifiedTime());
+        } catch (IOException exception) {
+            throw InputFiles.createReadError(file, exception);
+        }
+    }
+}
