@@ -1,6 +1,7 @@
 package io.keylane.json;
 
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonProperty.Access;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.BeanDescription;
@@ -95,15 +96,27 @@ record BeanFields(
             // The name of an unwrapped property has a prefix or suffix.
             if (definition.getName().equals(property.getName())
                     || (member != null && member.equals(definition.getNonConstructorMutator()))) {
-                isWritten |= definition.couldSerialize();
-                inclusion = inclusion.withOverrides(definition.findInclusion());
+                if (isWritten(definition, description, config)) {
+                    isWritten = true;
+                    inclusion = inclusion.withOverrides(definition.findInclusion());
+                }
             } else {
-                writesOthers |= definition.couldSerialize();
+                writesOthers |= isWritten(definition, description, config);
             }
         }
         return (isWritten || !writesOthers)
                 && inclusion.getValueInclusion() != Include.NON_DEFAULT
                 && inclusion.getValueInclusion() != Include.CUSTOM;
+    }
+
+    private static boolean isWritten(
+            BeanPropertyDefinition definition, BeanDescription description, DeserializationConfig config) {
+        AnnotatedMember accessor = definition.getAccessor();
+        var ignorals = config.getDefaultPropertyIgnorals(description.getBeanClass(), description.getClassInfo());
+        return accessor != null
+                && config.getAnnotationIntrospector().findPropertyAccess(definition.getPrimaryMember())
+                        != Access.WRITE_ONLY
+                && (ignorals == null || !ignorals.findIgnoredForSerialization().contains(definition.getName()));
     }
 
     private static Set<String> listWrittenNames(BeanDescription description, List<BeanPropertyDefinition> readable) {

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
@@ -114,7 +115,37 @@ class DeclaredInputTest {
 
     static final class Refund extends Fields implements Event {}
 
+    @JsonIgnoreProperties(value = "legacy", allowSetters = true)
+    static final class Unwritten {
+        public long cents;
+        public long legacy;
+
+        @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
+        public long secret;
+
+        public void setEuros(long euros) {
+            cents = 100 * euros;
+        }
+    }
+
+    static final class OnlySetters {
+        long cents;
+
+        public void setCents(long cents) {
+            this.cents = cents;
+        }
+    }
+
+    @Test
+    void requiresPrimitiveOfAClassWithoutGetters() {
+        var format = io.keylane.json.JsonFormat.forClass(OnlySetters.class);
+
+        assertThat(format.fromJson("{\"cents\":1}").cents).isEqualTo(1);
+        assertThatThrownBy(() -> format.fromJson("{}")).hasMessageContaining("'cents': the value is missing");
+    }
+
     record Input(
+            Unwritten unwritten,
             Fields fields,
             List<Setters> setters,
             Mixed mixed,
@@ -202,6 +233,7 @@ class DeclaredInputTest {
             "built":{"cents":0}                                        | "cents":0
             "positions":[1,2]                                          | [1,2]
             "unwrapping":{"x_cents":1,"card":"a"}                      | "x_cents":1
+            "unwritten":{"cents":1}                                    | "unwritten":{"cents":1}
             "sparse":{}                                                | "sparse":{}
             "event":{"cents":1,"type":"refund"}                        | "cents":1
             "event":{"type":"refund","cents":1}                        | "cents":1
