@@ -44,10 +44,16 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
     private final ObjectWriter objectWriter;
     private final ObjectReader storedReader;
 
-    /** Reads back each written value, so that none is stored that cannot be read. Null for input and output. */
+    /** Reads back each written value, so that none is stored that cannot be read. Null unless the values are state. */
     private final @Nullable Function<ByteReader, T> storedDecoder;
 
-    private JsonFormat(JsonFormat<T> declared, ObjectWriter objectWriter, Function<ByteReader, T> storedDecoder) {
+    /** Whether {@link #read} gets stored keys instead of input. */
+    private final boolean readsStoredKeys;
+
+    /** Creates the format of state values, or without {@code storedDecoder} that of stored keys. */
+    private JsonFormat(
+            JsonFormat<T> declared, ObjectWriter objectWriter, @Nullable Function<ByteReader, T> storedDecoder) {
+        this.readsStoredKeys = storedDecoder == null;
         this.valueClass = declared.valueClass;
         this.mapper = declared.mapper;
         this.objectReader = declared.objectReader;
@@ -72,6 +78,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         this.objectWriter = mapper.writer().without(SerializationFeature.INDENT_OUTPUT);
         this.storedReader = StoredJsonDecoder.createReader(mapper, objectReader);
         this.storedDecoder = null;
+        this.readsStoredKeys = false;
     }
 
     /** Returns the format of {@code valueClass} with the mapper of {@link #createMapperBuilder}. */
@@ -141,6 +148,10 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @Override
     public T read(ByteReader reader) {
+        return readsStoredKeys ? readValue(storedReader, reader) : readInput(reader);
+    }
+
+    private T readInput(ByteReader reader) {
         TextEncoding.checkBytes(reader.getArray(), reader.getPosition(), reader.getRemainingBytes());
         return readValue(objectReader, reader);
     }
@@ -202,7 +213,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         ObjectWriter keyWriter = KeyFormats.hasFirstReleaseBytes(storedFormat)
                 ? MapperBuilder.toFirstReleaseWriter(mapper, objectWriter)
                 : objectWriter;
-        return new JsonFormat<>(this, keyWriter, this::read);
+        return new JsonFormat<>(this, keyWriter, null);
     }
 
     @Override
@@ -242,7 +253,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
     public T fromJson(String json) {
         byte[] bytes = json.getBytes(StandardCharsets.UTF_8);
         try {
-            return fromBytes(bytes);
+            return readInput(new ByteReader(bytes));
         } catch (MalformedBytesException refusal) {
             try {
                 T value = readValue(storedReader, new ByteReader(bytes));

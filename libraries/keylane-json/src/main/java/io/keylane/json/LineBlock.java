@@ -36,13 +36,14 @@ public final class LineBlock<T> {
     }
 
     void addLine(long lineNumber, ByteWriter line) {
+        // A separate write of the LF would double the array of a long line.
+        line.writeByte('\n');
         bytes.writeBytes(line.getArray(), 0, line.getSize());
-        bytes.writeByte('\n');
         lineNumbers[lineCount++] = lineNumber;
         startOffsets[lineCount] = bytes.getSize();
     }
 
-    int getByteCount() {
+    public int getByteCount() {
         return bytes.getSize();
     }
 

@@ -5,6 +5,7 @@ import io.keylane.api.serialization.Codecs;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.state.CollectionFuture;
 import io.keylane.api.state.CollectionState;
+import io.keylane.api.state.MapState;
 import io.keylane.api.state.Page;
 import io.keylane.api.state.PageRequest;
 import io.keylane.engine.collection.Cell;
@@ -84,6 +85,15 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         return true;
     }
 
+    /** The declared serializer of a map key may refuse what it has stored, as it would in input. */
+    @SuppressWarnings("unchecked") // The elements of a map are its entries.
+    private E createElement(ByteReader entryKey, V value) {
+        return state instanceof MapState<?, ?> map
+                ? (E) Map.entry(
+                        Codecs.readStoredValue(invocation.key.operator.getMapKeySerializer(map), entryKey), value)
+                : state.createElement(entryKey, value);
+    }
+
     @Override
     public Page<E> get() {
         if (!isComplete || !loader.isRunning(invocation)) {
@@ -92,7 +102,7 @@ final class PageRead<V, E> implements CollectionFuture<Page<E>> {
         int elementCount = Math.min(entries.size(), request.maxElementCount());
         List<E> elements = new ArrayList<>(elementCount);
         for (Map.Entry<byte[], Cell> entry : entries.subList(0, elementCount)) {
-            elements.add(state.createElement(
+            elements.add(createElement(
                     new ByteReader(entry.getKey()),
                     Codecs.readStoredValue(
                             serializer, new ByteReader(entry.getValue().value()))));

@@ -83,6 +83,16 @@ class StoredKeyTest {
     }
 
     @Test
+    void readsStoredKeyThatInputCouldNotHave() {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        record Bucket(int hour) {}
+        var format = JsonFormat.forClass(Bucket.class);
+        Serializer<Bucket> keys = format.withStoredKeyFormat(format.getKeyFormat());
+
+        assertThat(keys.fromBytes(keys.toBytes(new Bucket(0)))).isEqualTo(new Bucket(0));
+    }
+
+    @Test
     void refusesAnnotationThatChangesOnlyTheBytesOfAKey() {
         @JsonInclude(JsonInclude.Include.NON_NULL)
         record SparseDay(ZonedDateTime start, Timestamp seen) {}
