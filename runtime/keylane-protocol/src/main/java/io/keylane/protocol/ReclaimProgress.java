@@ -41,7 +41,7 @@ public record ReclaimProgress(
         // The difference may exceed Long.MAX_VALUE.
         long stepMillis = watermark == Long.MIN_VALUE
                 ? 0
-                : (long) Math.min(MAX_DELAY.toMillis(), (double) newWatermark - (double) watermark);
+                : (long) Math.min((double) MAX_DELAY.toMillis(), (double) newWatermark - (double) watermark);
         var advanced = new ReclaimProgress(
                 limit,
                 candidate,

@@ -13,9 +13,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -104,12 +104,12 @@ public final class WatermarkLowering {
                 .map(page -> range.continueAfter(page.entries()))
                 .min(Comparator.comparing(ShardRange::fromKey, Arrays::compareUnsigned))
                 .orElse(null);
-        Map<ByteBuffer, List<ByteBuffer>> entriesByKey = new LinkedHashMap<>();
+        Map<byte[], List<ByteBuffer>> entriesByKey = new TreeMap<>(Arrays::compareUnsigned);
         for (Page page : pages) {
             collectExpiredEntries(page.entries(), remainder, entriesByKey);
             scannedBytes.addAndGet(page.entries().length);
         }
-        entriesByKey.forEach((key, entries) -> reconcileReplicas(range.shard(), key.array(), entries));
+        entriesByKey.forEach((key, entries) -> reconcileReplicas(range.shard(), key, entries));
         if (remainder != null) {
             unreadRanges.addFirst(remainder);
         }
@@ -125,7 +125,7 @@ public final class WatermarkLowering {
     }
 
     private void collectExpiredEntries(
-            byte[] page, @Nullable ShardRange remainder, Map<ByteBuffer, List<ByteBuffer>> entriesByKey) {
+            byte[] page, @Nullable ShardRange remainder, Map<byte[], List<ByteBuffer>> entriesByKey) {
         EntryCursor entry = new EntryCursor();
         for (ByteReader reader = new ByteReader(page); reader.getRemainingBytes() > 0; ) {
             int start = reader.getPosition();
@@ -134,8 +134,9 @@ public final class WatermarkLowering {
                 byte[] key = Arrays.copyOfRange(page, entry.getKeyOffset(), entry.getCellOffset());
                 if (remainder == null || Arrays.compareUnsigned(key, remainder.fromKey()) < 0) {
                     entriesByKey
-                            .computeIfAbsent(ByteBuffer.wrap(key), unused -> new ArrayList<>())
-                            .add(ByteBuffer.wrap(page, start, reader.getPosition() - start));
+                            .computeIfAbsent(key, unused -> new ArrayList<>())
+                            .add(ByteBuffer.wrap(page, start, reader.getPosition() - start)
+                                    .slice());
                 }
             }
         }
@@ -154,7 +155,7 @@ public final class WatermarkLowering {
         }
         entryCount++;
         if (replicaCount < Placement.REPLICA_COUNT) {
-            writes.getWriter(shard).writeBytes(entry.array(), entry.position(), entry.remaining());
+            writes.getWriter(shard).writeBytes(entry.array(), entry.arrayOffset(), entry.remaining());
         }
     }
 }
