@@ -113,6 +113,9 @@ public final class StorageNode implements MessageHandler {
         if (service == null) {
             return storeFailure.isEmpty() ? "The node is opening its store and logs" : storeFailure;
         }
+        if (!service.hasDirective()) {
+            return "No leading coordinator has named the shards of this node";
+        }
         boolean isCurrent = service.createJobReports().stream()
                 .allMatch(job -> job.placementVersion() > 0 && job.laggingShards().length == 0);
         return isCurrent ? null : "Some shards have not caught up";

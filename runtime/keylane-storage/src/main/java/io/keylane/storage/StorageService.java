@@ -47,6 +47,7 @@ final class StorageService {
     private final Map<Integer, HostedJob> deletedJobs = new TreeMap<>();
 
     private long directiveTerm = Long.MIN_VALUE;
+    private boolean hasDirective;
     private long directiveSequenceNumber;
 
     StorageService(
@@ -147,6 +148,7 @@ final class StorageService {
                 || (directive.term() == directiveTerm && directive.sequenceNumber() >= directiveSequenceNumber);
         if (isLatest) {
             directiveTerm = directive.term();
+            hasDirective = true;
             directiveSequenceNumber = directive.sequenceNumber();
         } else {
             context.sendMessage(senderName, new DirectiveRejection(directiveTerm));
@@ -163,6 +165,11 @@ final class StorageService {
     void handleDisconnect(String nodeName) {
         jobs.values().forEach(job -> job.repair.handleDisconnect(nodeName));
         sharing.ifPresent(runs -> runs.handleDisconnect(nodeName));
+    }
+
+    /** Returns whether a leader has named the jobs of this node, which its disk may lack. */
+    boolean hasDirective() {
+        return hasDirective;
     }
 
     List<StorageJobReport> createJobReports() {

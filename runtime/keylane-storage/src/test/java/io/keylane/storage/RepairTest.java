@@ -295,4 +295,22 @@ final class RepairTest {
         cluster.uninformedNodes.clear();
         job.verifyNode("d");
     }
+
+    @Test
+    void isUnreadyOnEmptyDiskUntilLeaderHasNamedItsShardsAndTheyAreRepaired() {
+        StorageCluster emptiedCluster = new StorageCluster(1, StorageCluster.SMALL_SETTINGS);
+        new ModelJob(emptiedCluster, 1, 2).runEpochs(3);
+        emptiedCluster.uninformedNodes.add("a");
+        List.of("b", "c").forEach(emptiedCluster::cutPower);
+        emptiedCluster.runFor(1000);
+
+        emptiedCluster.replaceDisk("a", new SimulatedDisk());
+        emptiedCluster.runFor(5000);
+        assertThat(emptiedCluster.nodes.get("a").findUnreadyReason()).isNotNull();
+
+        emptiedCluster.uninformedNodes.clear();
+        List.of("b", "c").forEach(emptiedCluster::restartNode);
+        emptiedCluster.waitUntilHealthy();
+        assertThat(emptiedCluster.nodes.get("a").findUnreadyReason()).isNull();
+    }
 }

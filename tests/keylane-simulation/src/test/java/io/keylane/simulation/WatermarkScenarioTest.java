@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
+import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.ListState;
 import io.keylane.api.state.State;
@@ -15,14 +16,20 @@ import io.keylane.engine.edit.StateEditor;
 import io.keylane.engine.edit.WatermarkLowering;
 import io.keylane.engine.task.TaskLimits;
 import io.keylane.engine.worker.WorkerSettings;
+import io.keylane.protocol.format.Entries;
 import io.keylane.protocol.testing.SimulatedNode;
 import io.keylane.simulation.CustomJobCluster.Event;
 import io.keylane.storage.runtime.StorageSettings;
+import io.keylane.storage.testing.SimulatedDisk;
+import io.keylane.store.ScanRange;
+import io.keylane.store.StateStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WatermarkScenarioTest {
     private static final ValueState<Long> LAST_TIME =
@@ -124,6 +131,34 @@ class WatermarkScenarioTest {
 
         sendEvent(new Event("key", 103, "after"));
         assertThat(cluster.getOutputs()).contains("read []", "after []");
+    }
+
+    /** An earlier release may have reclaimed an entry on only some replicas. */
+    @ParameterizedTest(name = "lackingReplicaCount={0}")
+    @CsvSource({"1, 2", "2, 1"})
+    void letsMajorityDecideOnExpiredEntryThatReplicaLacks(int lackingReplicaCount, int expectedEntryCount) {
+        startWorker();
+        sendEvent(new Event("key", 100, ""));
+        cluster.disks.subList(0, lackingReplicaCount).forEach(WatermarkScenarioTest::deleteOnlyEntry);
+        sendEvent(new Event("other", WRONG_TIME_MILLIS, ""));
+
+        lowerWatermark(50);
+
+        sendEvent(new Event("other", 101, ""));
+        assertThat(cluster.disks).allMatch(disk -> disk.getStore().getEntryCount() == expectedEntryCount);
+    }
+
+    private static void deleteOnlyEntry(SimulatedDisk disk) {
+        StateStore store = disk.getStore();
+        for (long shard : store.listShards()) {
+            ByteWriter page = new ByteWriter();
+            store.scanEntries(shard, new ScanRange(new byte[0], new byte[0], 1, 1), page);
+            if (page.getSize() > 0) {
+                page.truncate(Entries.getKeyOffset(page.getArray(), 0) + Entries.getKeyLength(page.getArray(), 0));
+                Entries.writeAbsentCell(page);
+                store.applySegment(shard, store.getPosition(shard), page.toByteArray());
+            }
+        }
     }
 
     private void startWorker() {
