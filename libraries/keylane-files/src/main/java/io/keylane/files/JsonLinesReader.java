@@ -4,6 +4,7 @@ import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.MalformedBytesException;
 import io.keylane.json.JsonFormat;
 import io.keylane.json.JsonLinesParser;
@@ -119,9 +120,12 @@ final class JsonLinesReader<T> implements SourceReader<T> {
         T record;
         try {
             record = lines.getValue(nextIndex);
-        } catch (MalformedBytesException exception) {
-            var failure =
-                    new ConnectorException("%s, line %d: %s".formatted(batch.file, lineNumber, exception.getMessage()));
+        } catch (MalformedBytesException | UnattributedException exception) {
+            String message = "%s, line %d: %s".formatted(batch.file, lineNumber, exception.getMessage());
+            // With that cause, the line can be skipped, but does not become a dead letter.
+            var failure = exception instanceof UnattributedException
+                    ? new ConnectorException(message, exception)
+                    : new ConnectorException(message);
             output.rejectRecord(batch.partition, lineNumber, lines.getLineText(nextIndex), failure);
             return;
         }

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.util.StdConverter;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
+import io.keylane.api.function.FailureAttribution;
 import io.keylane.json.JsonFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -34,7 +37,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class JsonLinesSourceTest {
-    record Row(String name, long amount) {}
+    record Row(
+            @JsonDeserialize(converter = NameConverter.class)
+            String name,
+
+            long amount) {}
+
+    static final class NameConverter extends StdConverter<String, String> {
+        @Override
+        public String convert(String name) {
+            if (name.equals("overflow")) {
+                throw new StackOverflowError();
+            }
+            return name;
+        }
+    }
 
     private static final JsonFormat<Row> FORMAT = JsonFormat.forClass(Row.class);
     private static final String FIRST_LINE = "{\"name\":\"Zoë\",\"amount\":1}";
@@ -219,6 +236,16 @@ class JsonLinesSourceTest {
                 .doesNotThrowAnyException();
 
         assertThatThrownBy(() -> readRows(file)).hasMessageContaining("was modified while the job read it");
+        assertThat(offsets).containsExactly(1L);
+    }
+
+    @Test
+    void namesTheLineWhoseDeserializerThrowsAnError() throws Exception {
+        Path file = writeFile("rows.jsonl", FIRST_LINE + "\n{\"name\":\"overflow\",\"amount\":1}\n" + SECOND_LINE);
+
+        assertThatThrownBy(() -> readRows(file))
+                .hasMessage(file + ", line 2: java.lang.StackOverflowError")
+                .matches(FailureAttribution::isOutage, "is no dead letter");
         assertThat(offsets).containsExactly(1L);
     }
 

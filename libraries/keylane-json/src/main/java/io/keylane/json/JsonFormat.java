@@ -6,11 +6,13 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
@@ -117,7 +119,8 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @Override
     public void write(T value, ByteWriter writer) {
-        byte[] bytes = writeJson(value);
+        // A stored key is found by its bytes, whatever they are.
+        byte[] bytes = readsStoredKeys ? writeJson(value) : joinLines(writeJson(value));
         if (storedDecoder != null) {
             try {
                 Objects.requireNonNull(storedDecoder.apply(new ByteReader(bytes)));
@@ -129,6 +132,32 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
             }
         }
         writer.writeBytes(bytes);
+    }
+
+    /** Replaces the line breaks of a raw value by spaces. In valid JSON, they can only be whitespace. */
+    private byte[] joinLines(byte[] json) {
+        boolean isValidated = false;
+        for (int index = 0; index < json.length; index++) {
+            if (json[index] == '\n' || json[index] == '\r') {
+                if (!isValidated) {
+                    validateJson(json);
+                    isValidated = true;
+                }
+                json[index] = ' ';
+            }
+        }
+        return json;
+    }
+
+    private void validateJson(byte[] json) {
+        try {
+            readValue(storedReader.forType(JsonNode.class), new ByteReader(json));
+        } catch (MalformedBytesException exception) {
+            throw new IllegalArgumentException(
+                    "Cannot write %s as one line, since a raw value is not valid JSON: %s"
+                            .formatted(valueClass.getName(), exception.getMessage()),
+                    exception);
+        }
     }
 
     private byte[] writeJson(T value) {
@@ -213,7 +242,10 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
         ObjectWriter keyWriter = KeyFormats.hasFirstReleaseBytes(storedFormat)
                 ? MapperBuilder.toFirstReleaseWriter(mapper, objectWriter)
                 : objectWriter;
-        return new JsonFormat<>(this, keyWriter, null);
+        // Equal trees may have their fields in any order. Only an annotated format is known to be stored that way.
+        boolean sortsTrees = KeyFormats.isAnnotated(storedFormat) && !KeyFormats.hasReleasedBytes(storedFormat);
+        return new JsonFormat<>(
+                this, sortsTrees ? keyWriter.with(JsonNodeFeature.WRITE_PROPERTIES_SORTED) : keyWriter, null);
     }
 
     @Override
@@ -245,7 +277,7 @@ public final class JsonFormat<T> implements Serializer<T>, JsonMapping<T> {
 
     @Override
     public String toJson(T value) {
-        return new String(writeJson(value), StandardCharsets.UTF_8);
+        return new String(joinLines(writeJson(value)), StandardCharsets.UTF_8);
     }
 
     /** Accepts valid input, and the exact text that {@link #toJson} gives for a stored value. */

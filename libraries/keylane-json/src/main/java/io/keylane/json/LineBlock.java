@@ -2,6 +2,7 @@ package io.keylane.json;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectReader;
+import io.keylane.api.function.UnattributedException;
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.MalformedBytesException;
@@ -25,6 +26,7 @@ public final class LineBlock<T> {
     private final long[] lineNumbers;
     private final List<@Nullable T> values;
     private final Map<Integer, String> errorsByIndex = new HashMap<>();
+    private final Map<Integer, Error> crashesByIndex = new HashMap<>();
     private int lineCount;
 
     LineBlock(JsonFormat<T> format, Charset charset, int maxLineCount) {
@@ -64,10 +66,14 @@ public final class LineBlock<T> {
      * Requires {@link #parseLines}.
      *
      * @throws MalformedBytesException with the cause, if the line at {@code index} is not one valid value
+     * @throws UnattributedException if a deserializer threw an {@link Error}, such as a stack overflow, for that line
      */
     public T getValue(int index) {
         T value = values.get(index);
-        if (value == null) {
+        Error crash = value == null ? crashesByIndex.get(index) : null;
+        if (crash != null) {
+            throw new UnattributedException(crash);
+        } else if (value == null) {
             throw new MalformedBytesException(String.valueOf(errorsByIndex.get(index)));
         }
         return value;
@@ -96,7 +102,9 @@ public final class LineBlock<T> {
                 }
                 values.add(value);
             }
-        } catch (Exception exception) {
+        } catch (OutOfMemoryError error) {
+            throw error;
+        } catch (Exception | Error exception) {
             // parseLine reports the error, unaffected by the following lines.
         }
     }
@@ -115,6 +123,11 @@ public final class LineBlock<T> {
                     message.contains(JsonErrors.INCOMPLETE_VALUE)
                             ? JsonErrors.INCOMPLETE_VALUE + " at the end of the line; JSON Lines has one value per line"
                             : message);
+            return null;
+        } catch (OutOfMemoryError error) {
+            throw error;
+        } catch (Error error) {
+            crashesByIndex.put(index, error);
             return null;
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.keylane.api.serialization.FormatEvolution;
@@ -53,6 +54,18 @@ class JsonFormatTest {
         FORMAT.checkUsableForKeys();
         assertThatThrownBy(() -> MapState.declare("counts", JsonFormat.forClass(Tagged.class), Serializers.LONG))
                 .hasMessageContaining("Tagged cannot be a key");
+    }
+
+    @Test
+    void writesRawValueOnOneLine() {
+        record Raw(@JsonRawValue String payload) {}
+        var format = JsonFormat.forClass(Raw.class);
+
+        assertThat(format.toBytes(new Raw("[\r\n250\n]"))).asString().isEqualTo("{\"payload\":[  250 ]}");
+        assertThatThrownBy(() -> format.toBytes(new Raw("1}\n{\"payload\":2")))
+                .hasMessageContaining("a raw value is not valid JSON");
+        assertThatThrownBy(() -> format.toBytes(new Raw("\"a\nb\"")))
+                .hasMessageContaining("a raw value is not valid JSON");
     }
 
     @Test

@@ -9,6 +9,8 @@ import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DescriptorProtos.UninterpretedOption.NamePart;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.Struct;
+import com.google.protobuf.Value;
 import io.keylane.api.serialization.FormatEvolution;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -109,6 +111,20 @@ class ProtobufEvolutionTest {
 
         assertThat(either.withFormatHistory(formats).fromBytes(stored).toByteArray())
                 .containsExactly(0x08, 1);
+    }
+
+    @Test
+    void keepsMapWhoseRenameIsRolledBack() {
+        var format = ProtobufFormat.forMessage(Struct.getDefaultInstance());
+        String original = format.getValueFormat();
+        String renamed = original.replace("FieldsEntry", "TotalsEntry").replace(",fields:", ",totals:");
+        Struct stored = Struct.newBuilder()
+                .putFields("a", Value.newBuilder().setNumberValue(5).build())
+                .build();
+
+        assertThat(format.withFormatHistory(List.of(original, renamed, original))
+                        .fromBytes(stored.toByteArray()))
+                .isEqualTo(stored);
     }
 
     @Test

@@ -10,6 +10,9 @@ public final class KeyFormats {
     /** The detail of JSON keys that release 0.1.0 began to store. It wrote some times with fewer parts. */
     private static final String FIRST_RELEASE_BYTES = "release-0.1.0";
 
+    /** The detail of JSON keys that release 0.2.0 began to store. Like 0.1.0, it did not sort the fields of a tree. */
+    private static final String SECOND_RELEASE_BYTES = "release-0.2.0";
+
     private KeyFormats() {}
 
     /** Returns whether the two formats are equal in everything that both describe. */
@@ -31,14 +34,40 @@ public final class KeyFormats {
         if (isAnnotated(storedFormat) && !isAnnotated(declaredFormat)) {
             return storedFormat;
         }
-        return hasFirstReleaseBytes(storedFormat) ? withFirstReleaseBytes(declaredFormat) : declaredFormat;
+        return isAnnotated(storedFormat) || hasReleasedBytes(storedFormat)
+                ? withBytesOf(storedFormat, declaredFormat)
+                : withSecondReleaseBytes(declaredFormat);
+    }
+
+    /** Returns the format of keys that a serializer of {@code format} writes as the release of {@code storedFormat} did. */
+    public static String withBytesOf(String storedFormat, String format) {
+        if (hasFirstReleaseBytes(storedFormat)) {
+            return withFirstReleaseBytes(format);
+        }
+        return hasReleasedBytes(storedFormat) ? withSecondReleaseBytes(format) : format;
+    }
+
+    /** Returns the format of keys that release 0.2.0 wrote with a serializer of {@code format}. */
+    public static String withSecondReleaseBytes(String format) {
+        return withDetail(format, SECOND_RELEASE_BYTES);
+    }
+
+    /** Returns whether keys of {@code format} keep the bytes of any earlier release. */
+    public static boolean hasReleasedBytes(String format) {
+        ResolvingFormat parsed = ResolvingFormat.parseFormat(format);
+        return hasFirstReleaseBytes(format)
+                || (parsed != null && parsed.detail().equals(SECOND_RELEASE_BYTES));
     }
 
     /** Returns the format of keys that release 0.1.0 wrote with a serializer of {@code format}. */
     public static String withFirstReleaseBytes(String format) {
+        return withDetail(format, FIRST_RELEASE_BYTES);
+    }
+
+    private static String withDetail(String format, String detail) {
         ResolvingFormat parsed = ResolvingFormat.parseFormat(format);
         return parsed != null && parsed.encoding().equals("json")
-                ? new ResolvingFormat(parsed.encoding(), parsed.structure(), FIRST_RELEASE_BYTES).toFormat()
+                ? new ResolvingFormat(parsed.encoding(), parsed.structure(), detail).toFormat()
                 : format;
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import io.keylane.api.serialization.Serializer;
 import io.keylane.api.serialization.Serializers;
@@ -90,6 +91,25 @@ class StoredKeyTest {
         Serializer<Bucket> keys = format.withStoredKeyFormat(format.getKeyFormat());
 
         assertThat(keys.fromBytes(keys.toBytes(new Bucket(0)))).isEqualTo(new Bucket(0));
+    }
+
+    @Test
+    void sortsTheFieldsOfATreeUnlessAnEarlierReleaseStoredIt() {
+        var format = JsonFormat.forClass(JsonNode.class);
+        JsonNode key = format.fromJson("{\"id\":2,\"bank\":1}");
+        List<StateSchema> schemas = declareMap(format.getKeyFormat(), State.NO_EXPIRY);
+        var state = MapState.declare("days", format, Serializers.LONG);
+        var created = StateCatalog.EMPTY.withSchemas(schemas).withSchemas(schemas);
+        var upgraded = new StateCatalog(declareMap(format.getFormat(), State.NO_EXPIRY))
+                .withSchemas(schemas)
+                .withSchemas(schemas);
+
+        assertThat(created.bindMapKeySerializer(0, state).toBytes(key))
+                .asString()
+                .isEqualTo("{\"bank\":1,\"id\":2}");
+        assertThat(upgraded.bindMapKeySerializer(0, state).toBytes(key))
+                .asString()
+                .isEqualTo("{\"id\":2,\"bank\":1}");
     }
 
     @Test
