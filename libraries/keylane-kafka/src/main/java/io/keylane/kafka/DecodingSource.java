@@ -1,6 +1,7 @@
 package io.keylane.kafka;
 
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.Source;
@@ -19,8 +20,13 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
     }
 
     @Override
-    public boolean setAlignment(ReaderAlignment alignment) {
-        return source.setAlignment(alignment);
+    public KeyMovement discoverKeyMovement() {
+        return source.discoverKeyMovement();
+    }
+
+    @Override
+    public void setAlignment(ReaderAlignment alignment) {
+        source.setAlignment(alignment);
     }
 
     @Override
@@ -50,6 +56,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
             @Override
             public long getResponseCount(int partition) {
                 return reader.getResponseCount(partition);
+            }
+
+            @Override
+            public boolean hasUnreadInput(int partition) {
+                return reader.hasUnreadInput(partition);
             }
 
             @Override

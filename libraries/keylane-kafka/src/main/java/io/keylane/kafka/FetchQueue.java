@@ -1,10 +1,10 @@
 package io.keylane.kafka;
 
 import io.keylane.api.connector.PartitionOffset;
-import io.keylane.kafka.client.BrokerClient;
+import io.keylane.api.connector.ReaderAlignment;
+import io.keylane.api.connector.SourceOutput;
 import io.keylane.kafka.client.FetchTarget;
 import io.keylane.kafka.client.FetchedRecords;
-import io.keylane.kafka.client.TopicGrowth;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,36 +15,54 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hands fetched records from a fetcher thread to one task thread, with one wake-up per response. Beyond {@link
  * #CAPACITY_BYTES}, only partitions without queued records are fetched, with a share of that size each: the others may be
- * waiting for them.
+ * waiting for them. A merging reader has a response of each partition open, so its fetches never exceed that share.
+ *
+ * <p>With an alignment, records that may be newer than a partition which the attempt does not read are never released.
  */
 final class FetchQueue implements FetchTarget {
     private static final int CAPACITY_BYTES = 8 << 20;
+    private static final int MIN_SHARE_BYTES = 64 << 10;
     private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
     private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
-    private final List<Integer> partitionCounts;
+    private final @Nullable ReaderAlignment alignment;
+    private final int readPartitionCount;
+    private final boolean isMerged;
     private final AtomicLong queuedBytes = new AtomicLong();
     private final Runnable wakeReader;
     private boolean hasUnflushedRecords;
+    private volatile int partitionCount;
+    private int reportedPartitionCount;
     private volatile @Nullable RuntimeException failure;
 
-    FetchQueue(List<PartitionOffset> partitions, List<Integer> partitionCounts, Runnable wakeReader) {
+    FetchQueue(List<PartitionOffset> partitions, @Nullable ReaderAlignment alignment, Runnable wakeReader) {
         partitions.forEach(start -> queuesByPartition.put(start.partition(), new PartitionQueue(start)));
-        this.partitionCounts = partitionCounts;
+        this.alignment = alignment;
+        List<Integer> counts = alignment == null ? List.of(Integer.MAX_VALUE) : alignment.getPartitionCounts();
+        readPartitionCount = counts.get(counts.size() - 1);
+        isMerged = counts.size() > 1;
         this.wakeReader = wakeReader;
     }
 
     @Override
-    public List<Integer> getPartitionCounts() {
-        return partitionCounts;
+    public void observePartitionCount(int observedCount) {
+        if (observedCount > partitionCount) {
+            partitionCount = observedCount;
+            if (alignment != null && observedCount > readPartitionCount) {
+                alignment.reportAddedPartitions();
+            }
+            wakeReader.run();
+        }
     }
 
     @Override
     public int getFreeBytes(int partition) {
-        if (queuedBytes.get() < CAPACITY_BYTES) {
+        if (!isMerged && queuedBytes.get() < CAPACITY_BYTES) {
             return Integer.MAX_VALUE;
         }
-        return getQueue(partition).entries.isEmpty() ? CAPACITY_BYTES / queuesByPartition.size() : 0;
+        return getQueue(partition).entries.isEmpty()
+                ? Math.max(MIN_SHARE_BYTES, CAPACITY_BYTES / queuesByPartition.size())
+                : 0;
     }
 
     @Override
@@ -54,9 +72,12 @@ final class FetchQueue implements FetchTarget {
     }
 
     @Override
-    public void releaseRecords(FetchedRecords records, TopicGrowth growth) {
-        records.setGrowth(growth);
-        hasUnflushedRecords = true;
+    public void releaseRecords(FetchedRecords records, int checkedCount) {
+        observePartitionCount(checkedCount);
+        if (checkedCount <= readPartitionCount) {
+            records.markReleased();
+            hasUnflushedRecords = true;
+        }
     }
 
     @Override
@@ -66,7 +87,7 @@ final class FetchQueue implements FetchTarget {
 
     @Override
     public void confirmCaughtUp(int partition) {
-        getQueue(partition).responseCount.incrementAndGet();
+        getQueue(partition).confirmCaughtUp();
     }
 
     @Override
@@ -93,14 +114,18 @@ final class FetchQueue implements FetchTarget {
         return queuedBytes.get() == 0;
     }
 
-    /** See {@link ReaderAlignment#addReader}. Any thread may call it. */
-    long getUnreadTimestamp() {
-        long nowMillis = BrokerClient.getMonotonicMillis();
-        long timestamp = Long.MAX_VALUE;
-        for (PartitionQueue queue : queuesByPartition.values()) {
-            timestamp = Math.min(timestamp, queue.getUnreadTimestamp(nowMillis));
+    /** Returns the number of partitions that the attempt reads, or {@link Integer#MAX_VALUE} without an alignment. */
+    int getReadPartitionCount() {
+        return readPartitionCount;
+    }
+
+    /** Passes a higher partition count to {@code output}. It covers all records that were polled. */
+    void reportPartitionCount(SourceOutput<?> output) {
+        int count = partitionCount;
+        if (count > reportedPartitionCount) {
+            reportedPartitionCount = count;
+            output.reportPartitionCount(count);
         }
-        return timestamp;
     }
 
     @Nullable
@@ -116,7 +141,7 @@ final class FetchQueue implements FetchTarget {
             return null;
         }
         queue.entries.remove();
-        if (queuedBytes.getAndAdd(-estimateBytes(records)) >= CAPACITY_BYTES) {
+        if (queuedBytes.getAndAdd(-estimateBytes(records)) >= CAPACITY_BYTES || isMerged) {
             wakeFetcher.run();
         }
         return records;

@@ -5,6 +5,7 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.kafka.client.BatchConsumer;
 import io.keylane.kafka.client.BrokerClient;
 import io.keylane.kafka.client.ClusterAdmin;
+import io.keylane.kafka.client.EndOffsetSampler;
 import io.keylane.kafka.client.RetryLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,6 +68,11 @@ final class Fetcher {
                     start -> consumer.addPartition(start.partition(), start.offset(), start.generation() - 1, queue)));
             return fetcher;
         }
+    }
+
+    /** Passes the end offsets of the topic's first {@code partitionCount} partitions to {@code listener} until {@code queue} is removed. */
+    void startSampling(FetchQueue queue, int partitionCount, EndOffsetSampler.Listener listener) {
+        submitChange(consumer -> consumer.startSampling(queue, partitionCount, listener));
     }
 
     void removeReader(FetchQueue queue) {

@@ -27,54 +27,51 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
         public void close() {}
     }
 
+    /** A poll ends after this size of decoded records. The task checks its budgets only between polls. */
+    static final long MAX_POLL_BYTES = 1 << 20;
+
     private final FetchQueue queue;
     private final Fetcher fetcher;
-    private final ReadLimit limit;
     private final Map<Integer, PartitionReader> readersByPartition = new HashMap<>();
 
-    /** The first is read until its current response ends or reaches the limit. */
+    /** The first is read until its current response ends. */
     private final ArrayDeque<PartitionReader> readOrder = new ArrayDeque<>();
 
     private final ArrayDeque<RecordCursor> idleCursors = new ArrayDeque<>();
-
-    /** Whether a partition has ever waited for the limit. */
-    private volatile boolean isLimited;
+    private long polledBytes;
 
     KafkaReader(
             Fetcher.Topic topic,
             List<PartitionOffset> partitions,
             @Nullable ReaderAlignment alignment,
             Runnable wakeUp) {
-        queue = new FetchQueue(partitions, alignment == null ? List.of() : alignment.getPartitionCounts(), wakeUp);
-        limit = new ReadLimit(alignment);
+        queue = new FetchQueue(partitions, alignment, wakeUp);
         for (PartitionOffset start : partitions) {
             var reader = new PartitionReader(queue.getQueue(start.partition()), start.generation());
             readersByPartition.put(start.partition(), reader);
             readOrder.add(reader);
         }
         fetcher = Fetcher.addReader(topic, partitions, queue);
-        if (alignment != null) {
-            alignment.addReader(partitions.size(), queue::getUnreadTimestamp, () -> {
-                if (isLimited) {
-                    wakeUp.run();
-                }
-            });
-        }
     }
 
     @Override
     public int pollRecords(SourceOutput<ConsumerRecord<byte[], byte[]>> output, int maxRecordCount) {
         RuntimeException failure = queue.findFailure();
+        queue.reportPartitionCount(output);
         int recordCount = 0;
-        for (int unproductiveCount = 0; recordCount < maxRecordCount && unproductiveCount < readOrder.size(); ) {
+        polledBytes = 0;
+        for (int unproductiveCount = 0;
+                recordCount < maxRecordCount
+                        && polledBytes < MAX_POLL_BYTES
+                        && unproductiveCount < readOrder.size(); ) {
             PartitionReader reader = readOrder.getFirst();
-            if (reader.response == null && !isLimited && queue.isEmpty()) {
+            if (reader.response == null && queue.isEmpty()) {
                 break;
             }
             Response response = reader.openResponse(output);
             recordCount += response == null ? 0 : reader.emitRecords(response, output, maxRecordCount - recordCount);
             unproductiveCount = response != null && reader.response == null ? 0 : unproductiveCount + 1;
-            if (recordCount < maxRecordCount) {
+            if (recordCount < maxRecordCount && polledBytes < MAX_POLL_BYTES) {
                 readOrder.addLast(readOrder.removeFirst());
             }
         }
@@ -92,6 +89,11 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
     @Override
     public long getResponseCount(int partition) {
         return queue.getQueue(partition).responseCount.get();
+    }
+
+    @Override
+    public boolean hasUnreadInput(int partition) {
+        return queue.getQueue(partition).mayHaveHiddenInput();
     }
 
     @Override
@@ -120,10 +122,6 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
         @Nullable
         Response response;
 
-        /** The record of {@code response} that waits for the limit. */
-        @Nullable
-        ConsumerRecord<byte[], byte[]> heldRecord;
-
         PartitionReader(PartitionQueue partitionQueue, int generation) {
             this.partitionQueue = partitionQueue;
             this.generation = generation;
@@ -133,7 +131,7 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
         Response openResponse(SourceOutput<?> output) {
             FetchedRecords records = response == null ? queue.pollRecords(partitionQueue, fetcher::wakeUp) : null;
             if (records != null) {
-                output.reportPartitionCount(records.getGrowth().partitionCount());
+                queue.reportPartitionCount(output);
                 response = new Response(records, idleCursors.isEmpty() ? new RecordCursor() : idleCursors.pop());
                 response.cursor.openRecords(records);
             }
@@ -142,40 +140,23 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
 
         /** Returns the number of emitted records. */
         int emitRecords(Response open, SourceOutput<ConsumerRecord<byte[], byte[]>> output, int maxRecordCount) {
-            limit.setGrowth(open.records.getGrowth());
             int recordCount = 0;
-            long timestamp = Long.MIN_VALUE;
-            for (; recordCount < maxRecordCount; recordCount++) {
-                ConsumerRecord<byte[], byte[]> record = heldRecord != null ? heldRecord : open.cursor.readRecord();
-                heldRecord = null;
+            for (; recordCount < maxRecordCount && polledBytes < MAX_POLL_BYTES; recordCount++) {
+                ConsumerRecord<byte[], byte[]> record = open.cursor.readRecord();
                 if (record == null) {
                     closeResponse(open, output);
                     break;
                 }
-                timestamp = limit.getOrderTimestamp(record);
-                if (!limit.permitsTimestamp(timestamp) && awaitsLimit(timestamp)) {
-                    heldRecord = record;
-                    break;
-                }
+                polledBytes += RecordCursor.estimateBytes(record);
                 generation = record.leaderEpoch().orElse(-1) + 1;
                 output.emitRecord(record.partition(), record.offset(), record);
             }
-            if (timestamp != Long.MIN_VALUE) {
-                partitionQueue.setTimestamp(timestamp);
-            }
             return recordCount;
-        }
-
-        /** Enables wake-ups, and checks again for progress that preceded them. */
-        private boolean awaitsLimit(long timestamp) {
-            isLimited = true;
-            return !limit.permitsTimestamp(timestamp);
         }
 
         private void closeResponse(Response open, SourceOutput<?> output) {
             generation = open.records.getLastLeaderEpoch() + 1;
             output.advanceOffset(partitionQueue.partition, open.records.getNextOffset());
-            partitionQueue.setNextOffset(open.records.getNextOffset());
             idleCursors.push(open.cursor);
             response = null;
         }

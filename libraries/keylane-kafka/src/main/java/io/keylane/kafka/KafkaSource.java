@@ -1,5 +1,6 @@
 package io.keylane.kafka;
 
+import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
 import io.keylane.api.connector.Source;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -27,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 /** Reads the committed records of one topic. Offsets are stored in checkpoints. A consumer group gets a copy. */
 public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>> {
     private static final long COMMIT_TIMEOUT_MILLIS = 5000;
+
+    /** The default {@code metadata.max.age.ms} of Kafka's producers. */
+    private static final long DEFAULT_METADATA_AGE_MILLIS = 300_000;
+
+    /** The time in which a producer sends the records that it has already assigned to a partition. */
+    private static final long SEND_TIMEOUT_MILLIS = 30_000;
 
     private final ClientProperties properties;
     private final String topic;
@@ -52,9 +60,19 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     }
 
     @Override
-    public boolean setAlignment(ReaderAlignment newAlignment) {
+    public KeyMovement discoverKeyMovement() {
+        List<PartitionOffset> starts = discoverPartitions();
+        boolean mayHaveMovedKeys = getClients()
+                .runRequests(
+                        "read topic '%s'".formatted(topic),
+                        retries -> KeyPlacement.mayHaveMovedKeys(
+                                retries, topic, starts.size(), starts.get(0).offset()));
+        return mayHaveMovedKeys ? KeyMovement.POSSIBLY_MOVED : KeyMovement.ON_ADDITION;
+    }
+
+    @Override
+    public void setAlignment(ReaderAlignment newAlignment) {
         alignment = newAlignment;
-        return true;
     }
 
     @Override
@@ -101,7 +119,7 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
         Map<TopicPartition, Long> offsets = new HashMap<>();
         if (target.timestamp() >= 0) {
             // A partition without a record from the timestamp on starts at the end that it had before the search.
-            offsets.putAll(OffsetQuery.listOffsets(retries, partitions, OffsetQuery.Target.LAST_STABLE));
+            offsets.putAll(OffsetQuery.listOffsets(retries, partitions, OffsetQuery.Target.HIGH_WATERMARK));
         }
         OffsetQuery.listOffsets(retries, partitions, target).forEach((partition, offset) -> {
             if (offset >= 0) {
@@ -124,7 +142,17 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
         var identifiedTopic =
                 new Fetcher.Topic(properties, topic, partitions.get(0).identity());
         partitions.forEach(offset -> identifiedTopic.checkId(offset.identity()));
-        return new KafkaReader(identifiedTopic, List.copyOf(partitions), alignment, wakeUp);
+        ReaderAlignment current = alignment;
+        return current == null || current.getPartitionCounts().size() == 1
+                ? new KafkaReader(identifiedTopic, List.copyOf(partitions), current, wakeUp)
+                : new MergingReader(
+                        identifiedTopic, List.copyOf(partitions), current, getSwitchTimeoutMillis(), wakeUp);
+    }
+
+    /** Returns the time after an addition in which producers may still write with the former partition count. */
+    private long getSwitchTimeoutMillis() {
+        long ageMillis = getClients().consumerConfig.getLong(ConsumerConfig.METADATA_MAX_AGE_CONFIG);
+        return Math.max(DEFAULT_METADATA_AGE_MILLIS, Math.min(ageMillis, Integer.MAX_VALUE)) + SEND_TIMEOUT_MILLIS;
     }
 
     /** Collects the settings of a {@link KafkaSource}. The start position applies only to a new job. */
@@ -157,7 +185,8 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
                 throw new IllegalArgumentException(
                         "timestamp=%s must not be before %s".formatted(timestamp, Instant.EPOCH));
             }
-            start = new OffsetQuery.Target(timestamp.toEpochMilli(), IsolationLevel.READ_COMMITTED);
+            // A search of committed records finds none behind an open transaction.
+            start = new OffsetQuery.Target(timestamp.toEpochMilli(), IsolationLevel.READ_UNCOMMITTED);
             return this;
         }
 

@@ -9,21 +9,18 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** One partition's part of a {@link FetchQueue}. Each field has one writing thread. */
 final class PartitionQueue {
-    /** An older end offset does not show that the partition has no unread record. */
-    private static final long END_OFFSET_VALIDITY_MILLIS = 1000;
+    /** After this time without a confirmation by its leader, a partition may have records that no fetch has shown. */
+    private static final long CONFIRMATION_VALIDITY_MILLIS = 2000;
 
     final int partition;
     final Queue<FetchedRecords> entries = new ConcurrentLinkedQueue<>();
     final AtomicLong responseCount = new AtomicLong();
 
     private volatile long endOffset = -1;
-    private volatile long endOffsetMillis;
-    private volatile long nextOffset;
-    private volatile long timestamp = Long.MIN_VALUE;
+    private volatile long confirmationMillis = BrokerClient.getMonotonicMillis();
 
     PartitionQueue(PartitionOffset start) {
         partition = start.partition();
-        nextOffset = start.offset();
     }
 
     long getEndOffset() {
@@ -32,23 +29,15 @@ final class PartitionQueue {
 
     void setEndOffset(long offset) {
         endOffset = offset;
-        endOffsetMillis = BrokerClient.getMonotonicMillis();
     }
 
-    /** All records before {@code offset} are emitted. */
-    void setNextOffset(long offset) {
-        nextOffset = offset;
+    void confirmCaughtUp() {
+        confirmationMillis = BrokerClient.getMonotonicMillis();
+        responseCount.incrementAndGet();
     }
 
-    /** {@code orderTimestamp} is that of the next record, or of the last one. */
-    void setTimestamp(long orderTimestamp) {
-        timestamp = orderTimestamp;
-    }
-
-    /** See {@link ReaderAlignment#addReader}. */
-    long getUnreadTimestamp(long nowMillis) {
-        boolean isCaughtUp =
-                nowMillis - endOffsetMillis < END_OFFSET_VALIDITY_MILLIS && endOffset >= 0 && nextOffset >= endOffset;
-        return isCaughtUp ? Long.MAX_VALUE : timestamp;
+    /** Returns whether Kafka may have records beyond the end offset, on a leader that does not answer. */
+    boolean mayHaveHiddenInput() {
+        return BrokerClient.getMonotonicMillis() - confirmationMillis > CONFIRMATION_VALIDITY_MILLIS;
     }
 }

@@ -3,28 +3,23 @@ package io.keylane.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readers of a topic that has grown from 2 to 3 partitions, which moves keys between all of them. */
 class AddedPartitionTest extends BrokerFixture {
     private static final int KEY_COUNT = 30;
     private static final long START_MILLIS = 1_700_000_000_000L;
 
-    private final List<ConsumerRecord<byte[], byte[]>> emitted = new ArrayList<>();
     private int roundCount;
 
     @BeforeEach
@@ -42,23 +37,76 @@ class AddedPartitionTest extends BrokerFixture {
         produceRound(3, 2_000_000);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void keepsOrderOfKeysThatMoveBetweenPartitions(int partitionsPerReader) throws Exception {
+    @Test
+    void keepsOrderOfKeysThatMoveBetweenPartitions() throws Exception {
         var alignment = new ManualAlignment(List.of(2, 3));
-        readPartitions(alignment, 3, partitionsPerReader);
+        source.setAlignment(alignment);
+        try (TestReader reader = openReader()) {
+            reader.pollUntil(() -> reader.records.size() == roundCount * KEY_COUNT);
 
-        assertThat(emitted).hasSize(roundCount * KEY_COUNT);
-        assertKeyOrder();
-        assertThat(alignment.isFinished).isTrue();
+            assertKeyOrder(reader);
+            assertThat(alignment.isFinished).isFalse();
+        }
     }
 
     @Test
-    void alignsOldPartitionsBeforeAttemptReadsAddedOne() throws Exception {
-        readPartitions(new ManualAlignment(List.of(2)), 2, 1);
+    void waitsForOpenTransactionAndFinishesAfterItsRecords() throws Exception {
+        var alignment = new ManualAlignment(List.of(2, 3));
+        List<PartitionOffset> starts = source.discoverPartitions();
+        var identifiedTopic =
+                new Fetcher.Topic(cluster.getProperties(), topic, starts.get(0).identity());
+        try (var producer = broker.openProducer(topic)) {
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(topic, 0, START_MILLIS, "other", "0"))
+                    .get();
+            produceRound(2, 2_001_000);
+            produceRound(3, 2_002_000);
+            try (var reader = new TestReader(
+                    starts, wakeUp -> new MergingReader(identifiedTopic, starts, alignment, 0, wakeUp))) {
+                reader.pollUntil(() -> reader.getResponseCount(2) >= 2);
+                assertThat(alignment.isFinished).isFalse();
+                producer.commitTransaction();
+                reader.pollUntil(() -> alignment.isFinished);
 
-        assertThat(emitted).hasSizeGreaterThan(4 * KEY_COUNT);
-        assertKeyOrder();
+                assertThat(reader.records).hasSize(roundCount * KEY_COUNT + 1);
+                assertKeyOrder(reader);
+            }
+        }
+    }
+
+    @Test
+    void emitsNoRecordThatIsNewerThanUnreadPartition() throws Exception {
+        var alignment = new ManualAlignment(List.of(3));
+        source.setAlignment(alignment);
+        try (var reader = new TestReader(source, source.discoverPartitions().subList(1, 2))) {
+            long offset = broker.produceRecords(List.of(new ProducerRecord<>(topic, 1, "key", "before")));
+            reader.readThrough("before");
+            broker.setPartitionCount(topic, 4);
+            broker.produceRecords(List.of(new ProducerRecord<>(topic, 3, "key", "added")));
+            broker.produceRecords(List.of(new ProducerRecord<>(topic, 1, "key", "after")));
+            long responseCount = reader.getResponseCount(1);
+            while (reader.getResponseCount(1) < responseCount + 2) {
+                Thread.sleep(10);
+            }
+
+            assertThat(reader.readAvailableRecords()).isEmpty();
+            assertThat(reader.nextOffset).isEqualTo(offset + 1);
+            assertThat(alignment.hasAddedPartitions).isTrue();
+        }
+    }
+
+    @Test
+    void suspectsAdditionUnlessKeysAtStartMatchPartitionCount() throws Exception {
+        assertThat(source.discoverKeyMovement()).isEqualTo(KeyMovement.POSSIBLY_MOVED);
+
+        topic += "-constant";
+        broker.createTopic(new NewTopic(topic, 3, (short) 1));
+        source = KafkaSource.builder(cluster, topic).build();
+        assertThat(source.discoverKeyMovement()).isEqualTo(KeyMovement.ON_ADDITION);
+        broker.produceRecords(IntStream.range(0, 200)
+                .mapToObj(index -> new ProducerRecord<>(topic, "key-" + index, "0"))
+                .toList());
+        assertThat(source.discoverKeyMovement()).isEqualTo(KeyMovement.ON_ADDITION);
     }
 
     private void produceRound(int partitionCount, long delayMillis) throws Exception {
@@ -73,28 +121,8 @@ class AddedPartitionTest extends BrokerFixture {
                 .toList());
     }
 
-    /** Each pass over the readers stands for one checkpoint. */
-    private void readPartitions(ManualAlignment alignment, int partitionCount, int partitionsPerReader)
-            throws InterruptedException {
-        assertThat(source.setAlignment(alignment)).isTrue();
-        List<PartitionOffset> starts = source.discoverPartitions();
-        List<TestReader> readers = new ArrayList<>();
-        for (int first = 0; first < partitionCount; first += partitionsPerReader) {
-            readers.add(new TestReader(source, starts.subList(first, first + partitionsPerReader)));
-        }
-        while (alignment.slowestTimestamp < Long.MAX_VALUE) {
-            readers.forEach(reader -> emitted.addAll(reader.readAvailableRecords()));
-            alignment.slowestTimestamp = alignment.readers.stream()
-                    .mapToLong(LongSupplier::getAsLong)
-                    .min()
-                    .orElseThrow();
-            Thread.sleep(5);
-        }
-        readers.forEach(TestReader::close);
-    }
-
-    private void assertKeyOrder() {
-        Map<String, List<String>> valuesByKey = emitted.stream()
+    private static void assertKeyOrder(TestReader reader) {
+        Map<String, List<String>> valuesByKey = reader.records.stream()
                 .collect(Collectors.groupingBy(
                         record -> new String(record.key(), UTF_8),
                         Collectors.mapping(record -> new String(record.value(), UTF_8), Collectors.toList())));
@@ -103,8 +131,7 @@ class AddedPartitionTest extends BrokerFixture {
 
     private static final class ManualAlignment implements ReaderAlignment {
         final List<Integer> partitionCounts;
-        final List<LongSupplier> readers = new ArrayList<>();
-        long slowestTimestamp = Long.MIN_VALUE;
+        volatile boolean hasAddedPartitions;
         boolean isFinished;
 
         ManualAlignment(List<Integer> partitionCounts) {
@@ -117,13 +144,8 @@ class AddedPartitionTest extends BrokerFixture {
         }
 
         @Override
-        public void addReader(int partitionCount, LongSupplier getUnreadTimestamp, Runnable onProgress) {
-            readers.add(getUnreadTimestamp);
-        }
-
-        @Override
-        public long getSlowestTimestamp() {
-            return slowestTimestamp;
+        public void reportAddedPartitions() {
+            hasAddedPartitions = true;
         }
 
         @Override

@@ -18,6 +18,8 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -180,6 +182,120 @@ class KafkaSourceTest extends BrokerFixture {
                 }
                 assertThat(reader.getResponseCount(0)).isZero();
             }
+        }
+    }
+
+    @Test
+    void hasUnreadInputOnceTransactionOpensInSilentPartition() throws Exception {
+        try (TestReader reader = openReader();
+                var producer = broker.openProducer(topic)) {
+            while (reader.getResponseCount(0) == 0 || reader.hasUnreadInput(0)) {
+                Thread.sleep(10);
+            }
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(topic, 0, null, "open")).get();
+            reader.awaitEndOffset(1);
+            producer.commitTransaction();
+            reader.pollUntil(() -> reader.nextOffset == 2);
+            while (reader.hasUnreadInput(0)) {
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000, 2", "4000, 3"})
+    void startsAtTimestampBehindOpenTransaction(long startMillis, long expectedOffset) throws Exception {
+        try (var producer = broker.openProducer(topic)) {
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(topic, 0, 1000L, "", "open")).get();
+            broker.produceRecords(List.of(
+                    new ProducerRecord<>(topic, 0, 1000L, "", "old"),
+                    new ProducerRecord<>(topic, 0, 3000L, "", "new")));
+
+            assertThat(KafkaSource.builder(cluster, topic)
+                            .startAtTimestamp(Instant.ofEpochMilli(startMillis))
+                            .build()
+                            .discoverPartitions())
+                    .extracting(PartitionOffset::offset)
+                    .containsExactly(expectedOffset);
+        }
+    }
+
+    /** The log has offsets 0 to 2 of the first leader epoch, and offset 3 of a later one than {@code unknownGeneration} names. */
+    @Test
+    void resumesFromUnknownLeaderEpochOnlyIfLogHasNoOtherBatchBeforeOffset() throws Exception {
+        topic += "-compacted";
+        broker.createTopic(
+                topic,
+                Map.of("cleanup.policy", "compact,delete", "min.cleanable.dirty.ratio", "0", "segment.ms", "600000"));
+        source = KafkaSource.builder(cluster, topic).build();
+        for (String key : List.of("a", "b", "c")) {
+            broker.produceRecords(List.of(new ProducerRecord<>(topic, key, "old-" + key)));
+        }
+        broker.stopServer();
+        broker.startServer();
+        broker.produceRecords(List.of(new ProducerRecord<>(topic, "c", "new-c")));
+        int unknownGeneration = 2;
+        var position = List.of(
+                new PartitionOffset(0, source.discoverPartitions().get(0).identity(), 3, unknownGeneration));
+        try (TestReader reader = new TestReader(source, position)) {
+            assertReaderStops(reader, "no longer has the next offsets");
+        }
+
+        // An idempotent producer's last batch is retained, even without records.
+        broker.expireProducerStates(new TopicPartition(topic, 0));
+        broker.produceRecords(
+                List.of(new ProducerRecord<>(topic, 0, System.currentTimeMillis() + 1_800_000, "d", "roll")));
+        for (boolean isCompacted = false; !isCompacted; ) {
+            try (TestReader reader = openReader()) {
+                isCompacted = !reader.readThrough("roll").contains("old-c");
+            }
+        }
+        try (TestReader reader = new TestReader(source, position)) {
+            assertThat(reader.readThrough("roll")).containsExactly("new-c", "roll");
+        }
+        broker.deleteRecords(new TopicPartition(topic, 0), 3);
+        try (TestReader reader = new TestReader(source, position)) {
+            assertThat(reader.readThrough("roll")).containsExactly("new-c", "roll");
+        }
+    }
+
+    @Test
+    void endsPollAfterLargeRecord() throws Exception {
+        String value = "x".repeat(600_000);
+        produceTransaction(true, value, value, value, value, value, value);
+        try (TestReader reader = openReader()) {
+            while (reader.records.size() < 6) {
+                assertThat(reader.readAvailableRecords().size()).isLessThanOrEqualTo(2);
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    @Test
+    void sendsFewRequestsWhileQuotaRefusesFetches() throws Exception {
+        produceTransaction(true, "x".repeat(500_000));
+        var quota = new ClientQuotaAlteration(
+                new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "throttled")),
+                List.of(new ClientQuotaAlteration.Op("consumer_byte_rate", 100.0)));
+        try (AdminSession session = broker.openAdmin()) {
+            session.sendRequest(admin -> admin.alterClientQuotas(List.of(quota)).all());
+        }
+        cluster = createClusterBuilder(broker.getProxy().getAddress())
+                .setProperty("client.id", "throttled")
+                .build();
+        source = KafkaSource.builder(cluster, topic).build();
+        try (TestReader reader = openReader()) {
+            // Metadata rounds remain: 2 per second. Confirmations would add 5.
+            int requestCount;
+            do {
+                int formerCount = broker.getProxy().getRequestCount();
+                Thread.sleep(1000);
+                requestCount = broker.getProxy().getRequestCount() - formerCount;
+            } while (requestCount > 3);
+            assertThat(source.describeOutage()).isEmpty();
+            assertThat(reader.nextOffset).isZero();
         }
     }
 

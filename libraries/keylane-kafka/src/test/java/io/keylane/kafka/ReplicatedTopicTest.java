@@ -91,6 +91,27 @@ class ReplicatedTopicTest {
     }
 
     @Test
+    void reportsPartitionWithoutLeaderAndKeepsItFromIdleness() throws Exception {
+        try (var topic = new OpenTopic("offline", List.of(3), Map.of("client.id", "offline"))) {
+            while (topic.reader.getResponseCount(0) == 0) {
+                Thread.sleep(20);
+            }
+            third.stopServer();
+            try {
+                while (!topic.source.describeOutage().equals("Kafka has no leader for partition offline-0")) {
+                    Thread.sleep(20);
+                }
+                while (!topic.reader.hasUnreadInput(0)) {
+                    Thread.sleep(20);
+                }
+            } finally {
+                third.startServer();
+            }
+            assertThat(topic.transferValue("a")).containsExactly("a");
+        }
+    }
+
+    @Test
     void stopsWhenUncleanElectionTruncatesInput() throws Exception {
         try (var topic = new OpenTopic("truncated", List.of(2, 3), Map.of())) {
             topic.transferValue("a");

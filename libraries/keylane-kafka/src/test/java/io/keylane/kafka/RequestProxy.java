@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -15,6 +16,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 final class RequestProxy implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final AtomicReference<CompletableFuture<HeldRequest>> interception = new AtomicReference<>();
+    private final AtomicInteger requestCount = new AtomicInteger();
     private final int brokerPort;
     private volatile ApiKeys heldApiKey = ApiKeys.END_TXN;
 
@@ -47,6 +49,10 @@ final class RequestProxy implements AutoCloseable {
         return "127.0.0.1:" + listener.getLocalPort();
     }
 
+    int getRequestCount() {
+        return requestCount.get();
+    }
+
     CompletableFuture<HeldRequest> holdNextRequest(ApiKeys apiKey) {
         heldApiKey = apiKey;
         CompletableFuture<HeldRequest> future = new CompletableFuture<>();
@@ -64,6 +70,7 @@ final class RequestProxy implements AutoCloseable {
             });
             while (true) {
                 byte[] frame = readFrame(client);
+                requestCount.incrementAndGet();
                 boolean isHeld = ByteBuffer.wrap(frame).getShort(Integer.BYTES) == heldApiKey.id;
                 CompletableFuture<HeldRequest> future = isHeld ? interception.getAndSet(null) : null;
                 if (future == null) {

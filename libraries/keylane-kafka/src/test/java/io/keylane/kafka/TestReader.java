@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Polls a source as a task does: after an empty poll, only a wake-up makes it poll again. */
@@ -23,8 +24,14 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
     private int partitionCount;
 
     TestReader(KafkaSource source, List<PartitionOffset> partitions) {
+        this(partitions, wakeUp -> source.openReader(partitions, wakeUp));
+    }
+
+    TestReader(
+            List<PartitionOffset> partitions,
+            Function<Runnable, SourceReader<ConsumerRecord<byte[], byte[]>>> openReader) {
         identity = partitions.get(0).identity();
-        reader = source.openReader(partitions, wakeUps::release);
+        reader = openReader.apply(wakeUps::release);
     }
 
     void pollUntil(BooleanSupplier condition) throws InterruptedException {
@@ -49,6 +56,11 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
 
     long getResponseCount(int partition) {
         return reader.getResponseCount(partition);
+    }
+
+    /** Returns whether the partition, which must be the only one, could not be idle. */
+    boolean hasUnreadInput(int partition) {
+        return reader.hasUnreadInput(partition) || reader.getEndOffset(partition) > nextOffset;
     }
 
     /** Waits without reading a record. */

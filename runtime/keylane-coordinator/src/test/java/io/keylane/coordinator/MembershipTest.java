@@ -273,16 +273,48 @@ final class MembershipTest {
         cluster.runUntilState(JobState.RUNNING, 2);
         ScriptedWorker other = cluster.startWorker("worker-1");
         String source = restarted.startPositions.get(0).source();
-        restarted.alignments = Map.of(source, new ControlMessage.AlignmentReport(7, false));
-        other.alignments = Map.of(source, new ControlMessage.AlignmentReport(9, true));
+        other.alignments = Map.of(source, new ControlMessage.AlignmentReport(false));
         cluster.runUntilState(JobState.RUNNING, 3);
         assertThat(other.assignment.partitions()).hasSize(5);
         assertThat(other.assignment.formerPartitionCounts()).isEqualTo(Map.of(source, List.of(4)));
-        assertThat(other.directive.slowestTimestamps()).isEqualTo(Map.of(source, 7L));
+        assertThat(countReaders(other)).isEqualTo(1);
 
-        cluster.startWorker("worker-0");
+        restarted.alignments = Map.of(source, new ControlMessage.AlignmentReport(true));
         cluster.runUntilState(JobState.RUNNING, 4);
         assertThat(other.assignment.formerPartitionCounts()).isEmpty();
+        assertThat(countReaders(other)).isEqualTo(4);
+    }
+
+    @Test
+    void spreadsAddedPartitionsOfSourceWhoseKeysNeverMove() {
+        workers.forEach(worker -> worker.alignedSources = List.of());
+        workers.get(0).startPositions = ScriptedWorker.createPositions(5, "topic-id", 0);
+        cluster.getLeader().handleMessage("worker-0", workers.get(0).createRegistration());
+        cluster.runUntilState(JobState.RUNNING, 2);
+
+        assertThat(workers.get(0).assignment.formerPartitionCounts()).isEmpty();
+        assertThat(countReaders(workers.get(0))).isEqualTo(4);
+    }
+
+    @Test
+    void givesPossiblyMovedSourceOneReaderOnlyInNewJob() {
+        ScriptedWorker restarted = cluster.startWorker("worker-0");
+        restarted.possiblyMovedSources = List.of(ScriptedWorker.SOURCE);
+        cluster.runUntilState(JobState.RUNNING, 2);
+        assertThat(countReaders(restarted)).isEqualTo(4);
+
+        var newCluster = new ScriptedCluster(2, 3);
+        ScriptedWorker first = newCluster.startWorkers().get(0);
+        first.possiblyMovedSources = List.of(ScriptedWorker.SOURCE);
+        newCluster.runUntilState(JobState.RUNNING, 1);
+        assertThat(countReaders(first)).isEqualTo(1);
+    }
+
+    private static long countReaders(ScriptedWorker worker) {
+        return worker.assignment.partitions().stream()
+                .map(ControlMessage.AssignedPartition::task)
+                .distinct()
+                .count();
     }
 
     @Test

@@ -45,6 +45,8 @@ final class ScriptedWorker implements MessageHandler {
     List<StateSchema> schemas = List.of(createSchema("count", "long"));
     List<SourcePosition> startPositions = createPositions(4, "topic-id", 0);
 
+    List<String> alignedSources = List.of(SOURCE);
+    List<String> possiblyMovedSources = List.of();
     Map<String, ControlMessage.AlignmentReport> alignments = Map.of();
     Map<String, Integer> sinkPartitionCounts = Map.of("output", 2);
 
@@ -107,7 +109,9 @@ final class ScriptedWorker implements MessageHandler {
                 hasSink,
                 schemas,
                 startPositions,
-                sinkPartitionCounts);
+                sinkPartitionCounts,
+                alignedSources,
+                possiblyMovedSources);
     }
 
     @Override

@@ -13,13 +13,13 @@ public interface Source<T> {
      */
     List<PartitionOffset> discoverPartitions();
 
-    /**
-     * Precedes the readers of each attempt, and must not block. A source whose keys move when partitions are added returns true,
-     * and each of its readers then registers with {@code alignment}.
-     */
-    default boolean setAlignment(ReaderAlignment alignment) {
-        return false;
+    /** Is called when a worker starts. May block. */
+    default KeyMovement discoverKeyMovement() {
+        return KeyMovement.NEVER;
     }
+
+    /** Precedes the readers of each attempt, unless the source's keys never move. It must not block. */
+    default void setAlignment(ReaderAlignment alignment) {}
 
     /**
      * Starts to read {@code partitions}, without blocking.

@@ -6,7 +6,7 @@ public interface SourceReader<T> extends AutoCloseable {
     int pollRecords(SourceOutput<T> output, int maxRecordCount);
 
     /**
-     * Returns the offset after the readable records of {@code partition}, or -1 if unknown. A partition is not idle before
+     * Returns the offset after the records of {@code partition}, also those that are not readable yet, or -1 if unknown. A partition is not idle before
      * it has been read up to that offset. Any thread may call it.
      */
     default long getEndOffset(int partition) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An empty response proves nothing, because a former leader sends those too. The leaders of partitions without records are
  * confirmed periodically.
  *
+ * <p>A broker answers a client that exceeds a quota without any partition. Only fewer requests get it below the quota, so it then
+ * waits longer with each such answer, and rarely asks for offsets.
+ *
  * <p>Thread ownership: one thread. Any thread may call {@link #wakeUp}.
  */
 public final class BatchConsumer {
@@ -32,6 +35,12 @@ public final class BatchConsumer {
     private static final short MIN_FETCH_VERSION = 13;
 
     private static final long CONFIRMATION_INTERVAL_MILLIS = 200;
+
+    /** Each consecutive refusal adds up to this time to the broker's throttle time. */
+    private static final long QUOTA_BACKOFF_MILLIS = 1000;
+
+    private static final int MAX_QUOTA_BACKOFF_COUNT = 4;
+    private static final long QUOTA_QUERY_INTERVAL_MILLIS = 5000;
 
     private record Fetch(BrokerCall call, List<FetchPosition> positions) {}
 
@@ -42,6 +51,9 @@ public final class BatchConsumer {
     private final Set<FetchPosition> positions = new LinkedHashSet<>();
     private final Map<Integer, Fetch> fetchesByNodeId = new HashMap<>();
     private final GrowthMonitor growthMonitor;
+    private final Map<FetchTarget, EndOffsetSampler> samplersByTarget = new HashMap<>();
+    private final Map<Integer, Integer> refusalCountsByNodeId = new HashMap<>();
+    private long quotaEndMillis = Long.MIN_VALUE;
     private @Nullable OffsetQuery confirmation;
     private List<FetchPosition> unconfirmedPositions = List.of();
     private long confirmationMillis = BrokerClient.getMonotonicMillis();
@@ -64,7 +76,13 @@ public final class BatchConsumer {
         positions.add(new FetchPosition(client, new TopicPartition(topic, partition), offset, leaderEpoch, target));
     }
 
+    /** Samples the first {@code partitionCount} partitions until {@code target} is removed. */
+    public void startSampling(FetchTarget target, int partitionCount, EndOffsetSampler.Listener listener) {
+        samplersByTarget.put(target, new EndOffsetSampler(client, topic, partitionCount, listener));
+    }
+
     public void removeTarget(FetchTarget target) {
+        samplersByTarget.remove(target);
         positions.removeIf(position -> position.getTarget().equals(target));
     }
 
@@ -78,7 +96,12 @@ public final class BatchConsumer {
 
     /** Waits briefly for responses, and passes their records to the targets. */
     public void pollRecords() {
-        client.pollConnections(startFetches());
+        long delayMillis = startFetches();
+        long nowMillis = BrokerClient.getMonotonicMillis();
+        for (EndOffsetSampler sampler : samplersByTarget.values()) {
+            delayMillis = Math.min(delayMillis, sampler.pollSample(nowMillis, getMinQueryIntervalMillis(nowMillis)));
+        }
+        client.pollConnections(delayMillis);
         for (Fetch fetch : List.copyOf(fetchesByNodeId.values())) {
             if (fetch.call.isDone()) {
                 fetchesByNodeId.remove(fetch.call.getNode().id());
@@ -108,6 +131,7 @@ public final class BatchConsumer {
         long delayMillis = BrokerClient.MAX_POLL_MILLIS;
         Map<Node, List<FetchPosition>> positionsByNode = new HashMap<>();
         for (FetchPosition position : positions) {
+            position.getTarget().observePartitionCount(growthMonitor.getPartitionCount());
             Node node = position.findNode(view, nowMillis);
             delayMillis = Math.min(delayMillis, position.getBackoffMillis(nowMillis));
             if (node != null && !fetchesByNodeId.containsKey(node.id())) {
@@ -147,6 +171,13 @@ public final class BatchConsumer {
     private void completeFetch(Fetch fetch) {
         Map<Integer, FetchResponseData.PartitionData> dataByPartition = new HashMap<>();
         FetchResponse response = fetch.call.getResponse(FetchResponse.class);
+        if (response != null
+                && response.throttleTimeMs() > 0
+                && response.data().responses().isEmpty()) {
+            postponeFetch(fetch, response.throttleTimeMs());
+            return;
+        }
+        refusalCountsByNodeId.remove(fetch.call.getNode().id());
         if (response != null) {
             for (var topicResponse : response.data().responses()) {
                 topicResponse.partitions().forEach(data -> dataByPartition.put(data.partitionIndex(), data));
@@ -156,6 +187,19 @@ public final class BatchConsumer {
             deliverRecords(position, dataByPartition.get(position.getPartition().partition()));
         }
         fetch.positions.forEach(position -> position.getTarget().flushRecords());
+    }
+
+    private void postponeFetch(Fetch fetch, long throttleMillis) {
+        int formerCount = refusalCountsByNodeId.merge(fetch.call.getNode().id(), 1, Integer::sum) - 1;
+        long retryMillis = BrokerClient.getMonotonicMillis()
+                + throttleMillis
+                + Math.min(throttleMillis, QUOTA_BACKOFF_MILLIS) * Math.min(formerCount, MAX_QUOTA_BACKOFF_COUNT);
+        fetch.positions.forEach(position -> position.postponeFetch(retryMillis));
+        quotaEndMillis = Math.max(quotaEndMillis, retryMillis + CONFIRMATION_INTERVAL_MILLIS);
+    }
+
+    private long getMinQueryIntervalMillis(long nowMillis) {
+        return nowMillis < quotaEndMillis ? QUOTA_QUERY_INTERVAL_MILLIS : 0;
     }
 
     private void deliverRecords(FetchPosition position, FetchResponseData.@Nullable PartitionData data) {
@@ -186,7 +230,9 @@ public final class BatchConsumer {
                                     query.getLeaderEpoch(position.getPartition()), highWatermark, nowMillis));
                 }
             }
-        } else if (query == null && nowMillis - confirmationMillis >= CONFIRMATION_INTERVAL_MILLIS) {
+        } else if (query == null
+                && nowMillis - confirmationMillis
+                        >= Math.max(CONFIRMATION_INTERVAL_MILLIS, getMinQueryIntervalMillis(nowMillis))) {
             unconfirmedPositions = positions.stream()
                     .filter(position -> !position.hasRecordsSince(confirmationMillis))
                     .toList();

@@ -31,6 +31,12 @@ final class FetchPosition {
     /** With it, the broker reports a log that was truncated below {@code offset}, even if it has grown again. */
     private int lastFetchedEpoch;
 
+    /**
+     * Whether the leader lacks {@code lastFetchedEpoch}, although its log is long enough. A new replica knows no epoch whose batches
+     * compaction has removed. Fetches then start one offset earlier, where only a diverged log has a batch of another epoch.
+     */
+    private boolean isCheckingLastBatch;
+
     private int requestLeaderEpoch = NO_EPOCH;
 
     /** The epoch of the leader that has reported {@code offset} as missing. It is believed once it is confirmed. */
@@ -107,11 +113,11 @@ final class FetchPosition {
         requestLeaderEpoch = replicas == null ? NO_EPOCH : replicas.leaderEpoch();
         return new FetchRequest.PartitionData(
                 topicId,
-                offset,
+                isCheckingLastBatch ? offset - 1 : offset,
                 FetchRequest.INVALID_LOG_START_OFFSET,
                 isProbe ? 1 : Math.min(maxBytes, freeBytes),
                 RequestUtils.getLeaderEpoch(requestLeaderEpoch),
-                RequestUtils.getLeaderEpoch(lastFetchedEpoch));
+                RequestUtils.getLeaderEpoch(isCheckingLastBatch ? NO_EPOCH : lastFetchedEpoch));
     }
 
     /** Returns the new records, or null if the position has not moved. {@code data} is null without a response. */
@@ -132,8 +138,8 @@ final class FetchPosition {
             }
             referralMillis = nowMillis;
         }
-        if (data.lastStableOffset() >= 0) {
-            target.setEndOffset(partition.partition(), data.lastStableOffset());
+        if (data.highWatermark() >= 0) {
+            target.setEndOffset(partition.partition(), data.highWatermark());
         }
         if (isProbe) {
             return null;
@@ -144,8 +150,15 @@ final class FetchPosition {
         }
         offset = records.getNextOffset();
         lastFetchedEpoch = records.getLastLeaderEpoch();
+        isCheckingLastBatch = false;
         lastRecordsMillis = nowMillis;
         return records;
+    }
+
+    /** Ends a fetch that a quota has refused. */
+    void postponeFetch(long nextFetchMillis) {
+        isInFlight = false;
+        retryMillis = nextFetchMillis;
     }
 
     /** Handles the high watermark of a leader whose followers have confirmed {@code leaderEpoch}. */
@@ -176,7 +189,21 @@ final class FetchPosition {
     /** Returns false if the fetch must be repeated. Only the leader can tell that an offset is lost. */
     private boolean checkResponse(FetchResponseData.PartitionData data) {
         Errors error = Errors.forCode(data.errorCode());
-        if (error == Errors.OFFSET_OUT_OF_RANGE || FetchResponse.isDivergingEpoch(data)) {
+        if (follower == null && isCheckingLastBatch && error == Errors.OFFSET_OUT_OF_RANGE) {
+            // The log may start at offset. The next fetch tells that from a loss.
+            isCheckingLastBatch = false;
+            lastFetchedEpoch = NO_EPOCH;
+            return false;
+        }
+        if (follower == null
+                && FetchResponse.isDivergingEpoch(data)
+                && data.divergingEpoch().endOffset() >= offset) {
+            isCheckingLastBatch = true;
+            return false;
+        }
+        if (error == Errors.OFFSET_OUT_OF_RANGE
+                || FetchResponse.isDivergingEpoch(data)
+                || (isCheckingLastBatch && !checkLastBatch(data))) {
             if (follower == null) {
                 missingOffsetEpoch = requestLeaderEpoch;
             }
@@ -189,5 +216,16 @@ final class FetchPosition {
                     "Cannot fetch offset=%d of partition %s: %s".formatted(offset, partition, error.message()));
         }
         return error == Errors.NONE;
+    }
+
+    /** Returns false if {@code data} has another batch before {@code offset} than the one that was fetched. */
+    private boolean checkLastBatch(FetchResponseData.PartitionData data) {
+        var batches = FetchResponse.recordsOrFail(data).batches().iterator();
+        RecordBatch first = batches.hasNext() ? batches.next() : null;
+        if (first == null || first.baseOffset() >= offset) {
+            return true;
+        }
+        isCheckingLastBatch = first.partitionLeaderEpoch() != lastFetchedEpoch;
+        return !isCheckingLastBatch;
     }
 }

@@ -1,11 +1,9 @@
 package io.keylane.kafka.client;
 
-import java.util.List;
-
 /** Receives the records of some partitions on the consumer's thread. No method blocks. */
 public interface FetchTarget {
-    /** Returns {@link ReaderAlignment#getPartitionCounts}, or an empty list if the target is not aligned. */
-    List<Integer> getPartitionCounts();
+    /** Reports a lower bound of the topic's partition count. */
+    void observePartitionCount(int partitionCount);
 
     /** Limits the next fetch of {@code partition}. {@link BatchConsumer#wakeUp} must follow a change from 0. */
     int getFreeBytes(int partition);
@@ -14,9 +12,9 @@ public interface FetchTarget {
     void addRecords(FetchedRecords records);
 
     /** See {@link GrowthMonitor}. */
-    void releaseRecords(FetchedRecords records, TopicGrowth growth);
+    void releaseRecords(FetchedRecords records, int partitionCount);
 
-    /** Reports the last stable offset, also while the target is full. */
+    /** Reports the high watermark, which includes open transactions, also while the target is full. */
     void setEndOffset(int partition, long endOffset);
 
     /** The current leader has no record, committed or not, beyond those that the target has received. */

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
@@ -18,7 +17,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.jspecify.annotations.Nullable;
 
 /** The committed batches that one response has for one partition, with verified checksums and still compressed. */
 public final class FetchedRecords {
@@ -26,7 +24,7 @@ public final class FetchedRecords {
     private final long startOffset;
     private final int byteCount;
     private final List<DefaultRecordBatch> batches = new ArrayList<>();
-    private volatile @Nullable TopicGrowth growth;
+    private volatile boolean isReleased;
     private long nextOffset;
     private int lastLeaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
 
@@ -68,16 +66,11 @@ public final class FetchedRecords {
     }
 
     public boolean isReleased() {
-        return growth != null;
+        return isReleased;
     }
 
-    /** Returns what was known when the records were released. */
-    public TopicGrowth getGrowth() {
-        return Objects.requireNonNull(growth);
-    }
-
-    public void setGrowth(TopicGrowth releaseGrowth) {
-        growth = releaseGrowth;
+    public void markReleased() {
+        isReleased = true;
     }
 
     public int getByteCount() {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -21,6 +22,9 @@ final class MetadataPoller {
     private static final long RESPONSE_TIMEOUT_MILLIS = 1000;
     private static final long OUTAGE_TIMEOUT_MILLIS = 2000;
 
+    /** A broker whose request quota is exceeded is asked again after this multiple of its throttle time, so that fetches get the quota. */
+    private static final int THROTTLE_FACTOR = 5;
+
     private static final class Probe {
         @Nullable
         BrokerCall call;
@@ -30,6 +34,8 @@ final class MetadataPoller {
 
         /** The time of the first call after the last response, or {@link Long#MAX_VALUE}. */
         long unansweredMillis = Long.MAX_VALUE;
+
+        long nextCallMillis;
     }
 
     private final BrokerConnections connections;
@@ -38,6 +44,9 @@ final class MetadataPoller {
 
     /** Bootstrap servers have negative ids. */
     private final Map<Integer, Probe> probesByNodeId = new HashMap<>();
+
+    /** The time at which each partition without a leader was first seen so. */
+    private final Map<TopicPartition, Long> leaderLossMillis = new HashMap<>();
 
     private long nowMillis;
     private long lastBrokerResponseMillis;
@@ -93,7 +102,10 @@ final class MetadataPoller {
                 if (response != null) {
                     hasResponse = true;
                     probe.unansweredMillis = Long.MAX_VALUE;
-                    lastBrokerResponseMillis = entry.getKey() >= 0 ? nowMillis : lastBrokerResponseMillis;
+                    probe.nextCallMillis = nowMillis + (long) THROTTLE_FACTOR * response.throttleTimeMs();
+                    if (entry.getKey() >= 0) {
+                        lastBrokerResponseMillis = Math.max(lastBrokerResponseMillis, probe.nextCallMillis);
+                    }
                     metadata.addResponse(entry.getKey(), response);
                 }
             }
@@ -112,8 +124,9 @@ final class MetadataPoller {
                 : ClusterView.EMPTY;
     }
 
-    /** Names the whole cluster or the partition leaders that do not answer, or returns an empty string. */
+    /** Names the whole cluster, the partition leaders that do not answer or the partitions without a leader, or returns an empty string. */
     String findOutage(ClusterView view) {
+        List<String> offlinePartitions = trackOfflinePartitions(view);
         if (nowMillis - lastBrokerResponseMillis >= OUTAGE_TIMEOUT_MILLIS) {
             return describeOutage(String.join(",", bootstrapServers));
         }
@@ -125,7 +138,36 @@ final class MetadataPoller {
                 .map(node -> Utils.formatAddress(node.host(), node.port()))
                 .sorted()
                 .collect(Collectors.joining(","));
-        return addresses.isEmpty() ? "" : describeOutage(addresses);
+        if (!addresses.isEmpty()) {
+            return describeOutage(addresses);
+        }
+        return offlinePartitions.isEmpty()
+                ? ""
+                : "Kafka has no leader for partition %s%s"
+                        .formatted(
+                                offlinePartitions.get(0),
+                                offlinePartitions.size() == 1
+                                        ? ""
+                                        : " and %d more".formatted(offlinePartitions.size() - 1));
+    }
+
+    /** Returns the partitions that have had no leader for {@link #OUTAGE_TIMEOUT_MILLIS}, sorted. */
+    private List<String> trackOfflinePartitions(ClusterView view) {
+        Set<TopicPartition> leaderless = new HashSet<>();
+        view.topics().forEach((name, topic) -> {
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                if (!view.brokers().containsKey(topic.partitions().get(index).leaderId())) {
+                    leaderless.add(new TopicPartition(name, index));
+                }
+            }
+        });
+        leaderLossMillis.keySet().retainAll(leaderless);
+        return leaderless.stream()
+                .filter(partition -> nowMillis - leaderLossMillis.computeIfAbsent(partition, unused -> nowMillis)
+                        >= OUTAGE_TIMEOUT_MILLIS)
+                .map(TopicPartition::toString)
+                .sorted()
+                .toList();
     }
 
     private List<Node> listResponsiveNodes() {
@@ -140,7 +182,7 @@ final class MetadataPoller {
 
     private void startProbe(Node node, List<String> topics) {
         Probe probe = getProbe(node);
-        if (probe.call == null) {
+        if (probe.call == null && nowMillis >= probe.nextCallMillis) {
             probe.call = connections.startCall(node, new MetadataRequest.Builder(topics, false));
             probe.unansweredMillis = Math.min(probe.unansweredMillis, nowMillis);
         }

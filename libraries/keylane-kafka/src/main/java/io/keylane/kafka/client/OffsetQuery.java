@@ -49,7 +49,6 @@ public final class OffsetQuery {
     private final Map<TopicPartition, ClusterView.Partition> partitions = new HashMap<>();
     private final List<Call> calls = new ArrayList<>();
     private final Map<TopicPartition, Long> offsets = new HashMap<>();
-    private final Map<TopicPartition, Long> timestamps = new HashMap<>();
     private final Map<TopicPartition, Set<Integer>> answeringReplicas = new HashMap<>();
 
     /** Null unless confirmation was requested. */
@@ -124,11 +123,6 @@ public final class OffsetQuery {
         return offsets;
     }
 
-    /** Returns those of the records that a search by timestamp has found. */
-    Map<TopicPartition, Long> getTimestamps() {
-        return timestamps;
-    }
-
     int getLeaderEpoch(TopicPartition partition) {
         return Objects.requireNonNull(partitions.get(partition)).leaderEpoch();
     }
@@ -201,9 +195,6 @@ public final class OffsetQuery {
                     .add(call.brokerId);
             if (call.isToLeader) {
                 offsets.put(partition, result.offset());
-                if (result.timestamp() >= 0) {
-                    timestamps.put(partition, result.timestamp());
-                }
             }
         }
     }

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class RecordCursor implements AutoCloseable {
     private static final int WINDOW_BYTES = 16 << 10;
     private static final int MAX_LENGTH_BYTES = 5;
+    private static final int RECORD_OVERHEAD_BYTES = 400;
+    private static final int HEADER_OVERHEAD_BYTES = 100;
 
     private final BufferSupplier buffers = BufferSupplier.create();
     private final byte[] smallWindow = new byte[WINDOW_BYTES];
@@ -37,6 +40,15 @@ public final class RecordCursor implements AutoCloseable {
     private long baseTimestamp;
     private TimestampType timestampType = TimestampType.CREATE_TIME;
     private Optional<Integer> leaderEpoch = Optional.empty();
+
+    /** Returns about the heap that a decoded record needs. */
+    public static long estimateBytes(ConsumerRecord<byte[], byte[]> record) {
+        long byteCount = (long) RECORD_OVERHEAD_BYTES + record.serializedKeySize() + record.serializedValueSize();
+        for (Header header : record.headers()) {
+            byteCount += HEADER_OVERHEAD_BYTES + (header.value() == null ? 0 : header.value().length);
+        }
+        return byteCount;
+    }
 
     /** The previous records must have been read to their end. */
     public void openRecords(FetchedRecords records) {

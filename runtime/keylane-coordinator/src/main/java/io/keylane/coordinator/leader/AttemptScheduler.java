@@ -125,7 +125,7 @@ final class AttemptScheduler {
     Change planAttempt(JobRecord job, CheckpointTracker tracker, boolean isStopRequested) {
         String restartCause = findRestartCause(job);
         String cause = restartCause == null && job.lifecycle().isActive() && !isStopRequested
-                ? rescaling.findCause(job)
+                ? rescaling.findCause(job, tracker::isAlignmentFinished)
                 : restartCause;
         if (cause == null || !areWorkersReady(job) || !storage.hasQuorumReported(job.placement())) {
             handoverAttempt = 0;

@@ -253,16 +253,6 @@ final class CheckpointTracker {
         return findLowestEpoch(job, worker -> worker.visibleEpoch);
     }
 
-    /** Returns {@link ControlMessage.WorkerDirective#slowestTimestamps}. */
-    Map<String, Long> getSlowestTimestamps() {
-        Map<String, Long> timestamps = new TreeMap<>();
-        if (haveAllReported()) {
-            workers.forEach(worker -> worker.alignments.forEach(
-                    (source, report) -> timestamps.merge(source, report.unreadTimestamp(), Math::min)));
-        }
-        return timestamps;
-    }
-
     boolean isAlignmentFinished(String source) {
         return workers.stream()
                 .map(worker -> worker.alignments.get(source))

@@ -334,8 +334,7 @@ final class JobController {
     private WorkerMessenger.Progress getProgress(JobRecord job) {
         return new WorkerMessenger.Progress(
                 getTracker(job).getTriggeredEpoch(),
-                isEnding(job) || !job.lifecycle().isActive(),
-                getTracker(job).getSlowestTimestamps());
+                isEnding(job) || !job.lifecycle().isActive());
     }
 
     /** Returns whether the next checkpoint is the last of the attempt. */

@@ -6,6 +6,8 @@ import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.WorkerPhase;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which workers the next attempt of one job gets, and when a healthy attempt should end. */
@@ -65,7 +67,7 @@ final class RescalePolicy {
 
     /** Returns why the attempt should hand over to a new one, or null. */
     @Nullable
-    String findCause(JobRecord job) {
+    String findCause(JobRecord job, Predicate<String> isAlignmentFinished) {
         List<ControlMessage.WorkerRegistration> registrations = selectWorkers(job).stream()
                 .map(session -> session.registration)
                 .filter(Objects::nonNull)
@@ -78,12 +80,17 @@ final class RescalePolicy {
                         registration.sinkPartitionCounts(), job.attempt().sinkPartitionCounts()))) {
             return "the output has new partitions";
         }
+        Set<String> mergedSources = job.attempt().formerPartitionCounts().keySet();
+        if (mergedSources.stream().anyMatch(isAlignmentFinished)) {
+            return "the input is past the keys that added partitions have moved";
+        }
         List<WorkerSession> changing = workers.getAdmitted().stream()
                 .filter(session -> session.isMemberOf(job) == session.isLeaving()
                         && (session.isLeaving() || session.exclusion == null))
                 .toList();
         if (changing.isEmpty()) {
-            return load.findRebalanceCause(job);
+            // No layout relieves the only reader of a source.
+            return mergedSources.isEmpty() ? load.findRebalanceCause(job) : null;
         }
         boolean isSettled = changing.stream()
                 .allMatch(session -> hasWaited(session, returnsWithOthers(session, job) ? GROUP_JOIN_DELAY_FACTOR : 1)

@@ -7,14 +7,13 @@ import io.keylane.protocol.message.ControlMessage.Dismissal;
 import io.keylane.protocol.message.ControlMessage.PlacementUpdate;
 import io.keylane.protocol.message.ControlMessage.WarmUpAssignment;
 import io.keylane.protocol.message.ControlMessage.WorkerDirective;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the committed state of one job, and the leader's triggers, to the job's workers. */
 final class WorkerMessenger {
     /** The part of a directive that is not replicated. */
-    record Progress(long triggeredEpoch, boolean areSourcesPaused, Map<String, Long> slowestTimestamps) {
-        static final Progress NONE = new Progress(0, false, Map.of());
+    record Progress(long triggeredEpoch, boolean areSourcesPaused) {
+        static final Progress NONE = new Progress(0, false);
     }
 
     private final LeaderContext context;
@@ -80,7 +79,6 @@ final class WorkerMessenger {
                         job == null ? 0 : job.attempt().number(),
                         progress.triggeredEpoch(),
                         job == null ? CheckpointId.INITIAL : job.getCompleted(),
-                        progress.areSourcesPaused(),
-                        progress.slowestTimestamps()));
+                        progress.areSourcesPaused()));
     }
 }

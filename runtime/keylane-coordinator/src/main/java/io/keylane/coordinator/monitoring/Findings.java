@@ -42,8 +42,11 @@ final class Findings {
     }
 
     private static String describeActivity(Measurements figures) {
-        return figures.recordsPerSecond() == 0 && figures.pendingRecordCount() == 0
-                ? "no new input"
-                : String.format(Locale.ROOT, "%,d records/s", figures.recordsPerSecond());
+        if (figures.recordsPerSecond() > 0 || figures.pendingRecordCount() > 0) {
+            return String.format(Locale.ROOT, "%,d records/s", figures.recordsPerSecond());
+        }
+        return figures.sourceLag() > 0
+                ? String.format(Locale.ROOT, "0 records/s, %,d behind", figures.sourceLag())
+                : "no new input";
     }
 }

@@ -162,6 +162,8 @@ record SpeedDiagnosis(
                     "the tasks wait for %,d state reads of %.0f ms",
                     figures.readsInFlight(),
                     figures.readLatencyMillis());
+        } else if (figures.recordsPerSecond() == 0 && figures.pendingRecordCount() == 0) {
+            return "the tasks receive none of them; check the input for an open transaction or a quota, and the checkpoints";
         }
         return "the tasks wait for their source or for checkpoints";
     }

@@ -97,7 +97,13 @@ public final class AttemptPlanner {
         }
         List<SourcePosition> positions = resolvePositions(job.recoveryPoint().positions(), workers);
         int keyGroupCount = job.placement().getShardCount();
+        Map<String, List<Integer>> formerCounts =
+                listFormerPartitionCounts(job, workers, positions, isAlignmentFinished);
         TaskLayout layout = followsFailure
+                        && formerCounts
+                                .keySet()
+                                .containsAll(
+                                        job.attempt().formerPartitionCounts().keySet())
                         && positions.size() == job.attempt().partitions().size()
                         && job.attempt()
                                 .graphFingerprint()
@@ -114,10 +120,10 @@ public final class AttemptPlanner {
                 workers.get(0).hasSink(),
                 assignedWorkers,
                 layout.keyGroupOwners(),
-                layout.assignPartitions(positions),
+                layout.assignPartitions(positions, formerCounts.keySet()),
                 Math.max(job.attempt().streamCount(), workers.size()),
                 mergeSinkPartitionCounts(job, workers),
-                listFormerPartitionCounts(job, positions, isAlignmentFinished));
+                formerCounts);
     }
 
     /** Returns a private copy of the running attempt in which {@code worker} has all key groups and its share of the input. */
@@ -167,21 +173,45 @@ public final class AttemptPlanner {
 
     /** Returns {@link Attempt#formerPartitionCounts} for an attempt that reads {@code positions}. */
     private static Map<String, List<Integer>> listFormerPartitionCounts(
-            JobRecord job, List<SourcePosition> positions, Predicate<String> isAlignmentFinished) {
+            JobRecord job,
+            List<WorkerRegistration> workers,
+            List<SourcePosition> positions,
+            Predicate<String> isAlignmentFinished) {
         Map<String, Map<Integer, SourcePosition>> stored =
                 indexPositions(job.recoveryPoint().positions());
         Map<String, List<Integer>> countsBySource = new TreeMap<>();
+        Map<String, Map<Integer, SourcePosition>> previous = indexPositions(job.attempt().partitions().stream()
+                .map(AssignedPartition::position)
+                .toList());
         indexPositions(positions).forEach((source, partitions) -> {
+            if (!workers.get(0).alignedSources().contains(source)) {
+                return;
+            }
             TreeSet<Integer> counts = new TreeSet<>(
                     isAlignmentFinished.test(source)
                             ? List.of()
                             : job.attempt().formerPartitionCounts().getOrDefault(source, List.of()));
             counts.add(stored.getOrDefault(source, partitions).size());
+            if (!stored.containsKey(source)) {
+                counts.add(previous.getOrDefault(source, partitions).size());
+            }
+            if (hasUnknownHistory(job, stored.get(source))
+                    && workers.stream()
+                            .anyMatch(worker -> worker.possiblyMovedSources().contains(source))) {
+                counts.add(1);
+            }
             if (counts.first() < partitions.size()) {
                 countsBySource.put(source, List.copyOf(counts.headSet(partitions.size())));
             }
         });
         return countsBySource;
+    }
+
+    /** Returns whether the job starts to read a source: it is new, or an import has set offsets that no reader has stored. */
+    private static boolean hasUnknownHistory(JobRecord job, @Nullable Map<Integer, SourcePosition> storedPartitions) {
+        return storedPartitions == null
+                || (job.attempt().workers().isEmpty()
+                        && storedPartitions.values().stream().allMatch(position -> position.generation() == 0));
     }
 
     /** A registration may be older than the previous attempt, so a count never falls. */

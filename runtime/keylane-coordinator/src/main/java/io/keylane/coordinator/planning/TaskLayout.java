@@ -3,8 +3,11 @@ package io.keylane.coordinator.planning;
 import io.keylane.coordinator.state.Attempt;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Which task does which work.
@@ -28,9 +31,17 @@ public record TaskLayout(int taskCount, int[] keyGroupOwners, int[] partitionRea
                         .toArray());
     }
 
-    List<AssignedPartition> assignPartitions(List<SourcePosition> positions) {
-        return IntStream.range(0, positions.size())
-                .mapToObj(index -> new AssignedPartition(positions.get(index), partitionReaders[index]))
-                .toList();
+    /** The reader of the first partition of each of {@code mergedSources} also gets all others. */
+    List<AssignedPartition> assignPartitions(List<SourcePosition> positions, Set<String> mergedSources) {
+        Map<String, Integer> firstReaders = new HashMap<>();
+        List<AssignedPartition> partitions = new ArrayList<>();
+        for (int index = 0; index < positions.size(); index++) {
+            SourcePosition position = positions.get(index);
+            int reader = partitionReaders[index];
+            int firstReader = firstReaders.computeIfAbsent(position.source(), source -> reader);
+            partitions.add(
+                    new AssignedPartition(position, mergedSources.contains(position.source()) ? firstReader : reader));
+        }
+        return List.copyOf(partitions);
     }
 }

@@ -146,6 +146,16 @@ class DiagnosisTest {
     }
 
     @Test
+    void reportsUnreadInputThatSourceDoesNotDeliver() {
+        figures = new Measurements(0, 150_000, 0, 0, 0, 0, 0, 0.01);
+        assertThat(describeCondition())
+                .startsWith("Slow: 150,000 records behind")
+                .contains("open transaction");
+        figures = new Measurements(0, 3, 0, 0, 0, 0, 0, 0.01);
+        assertThat(describeCondition()).isEqualTo("Healthy: 0 records/s, 3 behind");
+    }
+
+    @Test
     void blamesExternalCallsForSlowCheckpointsIfSourceReportsNoLag() {
         figures = new Measurements(0, -1, 0, 0, 16, 620, 530, 0.02);
         lastCheckpoint = createCheckpoint(40);

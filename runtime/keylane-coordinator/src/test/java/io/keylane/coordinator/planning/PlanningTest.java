@@ -87,7 +87,7 @@ final class PlanningTest {
                 true,
                 createWorkers(0, workerCount),
                 even.keyGroupOwners(),
-                even.assignPartitions(positions),
+                even.assignPartitions(positions, Set.of()),
                 workerCount,
                 Map.of(),
                 Map.of());

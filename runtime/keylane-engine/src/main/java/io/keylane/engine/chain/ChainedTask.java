@@ -157,7 +157,7 @@ final class ChainedTask implements TaskInput {
         for (int index = 0; index <= inputs.size(); index++) {
             FragmentEvents events = new FragmentEvents(index);
             fragments.add(factory.createFragment(
-                    new FragmentOutput(index, factory.graph(), assignment.catalog(), watermarks, router),
+                    new FragmentOutput(index, factory.graph(), assignment, watermarks, router),
                     new FragmentClient(index > 0, factory.loop(), client),
                     events));
         }

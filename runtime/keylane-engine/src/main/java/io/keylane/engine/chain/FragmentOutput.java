@@ -12,6 +12,8 @@ import io.keylane.engine.routing.ChunkRecordEncoder;
 import io.keylane.engine.task.Fragment;
 import io.keylane.engine.timer.OperatorWatermarks;
 import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.message.ControlMessage;
+import java.util.BitSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,17 +37,32 @@ final class FragmentOutput implements Fragment {
     private final FragmentRouter router;
     private final ByteWriter sourceOrigin = new ByteWriter();
     private final ChunkRecordEncoder encoder = new ChunkRecordEncoder();
+
+    /** The sources that one task reads, in an order that later operators must keep. */
+    private final BitSet mergedSourceIndexes = new BitSet();
+
+    private long mergedRecordCount;
     private int sourcePartition;
     private long sourceOffset;
     private long routedBytes;
 
     FragmentOutput(
-            int index, JobGraph graph, StateCatalog catalog, OperatorWatermarks watermarks, FragmentRouter router) {
+            int index,
+            JobGraph graph,
+            ControlMessage.Assignment assignment,
+            OperatorWatermarks watermarks,
+            FragmentRouter router) {
         this.index = index;
         this.graph = graph;
-        this.catalog = catalog;
+        this.catalog = assignment.catalog();
         this.watermarks = watermarks;
         this.router = router;
+        for (GraphNode node : graph.getNodes()) {
+            if (node.operation() instanceof Operation.Read<?> read
+                    && assignment.formerPartitionCounts().containsKey(read.name())) {
+                mergedSourceIndexes.set(node.index());
+            }
+        }
     }
 
     @Override
@@ -63,7 +80,11 @@ final class FragmentOutput implements Fragment {
         sourcePartition = partition;
         sourceOffset = offset;
         sourceOrigin.truncate(0);
-        SourceOrderKeys.writePath(sourceOrigin, sourceIndex, partition, offset);
+        if (mergedSourceIndexes.get(sourceIndex)) {
+            SourceOrderKeys.writePath(sourceOrigin, sourceIndex, 0, mergedRecordCount++);
+        } else {
+            SourceOrderKeys.writePath(sourceOrigin, sourceIndex, partition, offset);
+        }
     }
 
     @Override

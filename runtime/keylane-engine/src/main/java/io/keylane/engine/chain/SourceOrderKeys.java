@@ -6,7 +6,7 @@ import io.keylane.api.serialization.ByteWriter;
  * Writes origins: paths of numbers whose bytes sort like the paths.
  *
  * <pre>
- * source record:  source, partition, offset
+ * source record:  source, partition, offset; or source, 0, index in the attempt, if one task merges its partitions
  * output:         origin of its input, index in its task's outbox
  * timer's output: as an output of the next record of its key in the epoch, or else: LAST_SOURCE, fragment, task, index
  * </pre>

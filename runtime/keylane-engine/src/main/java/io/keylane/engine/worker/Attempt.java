@@ -34,7 +34,6 @@ final class Attempt {
     /** Empty before the tasks start, and in a warm-up, which has no coordinator. */
     private final Map<String, AlignmentTracker> alignments = new TreeMap<>();
 
-    private final int workerIndex;
     private final boolean isWarmUp;
     private long triggeredEpoch;
     private long completedEpoch;
@@ -52,7 +51,6 @@ final class Attempt {
         this.context = context;
         this.startNanos = context.environment().getMainLoop().getNanos();
         this.assignment = assignment;
-        this.workerIndex = workerIndex;
         isWarmUp = context.isWarmUp();
         this.onReportChanged = onReportChanged;
         components = new AttemptComponents(
@@ -77,7 +75,7 @@ final class Attempt {
     void startTasks() {
         context.job().setSinkPartitionCounts(assignment.sinkPartitionCounts());
         if (!isWarmUp) {
-            alignments.putAll(context.job().alignSources(assignment, workerIndex));
+            alignments.putAll(context.job().alignSources(assignment));
         }
 
         components.groups.forEach(TaskGroup::start);
@@ -98,8 +96,6 @@ final class Attempt {
             components.publisher.completeCheckpoint(completedEpoch);
             recordVisibleEpoch();
         }
-        alignments.forEach((source, alignment) ->
-                alignment.setSlowestTimestamp(directive.slowestTimestamps().getOrDefault(source, Long.MIN_VALUE)));
         if (directive.triggeredEpoch() > triggeredEpoch) {
             components.phases.recordTrigger(triggeredEpoch + 1, directive.triggeredEpoch());
             triggeredEpoch = directive.triggeredEpoch();
@@ -116,6 +112,11 @@ final class Attempt {
         Map<String, ControlMessage.AlignmentReport> reports = new TreeMap<>();
         alignments.forEach((source, alignment) -> reports.put(source, alignment.createReport(completedEpoch)));
         return reports;
+    }
+
+    /** Returns whether a reader waits for an attempt that reads added partitions. */
+    boolean hasAddedPartitions() {
+        return alignments.values().stream().anyMatch(AlignmentTracker::hasAddedPartitions);
     }
 
     int getNumber() {
@@ -161,7 +162,6 @@ final class Attempt {
     private void handleDurableEpoch(List<TaskCheckpoint> checkpoints) {
         long epoch = checkpoints.get(0).epoch();
         components.phases.recordStep(PhaseRecorder.Step.DURABLE, epoch);
-        alignments.values().forEach(alignment -> alignment.acknowledgeEpoch(epoch));
         components.publisher.addEpoch(
                 epoch, checkpoints.stream().map(TaskCheckpoint::outbox).toList());
         updatePause();

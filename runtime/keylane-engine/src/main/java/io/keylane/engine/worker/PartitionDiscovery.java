@@ -1,7 +1,6 @@
 package io.keylane.engine.worker;
 
 import io.keylane.api.JobGraph;
-import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.graph.Operation;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
@@ -21,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Periodically looks for source and sink partitions that one attempt does not use. A failed lookup is repeated after
- * the same interval. Thread ownership: the main loop; the blocking lookups run on a loop of their own.
+ * the same interval, and affects no other connector. Thread ownership: the main loop; the blocking lookups run on a loop of their own.
  */
 public final class PartitionDiscovery {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionDiscovery.class);
@@ -41,6 +40,7 @@ public final class PartitionDiscovery {
     private @Nullable List<SourcePosition> extendedPositions;
 
     private @Nullable Map<String, Integer> extendedCounts;
+    private boolean isSourceLookupRunning;
     private boolean isClosed;
 
     PartitionDiscovery(
@@ -63,12 +63,16 @@ public final class PartitionDiscovery {
 
         List<SourcePosition> positions = new ArrayList<>();
         for (Operation.Read<?> read : graph.getOperations(Operation.Read.class)) {
-            for (PartitionOffset start : read.source().discoverPartitions()) {
-                positions.add(new SourcePosition(
-                        read.name(), start.partition(), start.identity(), start.offset(), Long.MIN_VALUE));
-            }
+            positions.addAll(discoverPartitions(read));
         }
         return List.copyOf(positions);
+    }
+
+    private static List<SourcePosition> discoverPartitions(Operation.Read<?> read) {
+        return read.source().discoverPartitions().stream()
+                .map(start -> new SourcePosition(
+                        read.name(), start.partition(), start.identity(), start.offset(), Long.MIN_VALUE))
+                .toList();
     }
 
     /** Returns the partition counts of the open sinks of {@code graph}, which also read their limits again. It blocks. */
@@ -83,9 +87,20 @@ public final class PartitionDiscovery {
     void scheduleLookup() {
         mainLoop.schedule(context.settings().discoveryIntervalNanos(), () -> {
             if (!isClosed) {
-                blockingLoop.execute(this::lookUpPartitions);
+                if (includesSources) {
+                    startSourceLookup();
+                }
+                blockingLoop.execute(this::lookUpSinkPartitions);
             }
         });
+    }
+
+    /** Has no effect while a lookup runs, or after one has found new partitions. */
+    void startSourceLookup() {
+        if (!isSourceLookupRunning && extendedPositions == null) {
+            isSourceLookupRunning = true;
+            blockingLoop.execute(this::lookUpSourcePartitions);
+        }
     }
 
     /** Returns {@code registration} with the new partitions, or null if none is new. */
@@ -102,31 +117,44 @@ public final class PartitionDiscovery {
     }
 
     /** Runs on the blocking loop. */
-    private void lookUpPartitions() {
-        try {
-            Map<String, Integer> counts = discoverSinkPartitions(context.job().discoveryGraph());
+    private void lookUpSinkPartitions() {
+        Map<String, Integer> counts = new TreeMap<>(assignedCounts);
+        for (Operation.Write<?> write : context.job().discoveryGraph().getOperations(Operation.Write.class)) {
+            runLookup(() -> counts.putAll(write.sink().discoverPartitionCounts()));
+        }
+        mainLoop.execute(() -> {
             if (ControlMessage.WorkerRegistration.hasNewPartitions(counts, assignedCounts)) {
-                mainLoop.execute(() -> extendedCounts = counts);
+                extendedCounts = counts;
             }
-            List<SourcePosition> positions =
-                    includesSources ? discoverPartitions(context.job().discoveryGraph()) : List.of();
+            scheduleLookup();
+        });
+    }
 
-            mainLoop.execute(() -> handlePositions(positions));
+    /** Runs on the blocking loop. */
+    private void lookUpSourcePartitions() {
+        List<SourcePosition> positions = new ArrayList<>();
+        for (Operation.Read<?> read : context.job().discoveryGraph().getOperations(Operation.Read.class)) {
+            runLookup(() -> positions.addAll(discoverPartitions(read)));
+        }
+        mainLoop.execute(() -> handlePositions(positions));
+    }
+
+    private static void runLookup(Runnable lookup) {
+        try {
+            lookup.run();
         } catch (RuntimeException exception) {
             LOG.warn("Cannot look for new partitions: {}", exception.toString());
-            mainLoop.execute(this::scheduleLookup);
         }
     }
 
     private void handlePositions(List<SourcePosition> positions) {
+        isSourceLookupRunning = false;
         Set<PartitionKey> assignedKeys =
                 assignedPositions.stream().map(PartitionKey::new).collect(Collectors.toSet());
         List<SourcePosition> newPositions = positions.stream()
                 .filter(position -> !assignedKeys.contains(new PartitionKey(position)))
                 .toList();
-        if (newPositions.isEmpty()) {
-            scheduleLookup();
-        } else {
+        if (!newPositions.isEmpty()) {
             LOG.info("The sources have {} new partitions, which a later attempt reads", newPositions.size());
 
             extendedPositions = Stream.concat(assignedPositions.stream(), newPositions.stream())

@@ -3,6 +3,7 @@ package io.keylane.engine.worker;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
 import io.keylane.protocol.SourcePosition;
@@ -21,6 +22,7 @@ import java.util.UUID;
  * @param graphs one per task slot, with open sinks; a slot's loop uses its graph in all attempts
  * @param discoveryGraph a graph that no task uses, whose sources and sinks discover partitions
  * @param startPositions each source partition, at the offset where a new job starts
+ * @param keyMovements by source
  */
 public record PreparedJob(
         String name,
@@ -28,7 +30,8 @@ public record PreparedJob(
         List<JobGraph> graphs,
         JobGraph discoveryGraph,
         List<SourcePosition> startPositions,
-        Map<String, Integer> sinkPartitionCounts) {
+        Map<String, Integer> sinkPartitionCounts,
+        Map<String, KeyMovement> keyMovements) {
     /** Builds the graphs, discovers the partitions and opens the sinks. It blocks, so no event loop may call it. */
     public static PreparedJob prepareJob(Job job, List<String> arguments, int taskCount) {
         if (taskCount < 1) {
@@ -40,6 +43,10 @@ public record PreparedJob(
         }
         JobGraph discoveryGraph = JobGraph.buildGraph(job, arguments);
         List<SourcePosition> startPositions = PartitionDiscovery.discoverPartitions(discoveryGraph);
+        Map<String, KeyMovement> keyMovements = new TreeMap<>();
+        for (Operation.Read<?> read : discoveryGraph.getOperations(Operation.Read.class)) {
+            keyMovements.put(read.name(), read.source().discoverKeyMovement());
+        }
         graphs.forEach(PreparedJob::openSinks);
         openSinks(discoveryGraph);
         return new PreparedJob(
@@ -48,11 +55,13 @@ public record PreparedJob(
                 List.copyOf(graphs),
                 discoveryGraph,
                 startPositions,
-                PartitionDiscovery.discoverSinkPartitions(discoveryGraph));
+                PartitionDiscovery.discoverSinkPartitions(discoveryGraph),
+                keyMovements);
     }
 
     public PreparedJob withName(String newName) {
-        return new PreparedJob(newName, sharedArguments, graphs, discoveryGraph, startPositions, sinkPartitionCounts);
+        return new PreparedJob(
+                newName, sharedArguments, graphs, discoveryGraph, startPositions, sinkPartitionCounts, keyMovements);
     }
 
     List<StateSchema> describeSchemas() {
@@ -78,16 +87,25 @@ public record PreparedJob(
         }
     }
 
+    /** Returns the sources whose key movement is at least {@code minMovement}. */
+    List<String> listSources(KeyMovement minMovement) {
+        return keyMovements.entrySet().stream()
+                .filter(entry -> entry.getValue().compareTo(minMovement) >= 0)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** Returns the alignments of the sources that use one, by name. No task may be running. */
-    Map<String, AlignmentTracker> alignSources(ControlMessage.Assignment assignment, int workerIndex) {
+    Map<String, AlignmentTracker> alignSources(ControlMessage.Assignment assignment) {
         Map<String, AlignmentTracker> alignments = new TreeMap<>();
-        discoveryGraph
-                .listSourceNames()
-                .forEach(source -> alignments.put(source, AlignmentTracker.forSource(source, assignment, workerIndex)));
+        listSources(KeyMovement.ON_ADDITION)
+                .forEach(source -> alignments.put(source, AlignmentTracker.forSource(source, assignment)));
         for (JobGraph graph : graphs) {
             for (Operation.Read<?> read : graph.getOperations(Operation.Read.class)) {
-                alignments.computeIfPresent(
-                        read.name(), (source, alignment) -> read.source().setAlignment(alignment) ? alignment : null);
+                AlignmentTracker alignment = alignments.get(read.name());
+                if (alignment != null) {
+                    read.source().setAlignment(alignment);
+                }
             }
         }
         return alignments;

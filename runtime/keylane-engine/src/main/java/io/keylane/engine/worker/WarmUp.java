@@ -6,7 +6,6 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.StorageMessage;
 import io.keylane.protocol.runtime.EventLoop;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,8 +78,7 @@ final class WarmUp {
         report.acknowledgments()
                 .forEach(acknowledgment -> completed = new CheckpointId(attemptNumber, acknowledgment.epoch()));
         attempt.applyDirective(
-                new ControlMessage.WorkerDirective(
-                        0, 0, attemptNumber, completed.epoch() + 1, completed, false, Map.of()),
+                new ControlMessage.WorkerDirective(0, 0, attemptNumber, completed.epoch() + 1, completed, false),
                 false);
         loop.schedule(context.settings().reportIntervalNanos(), this::advanceCheckpoints);
     }

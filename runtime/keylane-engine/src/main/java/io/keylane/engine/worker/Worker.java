@@ -1,5 +1,6 @@
 package io.keylane.engine.worker;
 
+import io.keylane.api.connector.KeyMovement;
 import io.keylane.engine.flow.EffectBudget;
 import io.keylane.protocol.NodeEndpoint;
 import io.keylane.protocol.StreamPosition;
@@ -93,7 +94,9 @@ public final class Worker implements MessageHandler {
                 job.hasSink(),
                 job.describeSchemas(),
                 job.startPositions(),
-                job.sinkPartitionCounts());
+                job.sinkPartitionCounts(),
+                job.listSources(KeyMovement.ON_ADDITION),
+                job.listSources(KeyMovement.POSSIBLY_MOVED));
         offsetReporter = new OffsetReporter(context);
         telemetry = new WorkerTelemetry(context, link, registration.incarnation(), () -> attempt);
         health = new HealthProbe(environment, coordinators, job.name(), registration.incarnation());
@@ -307,6 +310,9 @@ public final class Worker implements MessageHandler {
     }
 
     private void sendHeartbeat() {
+        if (discovery != null && attempt != null && attempt.hasAddedPartitions()) {
+            discovery.startSourceLookup();
+        }
         var extended = discovery == null ? null : discovery.extendRegistration(registration);
         if (extended != null) {
             registration = extended;

@@ -79,6 +79,35 @@ class ChainedOrderTest {
         });
     }
 
+    @Test
+    void keepsOrderOfOnlyReaderAcrossPartitions() {
+        Seeds.runSeeds(10, seed -> {
+            SimulatedCluster simulation = new SimulatedCluster(seed);
+            RandomGenerator random = simulation.createRandom();
+            InputLog<Event> input = new InputLog<>(3);
+            List<String> readTexts = new ArrayList<>();
+            UnaryOperator<DataStream<Event>> operators = events -> events.filter(event -> readTexts.add(event.text()))
+                    .keyBy(Event::key, Serializers.STRING, EVENTS)
+                    .process("card", createForwarder());
+            TaskCluster cluster = new TaskCluster(
+                    simulation,
+                    () -> buildGraph(input, operators),
+                    KEY_GROUP_COUNT,
+                    RandomLimits.createLimits(random),
+                    TaskTiming.createRandom(random));
+            List<String> outputs = collectOutputs(cluster);
+            cluster.mergePartitions("input");
+            cluster.startAttempt(2);
+            for (int index = 0; index < RECORD_COUNT; index++) {
+                input.appendRecord(random.nextInt(3), new Event("key-" + index % 5, index, Integer.toString(index)));
+                simulation.runFor(Duration.ofMillis(1));
+            }
+            simulation.runUntil(() -> outputs.size() == RECORD_COUNT, Duration.ofHours(1));
+
+            assertThat(outputs).isEqualTo(readTexts);
+        });
+    }
+
     /** Numbers the records and timers of each key. Each record sets one timer, which may be due at once. */
     private static final class Counter implements KeyedFunction<String, Event, Event> {
         @Override
@@ -117,10 +146,7 @@ class ChainedOrderTest {
                 KEY_GROUP_COUNT,
                 RandomLimits.createLimits(random),
                 TaskTiming.createRandom(random));
-        List<String> outputs = new ArrayList<>();
-        cluster.setCheckpointListener(checkpoint -> checkpoint
-                .outboxes()
-                .forEach(outbox -> outputs.addAll(EncodingSink.decodeOutbox(outbox, ByteReader::readString))));
+        List<String> outputs = collectOutputs(cluster);
         for (int index = 0; index < RECORD_COUNT; index++) {
             if (index == 0 || random.nextInt(20) == 0) {
                 cluster.startAttempt(1 + random.nextInt(KEY_GROUP_COUNT));
@@ -138,6 +164,14 @@ class ChainedOrderTest {
                 () -> IntStream.range(0, KEY_GROUP_COUNT)
                         .allMatch(shard -> cluster.getWatermark(shard) == Timer.END_OF_INPUT_MILLIS),
                 Duration.ofHours(1));
+        return outputs;
+    }
+
+    private static List<String> collectOutputs(TaskCluster cluster) {
+        List<String> outputs = new ArrayList<>();
+        cluster.setCheckpointListener(checkpoint -> checkpoint
+                .outboxes()
+                .forEach(outbox -> outputs.addAll(EncodingSink.decodeOutbox(outbox, ByteReader::readString))));
         return outputs;
     }
 

@@ -53,6 +53,7 @@ final class TaskCluster {
     };
     private @Nullable SimulatedNode node;
     private List<SourcePosition> positions = new ArrayList<>();
+    private Map<String, List<Integer>> formerPartitionCounts = Map.of();
     private int[] keyGroupOwners = {};
     private final long[] keyGroupWatermarks;
     private EventTimeState eventTime = EventTimeState.INITIAL;
@@ -120,6 +121,11 @@ final class TaskCluster {
         eventTime = eventTime.keepWatermarks(List.of(operator), keyGroupWatermarks);
         Arrays.fill(keyGroupWatermarks, Long.MIN_VALUE);
         startAttempt(1);
+    }
+
+    /** Lets task 0 of later attempts read all partitions, as after an addition to {@code source}. */
+    void mergePartitions(String source) {
+        formerPartitionCounts = Map.of(source, List.of(1));
     }
 
     List<TaskHost> getHosts() {
@@ -225,7 +231,8 @@ final class TaskCluster {
                 keyGroupOwners,
                 getKeyGroupWatermarks(),
                 positions.stream()
-                        .map(position -> new AssignedPartition(position, random.nextInt(taskCount)))
+                        .map(position -> new AssignedPartition(
+                                position, formerPartitionCounts.isEmpty() ? random.nextInt(taskCount) : 0))
                         .toList(),
                 catalog,
                 new Placement(1, List.of(), new int[keyGroupCount * Placement.REPLICA_COUNT], List.of()),
@@ -233,6 +240,6 @@ final class TaskCluster {
                 eventTime,
                 Map.of(),
                 List.of(),
-                Map.of());
+                formerPartitionCounts);
     }
 }

@@ -3,19 +3,24 @@ package io.keylane.engine.worker;
 import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.api.connector.ConnectorException;
+import io.keylane.api.connector.Destination;
+import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.ReaderAlignment;
+import io.keylane.api.connector.Sink;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
 import io.keylane.api.function.Callback;
 import io.keylane.api.function.KeyedFunction;
 import io.keylane.api.function.StateReader;
+import io.keylane.api.serialization.ByteWriter;
 import io.keylane.api.serialization.Serializers;
 import io.keylane.api.state.State;
-import io.keylane.engine.model.EncodingSink;
 import io.keylane.engine.output.FakeDestination;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Shuffles the offsets of one partition by key and writes each to the destination. */
@@ -26,6 +31,10 @@ final class NumberJob implements Job {
     int openReaderCount;
     int partitionCount = 1;
     boolean isDiscoveryFailing;
+    boolean isSinkDiscoveryFailing;
+
+    /** That of the worker whose tasks started last. */
+    ReaderAlignment alignment;
 
     private final List<Runnable> wakeUps = new ArrayList<>();
     private long endOffset;
@@ -51,7 +60,30 @@ final class NumberJob implements Job {
         graph.readFrom("input", new NumberSource())
                 .keyBy(number -> number % 50, Serializers.LONG, Serializers.LONG)
                 .process(arguments.isEmpty() ? "echo" : arguments.get(0), new EchoFunction())
-                .writeTo(new EncodingSink<Long>(destination, (number, writer) -> writer.writeUtf8(number.toString())));
+                .writeTo(new NumberSink());
+    }
+
+    private final class NumberSink implements Sink<Long> {
+        @Override
+        public Destination getDestination() {
+            return destination;
+        }
+
+        @Override
+        public void open() {}
+
+        @Override
+        public Map<String, Integer> discoverPartitionCounts() {
+            if (isSinkDiscoveryFailing) {
+                throw new ConnectorException("Planned failure");
+            }
+            return Map.of();
+        }
+
+        @Override
+        public void encodeRecord(Long number, ByteWriter writer) {
+            writer.writeUtf8(number.toString());
+        }
     }
 
     private final class EchoFunction implements KeyedFunction<Long, Long, Long> {
@@ -80,6 +112,16 @@ final class NumberJob implements Job {
             return IntStream.range(0, partitionCount)
                     .mapToObj(partition -> new PartitionOffset(partition, "topic", 0))
                     .toList();
+        }
+
+        @Override
+        public KeyMovement discoverKeyMovement() {
+            return KeyMovement.ON_ADDITION;
+        }
+
+        @Override
+        public void setAlignment(ReaderAlignment newAlignment) {
+            alignment = newAlignment;
         }
 
         @Override

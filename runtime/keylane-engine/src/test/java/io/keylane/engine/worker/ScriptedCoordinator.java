@@ -95,13 +95,7 @@ final class ScriptedCoordinator implements MessageHandler {
                 sendMessage(
                         senderName,
                         new ControlMessage.WorkerDirective(
-                                1,
-                                sequenceNumber++,
-                                assignment.attempt(),
-                                triggeredEpoch,
-                                completed,
-                                isStopping,
-                                Map.of()));
+                                1, sequenceNumber++, assignment.attempt(), triggeredEpoch, completed, isStopping));
                 sendMessage(senderName, assignment);
             }
         }

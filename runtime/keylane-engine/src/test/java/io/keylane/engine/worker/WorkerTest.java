@@ -20,7 +20,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -123,7 +122,7 @@ class WorkerTest {
         takeCheckpoint();
         job.appendRecords(10);
         coordinator.sendMessage(
-                "worker-0", new ControlMessage.WorkerDirective(1, 0, 1, 0, CheckpointId.INITIAL, false, Map.of()));
+                "worker-0", new ControlMessage.WorkerDirective(1, 0, 1, 0, CheckpointId.INITIAL, false));
         cluster.runFor(SETTLE_TIME);
         assertOutput(10);
         assertThat(job.readRecordCount).isEqualTo(10);
@@ -257,6 +256,30 @@ class WorkerTest {
                 .map(SourcePosition::partition)
                 .containsExactly(0, 1);
         assertThat(getReport(0).failure()).isNull();
+    }
+
+    @Test
+    void findsAddedSourcePartitionWhileLookupOfSinkFails() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(2);
+        job.isSinkDiscoveryFailing = true;
+        job.partitionCount = 2;
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(coordinator.registrations.get("worker-0").startPositions()).hasSize(2);
+    }
+
+    @Test
+    void looksUpPartitionsAsSoonAsReaderReportsAddition() {
+        startCluster(1, WorkerSettings.createDefault(LIMITS));
+        coordinator.startAttempt(2);
+        cluster.runFor(Duration.ofSeconds(1));
+        job.partitionCount = 2;
+        job.alignment.reportAddedPartitions();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(coordinator.registrations.values())
+                .anyMatch(registration -> registration.startPositions().size() == 2);
     }
 
     private void startCluster(long seed, WorkerSettings settings) {

@@ -40,6 +40,8 @@ public sealed interface ControlMessage extends Message {
      * @param startPositions each partition of each source, at the offset where a new job starts; a worker registers
      *     again while its attempt lacks one of them
      * @param sinkPartitionCounts by target, such as a topic; likewise
+     * @param alignedSources those whose keys move when partitions are added
+     * @param possiblyMovedSources those of them whose keys may have moved within the input of a new job
      */
     record WorkerRegistration(
             NodeEndpoint endpoint,
@@ -50,7 +52,9 @@ public sealed interface ControlMessage extends Message {
             boolean hasSink,
             List<StateSchema> schemas,
             List<SourcePosition> startPositions,
-            Map<String, Integer> sinkPartitionCounts)
+            Map<String, Integer> sinkPartitionCounts,
+            List<String> alignedSources,
+            List<String> possiblyMovedSources)
             implements ControlMessage {
         /** Returns whether {@code foundCounts} has a sink partition that {@code usedCounts} lacks. */
         public static boolean hasNewPartitions(Map<String, Integer> foundCounts, Map<String, Integer> usedCounts) {
@@ -60,7 +64,17 @@ public sealed interface ControlMessage extends Message {
 
         public WorkerRegistration withPartitions(List<SourcePosition> positions, Map<String, Integer> counts) {
             return new WorkerRegistration(
-                    endpoint, incarnation, taskCount, jobName, graphFingerprint, hasSink, schemas, positions, counts);
+                    endpoint,
+                    incarnation,
+                    taskCount,
+                    jobName,
+                    graphFingerprint,
+                    hasSink,
+                    schemas,
+                    positions,
+                    counts,
+                    alignedSources,
+                    possiblyMovedSources);
         }
     }
 
@@ -121,8 +135,8 @@ public sealed interface ControlMessage extends Message {
             long[] taskWatermarks,
             EpochSummary summary) {}
 
-    /** See {@link io.keylane.api.connector.ReaderAlignment}; {@code unreadTimestamp} is the lowest of one worker's readers. */
-    record AlignmentReport(long unreadTimestamp, boolean isFinished) {}
+    /** See {@link io.keylane.api.connector.ReaderAlignment}. */
+    record AlignmentReport(boolean isFinished) {}
 
     /**
      * The heartbeat of a worker.
@@ -216,7 +230,8 @@ public sealed interface ControlMessage extends Message {
      * @param keyGroupOwners the task of each key group; tasks are numbered from 0 and each owns at least one
      * @param keyGroupWatermarks the effective watermark of each key group at {@code parent}
      * @param sinkPartitionCounts by target; all tasks use the same, so a key changes its partition only between attempts
-     * @param formerPartitionCounts by source, its counts before the additions that its readers may not have passed, ascending
+     * @param formerPartitionCounts by source, its counts before the additions that its readers may not have passed, ascending; one
+     *     task reads all partitions of such a source
      */
     record Assignment(
             int jobId,
@@ -247,7 +262,6 @@ public sealed interface ControlMessage extends Message {
      * @param completed the last completed checkpoint
      * @param isStopping whether sources pause, for the last checkpoint; taken from the directive with the highest term
      *     and sequence number
-     * @param slowestTimestamps by source, the lowest {@link AlignmentReport#unreadTimestamp} of all workers
      */
     record WorkerDirective(
             long term,
@@ -255,8 +269,7 @@ public sealed interface ControlMessage extends Message {
             int attempt,
             long triggeredEpoch,
             CheckpointId completed,
-            boolean isStopping,
-            Map<String, Long> slowestTimestamps)
+            boolean isStopping)
             implements ControlMessage {}
 
     /**

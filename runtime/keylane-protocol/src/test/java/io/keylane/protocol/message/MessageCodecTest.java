@@ -82,9 +82,12 @@ class MessageCodecTest {
         int refusalCount = 0;
         for (int index = 0; index < 2000; index++) {
             byte[] bytes = MessageCodec.encodeMessage((Message) createValue(type, random));
+            byte firstByte = bytes[0];
             bytes[random.nextInt(bytes.length)] ^= (byte) (1 + random.nextInt(255));
             try {
-                assertThat(MessageCodec.decodeMessage(bytes)).isInstanceOf(type);
+                // The first byte tells the positional read messages from the tagged ones.
+                assertThat(MessageCodec.decodeMessage(bytes).getClass().equals(type))
+                        .isEqualTo(bytes[0] == firstByte);
             } catch (MalformedBytesException exception) {
                 refusalCount++;
             }

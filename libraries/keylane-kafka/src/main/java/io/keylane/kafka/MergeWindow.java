@@ -1,0 +1,73 @@
+package io.keylane.kafka;
+
+import io.keylane.kafka.client.RecordCursor;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The next records of one partition of a {@link RecordMerger}, in offset order. */
+final class MergeWindow {
+    /** {@code sampleIndex} is that of the first sample of end offsets that covers the record. */
+    record Entry(
+            ConsumerRecord<byte[], byte[]> record, @Nullable ByteBuffer key, long sampleIndex) {}
+
+    /** All records below this offset were added. */
+    long nextOffset;
+
+    /** The first sample that has an offset which was not added, or else the next sample. */
+    long sampleIndex;
+
+    private final long capacityBytes;
+    private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+    private long byteCount;
+    private long medianTimestamp;
+
+    /** The number of removals after which {@code medianTimestamp} is computed again. */
+    private long medianValidityCount;
+
+    MergeWindow(long startOffset, long capacityBytes) {
+        nextOffset = startOffset;
+        this.capacityBytes = capacityBytes;
+    }
+
+    boolean isFull() {
+        return byteCount >= capacityBytes;
+    }
+
+    @Nullable
+    Entry peekEntry() {
+        return entries.peekFirst();
+    }
+
+    void addEntry(Entry entry) {
+        entries.addLast(entry);
+        byteCount += RecordCursor.estimateBytes(entry.record);
+    }
+
+    Entry removeEntry() {
+        Entry entry = entries.removeFirst();
+        byteCount -= RecordCursor.estimateBytes(entry.record);
+        medianValidityCount--;
+        return entry;
+    }
+
+    /**
+     * Returns the time by which the window, which must not be empty, is merged: the timestamp of its first record. A full window has
+     * unknown records behind it, so a timestamp that is ahead of most others must not delay it.
+     */
+    long getOrderTimestamp() {
+        long timestamp = entries.getFirst().record.timestamp();
+        if (!isFull()) {
+            return timestamp;
+        }
+        if (medianValidityCount <= 0) {
+            medianTimestamp = entries.stream()
+                    .mapToLong(entry -> entry.record.timestamp())
+                    .sorted()
+                    .toArray()[entries.size() / 2];
+            medianValidityCount = entries.size() / 8;
+        }
+        return Math.min(timestamp, medianTimestamp);
+    }
+}

@@ -1,0 +1,245 @@
+package io.keylane.kafka;
+
+import io.keylane.kafka.MergeWindow.Entry;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges all partitions of a topic into the order in which their records were written.
+ *
+ * <p>It rests on consecutive samples of the end offsets. If A was acknowledged before B was sent, and sample N covers B, then sample
+ * N + 1 covers A. Therefore:
+ *
+ * <ul>
+ *   <li>B waits until each partition's window is full or reaches sample N + 1, however long that takes.
+ *   <li>B precedes the records that sample N + 1 does not cover, whatever their timestamps.
+ *   <li>Timestamps order the rest. Those of one Kafka key override those of other records, as far as the windows reach.
+ * </ul>
+ *
+ * <p>It does no I/O and has no clock. Not thread-safe.
+ */
+final class RecordMerger {
+    private final MergeWindow[] windows;
+
+    /** The end offsets by partition, from {@code firstSampleIndex} on. They never decrease. */
+    private final List<long[]> samples = new ArrayList<>();
+
+    /** The entries of all windows, by key and partition. */
+    private final Map<ByteBuffer, List<ArrayDeque<Entry>>> entriesByKey = new HashMap<>();
+
+    private long firstSampleIndex;
+
+    /** The windows share {@code capacityBytes}, which each may exceed by one record. */
+    RecordMerger(long[] startOffsets, long capacityBytes) {
+        windows = Arrays.stream(startOffsets)
+                .mapToObj(offset -> new MergeWindow(offset, capacityBytes / startOffsets.length))
+                .toArray(MergeWindow[]::new);
+    }
+
+    /** Returns the sample's index. */
+    long addSample(long[] endOffsets) {
+        long neededIndex = Long.MAX_VALUE;
+        for (int partition = 0; partition < windows.length; partition++) {
+            // A new leader drops records that were not replicated.
+            for (int index = samples.size() - 1;
+                    index >= 0 && samples.get(index)[partition] > endOffsets[partition];
+                    index--) {
+                samples.get(index)[partition] = endOffsets[partition];
+            }
+            neededIndex = Math.min(neededIndex, windows[partition].sampleIndex);
+        }
+        samples.subList(0, (int) (neededIndex - firstSampleIndex)).clear();
+        firstSampleIndex = neededIndex;
+        samples.add(endOffsets);
+        for (int partition = 0; partition < windows.length; partition++) {
+            advanceOffset(partition, windows[partition].nextOffset);
+        }
+        return getNextSampleIndex() - 1;
+    }
+
+    int getRetainedSampleCount() {
+        return samples.size();
+    }
+
+    boolean isFull(int partition) {
+        return windows[partition].isFull();
+    }
+
+    boolean isEmpty(int partition) {
+        return windows[partition].peekEntry() == null;
+    }
+
+    /** Returns false if no sample covers {@code record} yet. It must be the next record of its partition. */
+    boolean tryAddRecord(ConsumerRecord<byte[], byte[]> record) {
+        advanceOffset(record.partition(), record.offset());
+        MergeWindow window = windows[record.partition()];
+        if (window.sampleIndex == getNextSampleIndex()) {
+            return false;
+        }
+        var entry = new Entry(record, record.key() == null ? null : ByteBuffer.wrap(record.key()), window.sampleIndex);
+        window.addEntry(entry);
+        if (entry.key() != null) {
+            getKeyQueue(entry.key(), record.partition()).addLast(entry);
+        }
+        advanceOffset(record.partition(), record.offset() + 1);
+        return true;
+    }
+
+    /** Declares that all records of {@code partition} below {@code nextOffset} were added. */
+    void advanceOffset(int partition, long nextOffset) {
+        MergeWindow window = windows[partition];
+        window.nextOffset = nextOffset;
+        while (window.sampleIndex < getNextSampleIndex()
+                && samples.get((int) (window.sampleIndex - firstSampleIndex))[partition] <= nextOffset) {
+            window.sampleIndex++;
+        }
+    }
+
+    /** Returns whether all records that the sample covers were polled. */
+    boolean hasPassedSample(long sampleIndex) {
+        for (MergeWindow window : windows) {
+            Entry head = window.peekEntry();
+            if ((head == null ? window.sampleIndex : head.sampleIndex()) <= sampleIndex) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the next record, or null if that needs further records or samples. */
+    @Nullable
+    ConsumerRecord<byte[], byte[]> pollRecord() {
+        long oldestSampleIndex = Long.MAX_VALUE;
+        long incompleteSampleIndex = Long.MAX_VALUE;
+        for (MergeWindow window : windows) {
+            Entry head = window.peekEntry();
+            oldestSampleIndex = Math.min(oldestSampleIndex, head == null ? Long.MAX_VALUE : head.sampleIndex());
+            incompleteSampleIndex =
+                    Math.min(incompleteSampleIndex, window.isFull() ? Long.MAX_VALUE : window.sampleIndex);
+        }
+        if (oldestSampleIndex == Long.MAX_VALUE) {
+            return null;
+        }
+        Entry next = getEarliestHead(Long.MAX_VALUE);
+        if (next.sampleIndex() > oldestSampleIndex + 1) {
+            next = getEarliestHead(oldestSampleIndex);
+        }
+        next = getUnblockedHead(next);
+        return next.sampleIndex() + 1 < incompleteSampleIndex ? removeHead(next) : null;
+    }
+
+    private long getNextSampleIndex() {
+        return firstSampleIndex + samples.size();
+    }
+
+    /** Among equal timestamps the lowest partition wins, since added partitions have the highest numbers. */
+    private Entry getEarliestHead(long maxSampleIndex) {
+        Entry earliest = null;
+        long earliestTimestamp = Long.MAX_VALUE;
+        for (MergeWindow window : windows) {
+            Entry head = window.peekEntry();
+            if (head != null
+                    && head.sampleIndex() <= maxSampleIndex
+                    && (earliest == null || window.getOrderTimestamp() < earliestTimestamp)) {
+                earliest = head;
+                earliestTimestamp = window.getOrderTimestamp();
+            }
+        }
+        return Objects.requireNonNull(earliest);
+    }
+
+    /** Follows the partitions that have an earlier record of a head's key, up to a head without one. */
+    private Entry getUnblockedHead(Entry candidate) {
+        Entry head = candidate;
+        for (int stepCount = 0; stepCount < windows.length; stepCount++) {
+            Entry predecessor = findPredecessor(head);
+            if (predecessor == null) {
+                return head;
+            }
+            head = getHead(predecessor);
+        }
+        // A cycle: some timestamp contradicts the offsets. The largest difference is the likeliest error.
+        List<Entry> cycle = new ArrayList<>();
+        for (; !cycle.contains(head); head = getHead(Objects.requireNonNull(findPredecessor(head)))) {
+            cycle.add(head);
+        }
+        return cycle.stream()
+                .max(Comparator.comparingLong(entry -> entry.record().timestamp()
+                        - Objects.requireNonNull(findPredecessor(entry))
+                                .record()
+                                .timestamp()))
+                .orElseThrow();
+    }
+
+    private Entry getHead(Entry entry) {
+        return Objects.requireNonNull(windows[entry.record().partition()].peekEntry());
+    }
+
+    /** Returns a record of the same key in another partition that precedes {@code head}, or null. */
+    private @Nullable Entry findPredecessor(Entry head) {
+        if (head.key() != null) {
+            for (ArrayDeque<Entry> queue : Objects.requireNonNull(entriesByKey.get(head.key()))) {
+                Entry other = queue.getFirst();
+                if (other.record().partition() != head.record().partition() && isEarlier(other, head)) {
+                    return other;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Compares two records of one key. Without other evidence, a producer has moved the key to its present partition. */
+    private boolean isEarlier(Entry first, Entry second) {
+        if (Math.abs(first.sampleIndex() - second.sampleIndex()) > 1) {
+            return first.sampleIndex() < second.sampleIndex();
+        }
+        if (first.record().timestamp() != second.record().timestamp()) {
+            return first.record().timestamp() < second.record().timestamp();
+        }
+        boolean isSecondMoved = isInPresentPartition(second.record());
+        return isInPresentPartition(first.record()) == isSecondMoved
+                ? first.record().partition() < second.record().partition()
+                : isSecondMoved;
+    }
+
+    private boolean isInPresentPartition(ConsumerRecord<byte[], byte[]> record) {
+        return KeyPlacement.isDefaultPartition(record.key(), record.partition(), windows.length);
+    }
+
+    private ConsumerRecord<byte[], byte[]> removeHead(Entry head) {
+        int partition = head.record().partition();
+        windows[partition].removeEntry();
+        if (head.key() != null) {
+            ArrayDeque<Entry> queue = getKeyQueue(head.key(), partition);
+            queue.removeFirst();
+            List<ArrayDeque<Entry>> queues = Objects.requireNonNull(entriesByKey.remove(head.key()));
+            queues.removeIf(ArrayDeque::isEmpty);
+            if (!queues.isEmpty()) {
+                // The job may change the bytes of a polled record, so the map must not refer to them.
+                entriesByKey.put(Objects.requireNonNull(queues.get(0).getFirst().key()), queues);
+            }
+        }
+        return head.record();
+    }
+
+    private ArrayDeque<Entry> getKeyQueue(ByteBuffer key, int partition) {
+        List<ArrayDeque<Entry>> queues = entriesByKey.computeIfAbsent(key, unused -> new ArrayList<>(1));
+        for (ArrayDeque<Entry> queue : queues) {
+            if (queue.getFirst().record().partition() == partition) {
+                return queue;
+            }
+        }
+        ArrayDeque<Entry> queue = new ArrayDeque<>(1);
+        queues.add(queue);
+        return queue;
+    }
+}

@@ -1,0 +1,243 @@
+package io.keylane.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The value of each record is its index in the order of writing. */
+class RecordMergerTest {
+    private static final int PARTITION_COUNT = 3;
+
+    /** A window holds about 40 records. */
+    private final RecordMerger merger = new RecordMerger(new long[PARTITION_COUNT], PARTITION_COUNT * 16_000);
+
+    private final List<List<ConsumerRecord<byte[], byte[]>>> logs = IntStream.range(0, PARTITION_COUNT)
+            .<List<ConsumerRecord<byte[], byte[]>>>mapToObj(partition -> new ArrayList<>())
+            .toList();
+    private final int[] addedCounts = new int[PARTITION_COUNT];
+    private final List<ConsumerRecord<byte[], byte[]>> polled = new ArrayList<>();
+    private int writtenCount;
+
+    static LongStream generateSeeds() {
+        return LongStream.range(0, 50);
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void restoresOrderOfWritingUnderRandomFetchesAndSamples(long seed) {
+        var random = new Random(seed);
+        long[] sample = new long[PARTITION_COUNT];
+        int sampledCount = 0;
+        for (int step = 0; step < 5000; step++) {
+            int partition = random.nextInt(PARTITION_COUNT);
+            int action = random.nextInt(10);
+            if (action < 5) {
+                appendRecord(partition, null, step);
+            } else if (action < 8) {
+                // The partitions of one sample are read at different times.
+                sample[sampledCount] = logs.get(sampledCount).size();
+                if (++sampledCount == PARTITION_COUNT) {
+                    merger.addSample(sample.clone());
+                    sampledCount = 0;
+                }
+            } else if (partition > 0 || step % 1000 < 500) {
+                addRecords(partition);
+                pollRecords();
+            }
+        }
+        drainLogs();
+
+        assertThat(polled).map(RecordMergerTest::getIndex).hasSize(writtenCount).isSorted();
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void keepsOrderOfKeysAmongMisdatedRecordsOfOtherKeys(long seed) {
+        var random = new Random(seed);
+        for (int step = 0; step < 2000; step++) {
+            int partition = random.nextInt(step < 1000 ? 2 : PARTITION_COUNT);
+            if (random.nextInt(10) == 0) {
+                appendRecord(partition, "misdated-" + step, 1_000_000 + (random.nextBoolean() ? 600_000 : -600_000));
+            } else {
+                appendRecord(partition, "card-" + random.nextInt(50), 1_000_000 + step);
+            }
+        }
+        drainLogs();
+
+        assertKeyOrder();
+    }
+
+    @Test
+    void waitsForRecordsBelowEndOffsetOfNextSample() {
+        appendRecord(0, "card", 1);
+        appendRecord(2, "card", 2);
+        merger.addSample(new long[] {0, 0, 1});
+        addRecords(2);
+        assertThat(merger.pollRecord()).isNull();
+        takeSample();
+        takeSample();
+        assertThat(merger.pollRecord()).isNull();
+
+        drainLogs();
+        assertKeyOrder();
+    }
+
+    @Test
+    void prefersSamplesToTimestamps() {
+        appendRecord(2, "card", 9000);
+        takeSample();
+        takeSample();
+        appendRecord(0, "card", 1000);
+        drainLogs();
+
+        assertKeyOrder();
+    }
+
+    @Test
+    void pollsFutureRecordBeforeRecordsOfLaterSamples() {
+        appendRecord(2, "future", 1_800_000);
+        for (int timestamp = 0; timestamp < 10; timestamp++) {
+            takeSample();
+            appendRecord(0, "card", timestamp);
+        }
+        drainLogs();
+
+        assertThat(polled.subList(0, 2)).map(RecordMergerTest::getIndex).contains(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500})
+    void readsPastFutureRecordToEarlierRecordOfKey(int backlogCount) {
+        appendRecord(0, "future", 30_000);
+        IntStream.range(0, backlogCount).forEach(index -> appendRecord(0, "other", index));
+        appendRecord(0, "card", 1000);
+        appendRecord(2, "card", 1001);
+        drainLogs();
+
+        assertKeyOrder();
+    }
+
+    @Test
+    void keepsOrderOfCorrectlyDatedKeyInCycleWithMisdatedKey() {
+        appendRecord(0, "misdated", 30_000);
+        appendRecord(0, "card", 1000);
+        appendRecord(1, "card", 1001);
+        appendRecord(1, "misdated", 1002);
+        drainLogs();
+
+        assertKeyOrder();
+    }
+
+    @Test
+    void ordersEqualTimestampsByFormerAndPresentPartition() {
+        // The default partitioner selects partition 1 of 2, and partition 0 of 3.
+        String key = IntStream.range(0, 1000)
+                .mapToObj(index -> "card-" + index)
+                .filter(name -> RecordPartitioner.hashKey(name.getBytes(UTF_8), 2) == 1
+                        && RecordPartitioner.hashKey(name.getBytes(UTF_8), 3) == 0
+                        && !KeyPlacement.isDefaultPartition(name.getBytes(UTF_8), 1, 3))
+                .findFirst()
+                .orElseThrow();
+        appendRecord(1, key, 5);
+        appendRecord(0, key, 5);
+        drainLogs();
+
+        assertKeyOrder();
+    }
+
+    @Test
+    void waitsNoLongerForOffsetsThatNewLeaderHasDropped() {
+        appendRecord(0, "card", 1);
+        merger.addSample(new long[] {1, 7, 0});
+        drainLogs();
+
+        assertThat(polled).hasSize(1);
+    }
+
+    @Test
+    void passesSampleOnlyAfterItsRecordsWerePolled() {
+        appendRecord(1, "card", 1);
+        long sampleIndex = takeSample();
+        addRecords(1);
+        assertThat(merger.hasPassedSample(sampleIndex)).isFalse();
+
+        drainLogs();
+        assertThat(merger.hasPassedSample(sampleIndex)).isTrue();
+        takeSample();
+        assertThat(merger.getRetainedSampleCount()).isEqualTo(1);
+    }
+
+    private void appendRecord(int partition, String key, long timestamp) {
+        logs.get(partition)
+                .add(new ConsumerRecord<>(
+                        "input",
+                        partition,
+                        logs.get(partition).size(),
+                        timestamp,
+                        TimestampType.CREATE_TIME,
+                        0,
+                        0,
+                        key == null ? null : key.getBytes(UTF_8),
+                        Integer.toString(writtenCount++).getBytes(UTF_8),
+                        new RecordHeaders(),
+                        Optional.empty()));
+    }
+
+    private long takeSample() {
+        return merger.addSample(logs.stream().mapToLong(List::size).toArray());
+    }
+
+    private void addRecords(int partition) {
+        while (addedCounts[partition] < logs.get(partition).size()
+                && !merger.isFull(partition)
+                && merger.tryAddRecord(logs.get(partition).get(addedCounts[partition]))) {
+            addedCounts[partition]++;
+        }
+    }
+
+    /** Returns whether there was any record. */
+    private boolean pollRecords() {
+        int formerCount = polled.size();
+        for (var record = merger.pollRecord(); record != null; record = merger.pollRecord()) {
+            polled.add(record);
+        }
+        return polled.size() > formerCount;
+    }
+
+    private void drainLogs() {
+        takeSample();
+        takeSample();
+        do {
+            IntStream.range(0, PARTITION_COUNT).forEach(this::addRecords);
+        } while (pollRecords());
+    }
+
+    private void assertKeyOrder() {
+        assertThat(polled).hasSize(writtenCount);
+        Map<String, Integer> lastIndexes = new HashMap<>();
+        for (var record : polled) {
+            String key = new String(record.key(), UTF_8);
+            assertThat(getIndex(record)).as(key).isGreaterThan(lastIndexes.getOrDefault(key, -1));
+            lastIndexes.put(key, getIndex(record));
+        }
+    }
+
+    private static int getIndex(ConsumerRecord<byte[], byte[]> record) {
+        return Integer.parseInt(new String(record.value(), UTF_8));
+    }
+}
