@@ -65,6 +65,22 @@ final class ShardMoveTest {
         assertMovedOff(0, 3);
     }
 
+    @ParameterizedTest(name = "hasZones={0}")
+    @ValueSource(booleans = {false, true})
+    void countsEmptyDeadNodeAsNoZoneAfterLeaderChange(boolean hasZones) {
+        IntStream.range(0, 5).forEach(node -> cluster.storageNodes.get(node).zone = hasZones ? "zone-" + node : "");
+        cluster.runForMillis(10_000);
+        cluster.crashNode("storage-4");
+        cluster.runForMillis(50_000);
+        assertMovedOff(4);
+
+        cluster.crashNode("storage-3");
+        cluster.log.changeLeader();
+        cluster.runForMillis(50_000);
+
+        assertMovedOff(3, 4);
+    }
+
     @Test
     void replacesDeadLearner() {
         startMovesWithLaggingLearners();

@@ -11,7 +11,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Selects few workers without which all others reach the leader, their connectors, storage and each other. */
@@ -56,22 +59,36 @@ public final class Connectivity {
         }
         List<String> missing =
                 worker.unreachableNodes().stream().filter(availableStorage).toList();
-        for (int shard = 0; shard < placement.getShardCount() && !missing.isEmpty(); shard++) {
-            int availableCount = 0;
-            int missingCount = 0;
-            for (int index = 0; index < Placement.REPLICA_COUNT; index++) {
-                String nodeName = placement
-                        .nodes()
-                        .get(placement.getReplica(shard, index))
-                        .name();
-                availableCount += availableStorage.test(nodeName) ? 1 : 0;
-                missingCount += missing.contains(nodeName) ? 1 : 0;
-            }
-            if (availableCount >= Placement.WRITE_QUORUM && availableCount - missingCount < Placement.WRITE_QUORUM) {
-                return new Symptom(Incident.Cause.STORAGE_UNREACHABLE, "cannot reach the storage nodes " + missing);
-            }
-        }
-        return null;
+        boolean lacksQuorum = !missing.isEmpty()
+                && listReplicaSets(placement).anyMatch(replicas -> {
+                    long availableCount =
+                            replicas.stream().filter(availableStorage).count();
+                    long missingCount =
+                            replicas.stream().filter(missing::contains).count();
+                    return availableCount >= Placement.WRITE_QUORUM
+                            && availableCount - missingCount < Placement.WRITE_QUORUM;
+                });
+        return lacksQuorum
+                ? new Symptom(Incident.Cause.STORAGE_UNREACHABLE, "cannot reach the storage nodes " + missing)
+                : null;
+    }
+
+    /** Returns the node names of each set in which a segment needs a quorum. A joint move has two. */
+    private static Stream<List<String>> listReplicaSets(Placement placement) {
+        return Stream.concat(
+                IntStream.range(0, placement.getShardCount())
+                        .mapToObj(shard -> listReplicas(placement, shard, node -> node)),
+                placement.moves().stream()
+                        .filter(Placement.ShardMove::isJoint)
+                        .map(move -> listReplicas(
+                                placement, move.shard(), node -> node == move.fromNode() ? move.toNode() : node)));
+    }
+
+    private static List<String> listReplicas(Placement placement, int shard, IntUnaryOperator replacement) {
+        return IntStream.range(0, Placement.REPLICA_COUNT)
+                .map(index -> replacement.applyAsInt(placement.getReplica(shard, index)))
+                .mapToObj(node -> placement.nodes().get(node).name())
+                .toList();
     }
 
     /** Removes workers until no broken link remains: first those without tasks, then the one with the most. */

@@ -41,6 +41,7 @@ final class PlacementScheduler {
         return PlacementPlanner.advancePlacement(
                 job.placement(),
                 storage.getViews(job),
+                storage.getCutOffNodes(job),
                 job.recoveryPoint().placementVersion(),
                 isJobDelayed(context, job) ? 1 : context.settings.balancing().maxMovesPerNode());
     }

@@ -18,6 +18,7 @@ import io.keylane.protocol.message.ControlMessage.StorageReport;
 import io.keylane.protocol.message.EditMessage.JobDeletion;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,15 +71,26 @@ final class StorageRegistry {
                     || (detector.isAlive() && context.clock.hasElapsed(lastAvailableNanos, MAX_DISK_FAILURE_DELAY));
         }
 
-        /** The nodes that have never reported to this leader count as one zone, which may have had the last leader. */
+        /**
+         * In a cluster with zones, the holders of replicas that have never reported to this leader count as one zone, which
+         * may have had the last leader.
+         */
         private boolean isZoneDown() {
             List<Node> members = nodes.values().stream()
                     .filter(other -> Objects.equals(other.findZone(), findZone()))
                     .filter(other -> !context.state.getStorageMembership().isDecommissioned(other.endpoint.name()))
                     .toList();
-            return !"".equals(findZone())
-                    && members.size() > 1
-                    && members.stream().noneMatch(member -> member.detector.isAlive());
+            boolean hasZone = report == null
+                    ? nodes.values().stream()
+                            .anyMatch(other ->
+                                    other.report != null && !other.report.zone().isEmpty())
+                    : !report.zone().isEmpty();
+            return hasZone
+                    && members.stream().noneMatch(member -> member.detector.isAlive())
+                    && members.stream()
+                                    .filter(member -> report != null || holdsReplica(member.endpoint.name()))
+                                    .count()
+                            > 1;
         }
 
         private @Nullable String findZone() {
@@ -90,6 +102,9 @@ final class StorageRegistry {
 
     private final LeaderContext context;
     private final Map<String, Node> nodes = new TreeMap<>();
+
+    /** By job name, the nodes that none of its workers reaches. */
+    private final Map<String, Set<String>> cutOffNodes = new HashMap<>();
 
     StorageRegistry(LeaderContext context) {
         this.context = context;
@@ -133,6 +148,21 @@ final class StorageRegistry {
                 .map(node -> node.report)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** {@code unreachableNodes} has one list for each worker of {@code job}. */
+    void recordCutOffNodes(JobRecord job, List<List<String>> unreachableNodes) {
+        cutOffNodes.put(
+                job.name(),
+                unreachableNodes.stream()
+                        .limit(1)
+                        .flatMap(List::stream)
+                        .filter(name -> unreachableNodes.stream().allMatch(names -> names.contains(name)))
+                        .collect(Collectors.toSet()));
+    }
+
+    Set<String> getCutOffNodes(JobRecord job) {
+        return cutOffNodes.getOrDefault(job.name(), Set.of());
     }
 
     void handleDisconnect(String nodeName) {

@@ -191,6 +191,9 @@ final class WorkerExclusions {
                         session.health.report == null ? List.of() : session.health.report.unreachableNodes(),
                         session.health.connectorOutage))
                 .toList();
+        storage.recordCutOffNodes(
+                job,
+                views.stream().map(Connectivity.WorkerView::unreachableNodes).toList());
         return Connectivity.findSymptoms(
                 views, context.environment.getEndpoint().name(), job.placement(), storage::isResponsive);
     }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class PlacementPlanner {
     private final Placement placement;
     private final List<StorageNodeView> nodes;
+    private final Set<String> cutOffNodes;
     private final int[] replicas;
     /** As it is after {@code moves}. */
     private final ReplicaDistribution distribution;
@@ -34,7 +36,8 @@ public final class PlacementPlanner {
     /** A new leader knows neither the health nor the zone of a node before its report. */
     private final boolean areAllNodesKnown;
 
-    private PlacementPlanner(Placement placement, List<StorageNodeView> nodes) {
+    private PlacementPlanner(Placement placement, List<StorageNodeView> nodes, Set<String> cutOffNodes) {
+        this.cutOffNodes = cutOffNodes;
         this.placement = placement;
         this.nodes = nodes;
         this.replicas = placement.replicas().clone();
@@ -85,12 +88,17 @@ public final class PlacementPlanner {
      * Returns the next version of {@code placement}, or null if nothing changes.
      *
      * @param nodes the nodes of {@code placement} in its order, then all other known nodes
+     * @param cutOffNodes the names of those that no worker reaches, and that must therefore join no quorum
      * @param checkpointVersion the placement version of the last completed checkpoint
      * @param maxMovesPerNode the moves to one node, above which none starts from a replica that still works
      */
     public static @Nullable Placement advancePlacement(
-            Placement placement, List<StorageNodeView> nodes, int checkpointVersion, int maxMovesPerNode) {
-        PlacementPlanner planner = new PlacementPlanner(placement, nodes);
+            Placement placement,
+            List<StorageNodeView> nodes,
+            Set<String> cutOffNodes,
+            int checkpointVersion,
+            int maxMovesPerNode) {
+        PlacementPlanner planner = new PlacementPlanner(placement, nodes, cutOffNodes);
         boolean isJointCommitted = checkpointVersion >= placement.version();
         // Each change is a new version, for which the joint moves would need another checkpoint.
         boolean canExtend = isJointCommitted || placement.moves().stream().noneMatch(ShardMove::isJoint);
@@ -126,7 +134,9 @@ public final class PlacementPlanner {
         distribution.moveReplica(move.fromNode(), move.toNode());
         boolean isCaughtUp = learner.placementVersion() == placement.version()
                 && !learner.laggingShards().contains(move.shard());
-        if (move.isJoint() && isJointCommitted && (isCaughtUp || source.isUnavailable())) {
+        if (cutOffNodes.contains(learner.endpoint().name())) {
+            moves.put(move.shard(), new ShardMove(move.shard(), move.fromNode(), move.toNode(), false));
+        } else if (move.isJoint() && isJointCommitted && (isCaughtUp || source.isUnavailable())) {
             int offset = move.shard() * Placement.REPLICA_COUNT;
             for (int index = 0; index < shardNodes.length; index++) {
                 replicas[offset + index] = shardNodes[index] == move.fromNode() ? move.toNode() : shardNodes[index];

@@ -27,6 +27,7 @@ final class PlacementPlannerTest {
     private final Map<Integer, Health> healthByNode = new HashMap<>();
     private final Set<Integer> drainingNodes = new HashSet<>();
     private final Set<Integer> decommissionedNodes = new HashSet<>();
+    private final Set<String> cutOffNodes = new HashSet<>();
     private int nodeCount;
     private int zoneCount = 1;
     private int nodesPerHost = 1;
@@ -153,6 +154,23 @@ final class PlacementPlannerTest {
         assertThat(advancePlacement().moves()).isEmpty();
     }
 
+    @Test
+    void keepsLearnerThatNoWorkerReachesOutOfQuorums() {
+        createPlacement(3, 1);
+        nodeCount = 4;
+        placement = advancePlacement();
+        placement = advancePlacement();
+        assertThat(placement.moves()).isNotEmpty().allMatch(ShardMove::isJoint);
+
+        cutOffNodes.add("storage-3");
+        placement = advancePlacement();
+        assertThat(placement.moves()).isNotEmpty().noneMatch(ShardMove::isJoint);
+        assertThat(advancePlacement()).isNull();
+
+        cutOffNodes.clear();
+        assertThat(finishMoves(MAX_MOVES_PER_NODE)).isPositive();
+    }
+
     private void createPlacement(int initialNodeCount, int zones) {
         nodeCount = initialNodeCount;
         zoneCount = zones;
@@ -185,7 +203,7 @@ final class PlacementPlannerTest {
 
     private Placement advancePlacement() {
         return PlacementPlanner.advancePlacement(
-                placement, createViews(placement.version()), placement.version(), MAX_MOVES_PER_NODE);
+                placement, createViews(placement.version()), cutOffNodes, placement.version(), MAX_MOVES_PER_NODE);
     }
 
     private List<StorageNodeView> createViews(int version) {
