@@ -198,6 +198,21 @@ final class MembershipTest {
     }
 
     @Test
+    void failsOnlyJobWhosePartitionsExceedLogEntry() {
+        ScriptedWorker large = cluster.startWorker("worker-2");
+        large.jobName = "large";
+        large.startPositions = ScriptedWorker.createPositions(7, "x".repeat(1 << 20), 0);
+
+        cluster.runUntil(
+                () -> cluster.getLeader().listJobNames().contains("large")
+                        && cluster.getLeader().getStatus("large").jobState() == JobState.FAILED,
+                20_000);
+
+        assertThat(cluster.getLeader().getStatus("large").reason()).contains("input partitions", "at most");
+        assertThat(cluster.getStatus().jobState()).isEqualTo(JobState.RUNNING);
+    }
+
+    @Test
     void failsWhenInputIsReplaced() {
         cluster.startWorker("worker-1").startPositions = ScriptedWorker.createPositions(4, "recreated", 0);
         cluster.runUntilState(JobState.FAILED, 1);

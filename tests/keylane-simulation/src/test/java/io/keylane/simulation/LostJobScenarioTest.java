@@ -110,6 +110,47 @@ final class LostJobScenarioTest {
     }
 
     @Test
+    void deletesLostJobOnRequest() {
+        startWorkerAndCommit();
+        cluster.loseCoordinatorEntries(ALL_ENTRIES);
+        deleteBackups("coordinator-backup-");
+        cluster.startCoordinators();
+        runFor(5);
+        cluster.simulation.findRunningNode("worker-0").crash();
+        runFor(5);
+
+        CompletableFuture<Boolean> deletion = cluster.getLeader().deleteJob("custom", false);
+        runFor(1);
+        cluster.startWorker("worker-0", WORKER);
+        appendRecords();
+
+        assertThat(deletion).isCompletedWithValue(true);
+        assertThat(cluster.getOutputs()).isEqualTo(listCounts(10));
+    }
+
+    @Test
+    void ordersDirectivesAfterThoseOfLostTerms() {
+        startWorkerAndCommit();
+        for (int change = 0; change < 3; change++) {
+            cluster.changeLeader();
+            runFor(1);
+        }
+        var stop = cluster.getLeader().stopJob(null);
+        cluster.runUntil(stop::isDone);
+        runFor(1);
+
+        cluster.loseCoordinatorEntries(ALL_ENTRIES);
+        cluster.startCoordinators();
+        runFor(3);
+        cluster.startWorker("worker-1", WORKER);
+        runFor(5);
+        cluster.simulation.findRunningNode("worker-1").crash();
+        appendRecords();
+
+        assertThat(cluster.countCommittedRecords()).isEqualTo(10);
+    }
+
+    @Test
     void restoresListOfSavepoints() {
         startWorkerAndCommit();
         var location = new SavepointLocation("custom", "host", "/savepoint", "instance", CheckpointId.INITIAL);

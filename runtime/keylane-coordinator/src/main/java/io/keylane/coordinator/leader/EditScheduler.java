@@ -17,6 +17,7 @@ import io.keylane.protocol.message.EditMessage.EditRequest;
 import io.keylane.protocol.message.EditMessage.EditStatus;
 import io.keylane.protocol.message.EditMessage.ImportPlan;
 import io.keylane.protocol.message.EditMessage.StagedEdit;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,11 @@ final class EditScheduler {
                     EditStatus.REFUSED,
                     "job='%s' exists; only an import or restore with --replace discards its state"
                             .formatted(request.jobName()));
+        } else if (plan != null && edited != null && edited.lifecycle().phase() == Lifecycle.Phase.FAILED) {
+            return createDirective(
+                    request,
+                    EditStatus.REFUSED,
+                    Objects.requireNonNull(edited.lifecycle().failure()).message());
         } else if (edited != null && edited.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
             return createDirective(request, EditStatus.REFUSED, "The coordinators have lost committed log entries");
         }

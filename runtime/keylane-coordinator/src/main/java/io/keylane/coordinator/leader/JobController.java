@@ -2,6 +2,7 @@ package io.keylane.coordinator.leader;
 
 import io.keylane.coordinator.admin.CheckpointSummary;
 import io.keylane.coordinator.admin.StopResponse;
+import io.keylane.coordinator.log.ReplicatedLog;
 import io.keylane.coordinator.state.Change;
 import io.keylane.coordinator.state.Change.ChangePlacement;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * so a lost one needs no retry logic: the next update derives it, or a better one, again.
  */
 final class JobController {
+    /** The command that restores a job from its backup has the partitions and formats twice. */
+    private static final int MAX_START_BYTES = ReplicatedLog.MAX_COMMAND_BYTES * 2 / 5;
+
     final String jobName;
     final WorkerRegistry workers;
     final AttemptScheduler scheduler;
@@ -198,6 +202,9 @@ final class JobController {
             intervalAction.cancel();
         }
         skips.failRequests(cause);
+        if (deletion != null) {
+            deletion.completeExceptionally(cause);
+        }
         failRequests(cause);
     }
 
@@ -214,7 +221,7 @@ final class JobController {
             if (change != null) {
                 proposedRevision = revision;
                 proposalNanos = context.clock.getNanos();
-                context.log.proposeCommand(new Command(jobName, revision, change).toBytes());
+                proposeChange(job, revision, change);
             }
         }
         if (job == null) {
@@ -225,6 +232,22 @@ final class JobController {
         } else if (job.lifecycle().phase() != Lifecycle.Phase.BACKING_OFF) {
             answerRequests(job);
         }
+    }
+
+    /** A command that the log cannot hold fails its job, instead of being proposed without end. */
+    private void proposeChange(@Nullable JobRecord job, long revision, Change change) {
+        byte[] command = new Command(jobName, revision, change).toBytes();
+        boolean addsPartitions = change instanceof StartAttempt || change instanceof Change.FinishImport;
+        if (job != null && addsPartitions && command.length > MAX_START_BYTES) {
+            String message =
+                    ("The job's input partitions and state formats take %d bytes, but the coordinators store at most %d"
+                                    + " for a job. Use fewer input files or partitions")
+                            .formatted(command.length, MAX_START_BYTES);
+            HaltJob halt = scheduler.createHalt(
+                    job, getTracker(job), Lifecycle.Phase.FAILED, new Failure(true, message, "", -1, -1));
+            command = new Command(jobName, revision, halt).toBytes();
+        }
+        context.log.proposeCommand(command);
     }
 
     /** A job whose import is unfinished must not start on empty state. */
@@ -241,8 +264,10 @@ final class JobController {
             return null;
         }
         Change restoration = backups.planRestoration(job);
-        if (restoration != null || job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
+        if (restoration != null) {
             return restoration;
+        } else if (job.lifecycle().phase() == Lifecycle.Phase.LOG_LOST) {
+            return planDeletion();
         }
         // A new leader first waits for the storage reports that may name a backup.
         if (!context.clock.hasElapsed(0, context.timeouts.disconnect()) && logLoss.findLogLoss(job) != null) {
@@ -253,7 +278,7 @@ final class JobController {
                         () -> planLogLoss(job, checkpoints),
                         () -> scheduler.planFailure(job, checkpoints),
                         incidents::planChange,
-                        () -> deletion == null || deletion.isDone() ? null : new Change.DeleteJob(),
+                        this::planDeletion,
                         () -> edits.hasEditor() ? null : skips.planSkip(job),
                         () -> edits.planEdit(job, checkpoints),
                         () -> edits.isHoldingAttempt(job)
@@ -277,6 +302,10 @@ final class JobController {
     private @Nullable Change planLogLoss(JobRecord job, CheckpointTracker checkpoints) {
         Failure failure = logLoss.findLogLoss(job);
         return failure == null ? null : scheduler.createHalt(job, checkpoints, Lifecycle.Phase.LOG_LOST, failure);
+    }
+
+    private @Nullable Change planDeletion() {
+        return deletion == null || deletion.isDone() ? null : new Change.DeleteJob();
     }
 
     private @Nullable Change planCheckpoint(JobRecord job, CheckpointTracker checkpoints) {
@@ -318,9 +347,6 @@ final class JobController {
     private void failRequests(RuntimeException cause) {
         stopRequests.failRequests(cause);
         pins.failRequests(cause);
-        if (deletion != null) {
-            deletion.completeExceptionally(cause);
-        }
     }
 
     private void broadcastDirectives(JobRecord job) {

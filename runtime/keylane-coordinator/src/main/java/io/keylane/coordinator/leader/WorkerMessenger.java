@@ -74,7 +74,7 @@ final class WorkerMessenger {
         context.sendMessage(
                 session.getName(),
                 new WorkerDirective(
-                        context.term,
+                        context.getDirectiveTerm(),
                         context.allocateSequenceNumber(),
                         job == null ? 0 : job.attempt().number(),
                         progress.triggeredEpoch(),
