@@ -64,7 +64,7 @@ final class CustomJobCluster implements Job {
     KeyedFunction<String, Event, String> function;
 
     private final StorageSettings storage;
-    private final FakeDestination destination = new FakeDestination();
+    final FakeDestination destination = new FakeDestination();
     private final List<Coordinator> coordinators = new ArrayList<>();
     private final SimulatedLog log = new SimulatedLog(simulation, COORDINATOR_NAMES);
 

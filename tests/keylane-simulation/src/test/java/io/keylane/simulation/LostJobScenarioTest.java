@@ -121,6 +121,7 @@ final class LostJobScenarioTest {
 
         CompletableFuture<Boolean> deletion = cluster.getLeader().deleteJob("custom", false);
         runFor(1);
+        cluster.destination.clearProgress();
         cluster.startWorker("worker-0", WORKER);
         appendRecords();
 
@@ -204,6 +205,7 @@ final class LostJobScenarioTest {
         var plan = new ImportPlan("imported", 4, job.recoveryPoint().positions(), job.catalog(), true, null, Map.of());
         var editor = new StateEditor(
                 cluster.simulation.startNode("tool"), CustomJobCluster.COORDINATORS, "custom", plan, WORKER.client());
+        cluster.destination.clearProgress();
         long[] watermarks = new long[4];
         Arrays.fill(watermarks, Long.MIN_VALUE);
         CompletableFuture<CheckpointId> result = editor.startEdit().thenCompose(grant -> editor.finishEdit(watermarks));

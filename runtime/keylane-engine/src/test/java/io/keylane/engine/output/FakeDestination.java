@@ -37,6 +37,11 @@ public final class FakeDestination implements Destination {
         return recordsByStream.computeIfAbsent(streamIndex, unused -> new ArrayList<>());
     }
 
+    /** Gives the next job instance streams of its own, as a real destination does. The records stay. */
+    public void clearProgress() {
+        progressByStream.clear();
+    }
+
     @Override
     public StreamWriter openStream(String jobInstanceId, int index) {
         int streamIndex = toStreamIndex(jobInstanceId, index);
