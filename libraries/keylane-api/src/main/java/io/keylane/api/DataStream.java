@@ -73,7 +73,13 @@ public final class DataStream<T> {
         if (idleTimeout.toMillis() < 1) {
             throw new IllegalArgumentException("idleTimeout=%s must be at least 1 ms".formatted(idleTimeout));
         }
-        return addEventTime(eventTimeMillis, maxOutOfOrderness, idleTimeout);
+        List<String> sourceNames = node.findSourceIndexes().stream()
+                .map(index -> ((Operation.Read<?>) graph.getNodes().get(index).operation()).name())
+                .toList();
+        return addEventTime(
+                eventTimeMillis,
+                maxOutOfOrderness,
+                graph.getInterceptor().interceptIdleTimeout(sourceNames, idleTimeout));
     }
 
     /** Returns the records of this stream and of {@code other}. */

@@ -69,6 +69,7 @@ public final class JobHarness {
         }
         runUntilIdle();
         cluster.advanceClock(duration.toMillis());
+        connectors.getSources().forEach(source -> source.advanceClock(duration.toMillis()));
         runUntilIdle();
     }
 

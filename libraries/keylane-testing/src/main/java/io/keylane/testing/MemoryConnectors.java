@@ -10,12 +10,16 @@ import io.keylane.protocol.SourcePosition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** The input and output of a harness, which outlive its workers. */
 final class MemoryConnectors {
+    /** Replaces each idle timeout in the engine's virtual time. {@link MemorySource} applies the job's own. */
+    private static final Duration VIRTUAL_IDLE_TIMEOUT = Duration.ofMillis(80);
+
     private final int partitionCount;
     private final long extraLeadMillis;
     private final JobErrors errors;
@@ -59,7 +63,7 @@ final class MemoryConnectors {
             throw new IllegalArgumentException(
                     "sourceName='%s' is none of the job's sources %s".formatted(name, sourceNames));
         }
-        return sources.computeIfAbsent(name, unused -> new MemorySource(name, partitionCount, errors));
+        return Objects.requireNonNull(sources.get(name));
     }
 
     List<MemorySource> getSources() {
@@ -85,7 +89,19 @@ final class MemoryConnectors {
         @SuppressWarnings("unchecked") // A record of another type fails in the job, with its offset.
         public <T> Source<T> interceptSource(String name, Source<T> source) {
             sourceNames.add(name);
-            return (Source<T>) getSource(name);
+            // The harness opens no connector, so any two of them may have the same input.
+            String identity =
+                    source.getClass().getEnclosingClass() == Placeholders.class ? "placeholder " + name : "connector";
+            MemorySource replacement =
+                    sources.computeIfAbsent(name, unused -> new MemorySource(identity, partitionCount, errors));
+            replacement.setIdleTimeout(Duration.ZERO);
+            return (Source<T>) replacement;
+        }
+
+        @Override
+        public Duration interceptIdleTimeout(List<String> names, Duration idleTimeout) {
+            names.forEach(name -> getSource(name).setIdleTimeout(idleTimeout));
+            return VIRTUAL_IDLE_TIMEOUT;
         }
 
         @Override

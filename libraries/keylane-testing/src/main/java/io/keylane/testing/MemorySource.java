@@ -4,8 +4,11 @@ import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.Source;
 import io.keylane.api.connector.SourceOutput;
 import io.keylane.api.connector.SourceReader;
+import io.keylane.api.serialization.ObjectCopier;
 import io.keylane.protocol.SourcePosition;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -13,14 +16,20 @@ import java.util.stream.IntStream;
 final class MemorySource implements Source<Object> {
     private record Watermark(long timeMillis) {}
 
-    private final String name;
+    private final String identity;
     private final List<List<Object>> partitions = new ArrayList<>();
     private final List<Runnable> wakeUps = new ArrayList<>();
     private final JobErrors errors;
+
+    /** By partition, how far the test's clock has moved since the last record. */
+    private final long[] silentMillis;
+
+    private long idleTimeoutMillis;
     private boolean hasEnded;
 
-    MemorySource(String name, int partitionCount, JobErrors errors) {
-        this.name = name;
+    MemorySource(String identity, int partitionCount, JobErrors errors) {
+        this.identity = identity;
+        silentMillis = new long[partitionCount];
         this.errors = errors;
         for (int partition = 0; partition < partitionCount; partition++) {
             partitions.add(new ArrayList<>());
@@ -35,7 +44,10 @@ final class MemorySource implements Source<Object> {
             throw new IllegalArgumentException(
                     "partition=%d must be from 0 to partitionCount-1=%d".formatted(partition, partitions.size() - 1));
         }
-        partitions.get(partition).addAll(List.copyOf(records));
+        for (Object record : List.copyOf(records)) {
+            partitions.get(partition).add(ObjectCopier.copyIfMutable(record));
+            silentMillis[partition] = record instanceof Watermark ? silentMillis[partition] : 0;
+        }
         wakeReaders();
     }
 
@@ -43,6 +55,14 @@ final class MemorySource implements Source<Object> {
         for (int partition = 0; !hasEnded && partition < partitions.size(); partition++) {
             appendRecords(partition, List.of(new Watermark(timeMillis)));
         }
+    }
+
+    void setIdleTimeout(Duration idleTimeout) {
+        idleTimeoutMillis = idleTimeout.toMillis();
+    }
+
+    void advanceClock(long durationMillis) {
+        Arrays.setAll(silentMillis, partition -> silentMillis[partition] + durationMillis);
     }
 
     void endPartitions() {
@@ -57,7 +77,7 @@ final class MemorySource implements Source<Object> {
     @Override
     public List<PartitionOffset> discoverPartitions() {
         return IntStream.range(0, partitions.size())
-                .mapToObj(partition -> new PartitionOffset(partition, name, 0))
+                .mapToObj(partition -> new PartitionOffset(partition, identity, 0))
                 .toList();
     }
 
@@ -83,11 +103,14 @@ final class MemorySource implements Source<Object> {
                 return recordCount;
             }
 
+            /** Also keeps the partition active until its idle timeout has passed on the test's clock. */
             @Override
             public boolean hasUnreadInput(int partition) {
-                return IntStream.range(0, offsets.length)
-                        .anyMatch(index -> startOffsets.get(index).partition() == partition
-                                && offsets[index] < partitions.get(partition).size());
+                return silentMillis[partition] < idleTimeoutMillis
+                        || IntStream.range(0, offsets.length)
+                                .anyMatch(index -> startOffsets.get(index).partition() == partition
+                                        && offsets[index]
+                                                < partitions.get(partition).size());
             }
 
             @Override
@@ -105,7 +128,7 @@ final class MemorySource implements Source<Object> {
             output.advanceOffset(partition, offset + 1L);
             return false;
         }
-        errors.runRecorded(() -> output.emitRecord(partition, offset, entry));
+        errors.runRecorded(() -> output.emitRecord(partition, offset, ObjectCopier.copyIfMutable(entry)));
         return true;
     }
 

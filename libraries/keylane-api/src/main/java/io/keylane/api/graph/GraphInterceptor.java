@@ -3,6 +3,8 @@ package io.keylane.api.graph;
 import io.keylane.api.connector.Sink;
 import io.keylane.api.connector.Source;
 import io.keylane.api.function.KeyedFunction;
+import java.time.Duration;
+import java.util.List;
 
 /** Replaces or wraps the parts of a job while its graph is defined. A test harness uses it; a job does not. */
 public interface GraphInterceptor {
@@ -10,6 +12,10 @@ public interface GraphInterceptor {
 
     default <T> Source<T> interceptSource(String name, Source<T> source) {
         return source;
+    }
+
+    default Duration interceptIdleTimeout(List<String> sourceNames, Duration idleTimeout) {
+        return idleTimeout;
     }
 
     default <T> Sink<T> interceptSink(Sink<T> sink) {
