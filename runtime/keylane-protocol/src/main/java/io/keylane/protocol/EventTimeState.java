@@ -32,7 +32,9 @@ public record EventTimeState(
         /** The watermark that the operator's function sees. All its timers up to this one have fired. */
         EFFECTIVE,
         /** The latest time whose windows the operator has removed. */
-        CLEANUP
+        CLEANUP,
+        /** The effective watermark when the job last stopped declaring the operator. Its later timers are still stored. */
+        REMOVAL
     }
 
     /** One kind of watermark of one operator, by key group. */
@@ -59,7 +61,26 @@ public record EventTimeState(
 
     /** Returns the watermark of {@code operator} in one key group of a checkpoint that has {@code keyGroupWatermarks}. */
     public long getEffectiveWatermark(String operator, int keyGroup, long[] keyGroupWatermarks) {
-        return Math.max(getWatermark(operator, Kind.EFFECTIVE, keyGroup), keyGroupWatermarks[keyGroup]);
+        return Math.max(
+                Math.max(
+                        getWatermark(operator, Kind.EFFECTIVE, keyGroup),
+                        getWatermark(operator, Kind.REMOVAL, keyGroup)),
+                keyGroupWatermarks[keyGroup]);
+    }
+
+    public boolean hasRemoval(String operator) {
+        return operators.stream().anyMatch(entry -> entry.kind == Kind.REMOVAL && entry.operator.equals(operator));
+    }
+
+    /** Returns this state with the effective watermarks of {@code operatorNames} as their {@link Kind#REMOVAL}. */
+    public EventTimeState recordRemovals(List<String> operatorNames, long[] keyGroupWatermarks) {
+        EventTimeState state = this;
+        for (String operator : operatorNames) {
+            long[] watermarks = new long[keyGroupWatermarks.length];
+            Arrays.setAll(watermarks, keyGroup -> getEffectiveWatermark(operator, keyGroup, keyGroupWatermarks));
+            state = state.raiseWatermarks(new OperatorEntry(operator, Kind.REMOVAL, watermarks));
+        }
+        return state;
     }
 
     /** Returns this state with the watermarks of one operator at least as high as {@code raised}. */
@@ -91,7 +112,7 @@ public record EventTimeState(
     public EventTimeState lowerWatermarks(long maxWatermark) {
         List<OperatorEntry> entries = new ArrayList<>();
         for (OperatorEntry entry : operators) {
-            long replacement = entry.kind == Kind.EFFECTIVE ? maxWatermark : Long.MIN_VALUE;
+            long replacement = entry.kind == Kind.CLEANUP ? Long.MIN_VALUE : maxWatermark;
             entries.add(new OperatorEntry(
                     entry.operator,
                     entry.kind,
@@ -123,7 +144,7 @@ public record EventTimeState(
         }
         return new EventTimeState(
                 raised.operators.stream()
-                        .filter(entry -> entry.kind == Kind.CLEANUP || isAhead(entry, keyGroupWatermarks))
+                        .filter(entry -> entry.kind != Kind.EFFECTIVE || isAhead(entry, keyGroupWatermarks))
                         .toList(),
                 Math.max(expiryLimit, summary.highestSourceWatermark()),
                 ReclaimProgress.selectLater(reclaimProgress, summary.reclaimProgress()));

@@ -34,10 +34,20 @@ public sealed interface Change {
      * Fences all earlier attempts, and commits the start positions of new partitions before any task reads them.
      *
      * @param declined the open checkpoints of the previous attempt
+     * @param suspendsRemovedOperators false in the entries of releases before 0.3.0, whose workers deleted such timers
      */
     record StartAttempt(
-            Attempt attempt, StateCatalog catalog, List<CheckpointSummary> declined, List<Incident> incidents)
-            implements Change {}
+            Attempt attempt,
+            StateCatalog catalog,
+            List<CheckpointSummary> declined,
+            List<Incident> incidents,
+            boolean suspendsRemovedOperators)
+            implements Change {
+        public StartAttempt(
+                Attempt attempt, StateCatalog catalog, List<CheckpointSummary> declined, List<Incident> incidents) {
+            this(attempt, catalog, declined, incidents, true);
+        }
+    }
 
     /**
      * The commit point of a checkpoint and of all earlier epochs of its attempt.

@@ -11,6 +11,7 @@ import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import io.keylane.protocol.SkippedRecord;
 import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
 import io.keylane.protocol.message.ControlMessage.Assignment;
 import io.keylane.protocol.message.ControlMessage.Takeover;
@@ -162,6 +163,24 @@ public record JobRecord(
         return applyChange(change, revision + 1);
     }
 
+    private static List<String> listDeclaredOperators(StateCatalog operators) {
+        return operators.schemas().stream()
+                .filter(schema -> !schema.isRemoved())
+                .map(StateSchema::operator)
+                .distinct()
+                .toList();
+    }
+
+    /** An operator that an earlier release removed has lost its timers up to the current watermark, so it stops there. */
+    private RecoveryPoint suspendRemovedOperators(
+            RecoveryPoint point, List<String> oldOperators, List<String> newOperators) {
+        return point.withSuspendedOperators(storedCatalog.listOperators().stream()
+                .filter(operator -> oldOperators.contains(operator)
+                        ? !newOperators.contains(operator)
+                        : !point.getEventTime().hasRemoval(operator))
+                .toList());
+    }
+
     private JobRecord applyChange(Change change, long newRevision) {
         StateCatalog newCatalog = catalog;
         StateCatalog newStoredCatalog = storedCatalog;
@@ -179,11 +198,18 @@ public record JobRecord(
             newRecoveryPoint = recoveryPoint.withPositions(newAttempt.partitions().stream()
                     .map(AssignedPartition::position)
                     .toList());
+            List<String> oldOperators = storedCatalog.listOperators();
+            List<String> newOperators = newCatalog.listOperators();
+            if (start.suspendsRemovedOperators()) {
+                oldOperators = listDeclaredOperators(storedCatalog);
+                newOperators = listDeclaredOperators(newCatalog);
+                newRecoveryPoint = suspendRemovedOperators(newRecoveryPoint, oldOperators, newOperators);
+            }
             // An added operator needs a watermark of its own, and so does the end of input that is added to a finished
             // job.
-            if (!storedCatalog.listOperators().containsAll(newCatalog.listOperators())
+            if (!oldOperators.containsAll(newOperators)
                     || newRecoveryPoint.finalEpoch() != recoveryPoint.finalEpoch()) {
-                newRecoveryPoint = newRecoveryPoint.withRestartedWatermarks(storedCatalog.listOperators());
+                newRecoveryPoint = newRecoveryPoint.withRestartedWatermarks(oldOperators);
             }
             newDecidedEpoch = getCompleted().epoch();
             newLifecycle = lifecycle.activate();

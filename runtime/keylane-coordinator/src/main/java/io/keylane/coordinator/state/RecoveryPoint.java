@@ -163,6 +163,16 @@ public record RecoveryPoint(
                 getEventTime().keepWatermarks(keptOperators, keyGroupWatermarks));
     }
 
+    /** Stores the watermarks from which {@code removedOperators} continue if they are declared again. */
+    RecoveryPoint withSuspendedOperators(List<String> removedOperators) {
+        return removedOperators.isEmpty()
+                ? this
+                : withWatermarks(
+                        positions,
+                        keyGroupWatermarks,
+                        getEventTime().recordRemovals(removedOperators, keyGroupWatermarks));
+    }
+
     private RecoveryPoint withLoweredWatermarks(long maxWatermark) {
         return withWatermarks(
                 positions.stream()

@@ -4,9 +4,7 @@ import io.keylane.engine.epoch.EpochQueue;
 import io.keylane.protocol.format.KeyGroups;
 import io.keylane.protocol.format.StorageKeys;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Finds the operator and the key of each due timer, and passes it to the executor.
@@ -18,7 +16,6 @@ public final class TimerDispatcher {
     private final EpochQueue epochs;
     private final int keyGroupCount;
     private final Map<Integer, KeyedOperator> operatorsById = new HashMap<>();
-    private final Set<Integer> foreignOperatorIds = new HashSet<>();
 
     public TimerDispatcher(KeyedExecutor executor, EpochQueue epochs, int keyGroupCount) {
         this.executor = executor;
@@ -30,21 +27,15 @@ public final class TimerDispatcher {
         operatorsById.put(operator.id, operator);
     }
 
-    /** Declares an operator of another fragment of a chained job, whose timers this task ignores. */
-    public void addForeignOperator(int operatorId) {
-        foreignOperatorIds.add(operatorId);
-    }
-
-    /** Returns false if the timer is ignored. The timer of an operator that the job no longer has is deleted. */
+    /**
+     * Returns false if the timer is ignored. That of another fragment's operator stays stored, and so does that of a removed
+     * operator, which may be declared again.
+     */
     public boolean dispatchTimer(int shard, byte[] timerKey) {
         StorageKeys.DecodedKey decoded = StorageKeys.decodeKey(timerKey);
         KeyedOperator operator = operatorsById.get(decoded.stateId());
         if (operator == null) {
-            if (foreignOperatorIds.contains(decoded.stateId())) {
-                return false;
-            }
-            epochs.getOpenEpoch().getTimerChanges().recordChange(shard, timerKey, false);
-            return true;
+            return false;
         }
         int keyHash = KeyGroups.hashKey(decoded.key(), 0, decoded.key().length);
         OperatorKey key = new OperatorKey(operator, decoded.key(), keyHash, keyGroupCount);

@@ -69,10 +69,6 @@ public final class RecordRouter {
         return route;
     }
 
-    public void addForeignOperator(int operatorId) {
-        timerDispatcher.addForeignOperator(operatorId);
-    }
-
     public void routeRecord(
             Route route, Object record, boolean hasDeadLetters, Epoch epoch, int partition, long offset) {
         Operation.Process<Object, Object, Object> operation = route.operator.getOperation();

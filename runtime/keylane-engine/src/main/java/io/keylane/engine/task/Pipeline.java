@@ -66,12 +66,10 @@ final class Pipeline {
         for (GraphNode node : graph.getNodes()) {
             if (node.operation() instanceof Operation.Read && (fragment == null || fragment.getIndex() == 0)) {
                 addSource(node);
-            } else if (node.operation() instanceof Operation.Process<?, ?, ?> process && fragment != null) {
-                if (node.keyedDepth() == fragment.getIndex()) {
-                    addOperator(node);
-                } else {
-                    router.addForeignOperator(catalog.getStateId(process.name(), ""));
-                }
+            } else if (node.operation() instanceof Operation.Process
+                    && fragment != null
+                    && node.keyedDepth() == fragment.getIndex()) {
+                addOperator(node);
             }
         }
         failures.connectReceivers();
