@@ -4,6 +4,7 @@ import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.Source;
 import io.keylane.api.graph.GraphInterceptor;
 import io.keylane.api.graph.GraphNode;
+import io.keylane.api.graph.KeyedDepths;
 import io.keylane.api.graph.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ public final class JobGraph {
     private final Set<String> names = new HashSet<>();
     private final Set<String> confirmedRemovals = new TreeSet<>();
     private @Nullable Destination destination;
+    private @Nullable List<GraphNode> finalNodes;
     private GraphInterceptor interceptor = GraphInterceptor.NONE;
     private Duration maxEventTimeLead = DEFAULT_MAX_EVENT_TIME_LEAD;
 
@@ -74,7 +76,12 @@ public final class JobGraph {
 
     /** Returns all nodes, each after its input. */
     public List<GraphNode> getNodes() {
-        return List.copyOf(nodes);
+        List<GraphNode> result = finalNodes;
+        if (result == null) {
+            result = KeyedDepths.assignDepths(nodes);
+            finalNodes = result;
+        }
+        return result;
     }
 
     /** Returns the operations of one type, in the order of their nodes. */
@@ -94,9 +101,27 @@ public final class JobGraph {
 
     /** Returns the nodes of the keyed operators with one {@link GraphNode#keyedDepth}, in order. */
     public List<GraphNode> getKeyedOperators(int keyedDepth) {
-        return nodes.stream()
+        return getNodes().stream()
                 .filter(node -> node.operation() instanceof Operation.Process && node.keyedDepth() == keyedDepth)
                 .toList();
+    }
+
+    /** Returns the longest output delay of the operators at {@code keyedDepth} whose output a keyed operator consumes. */
+    public long getOutputDelayMillis(int keyedDepth) {
+        return getKeyedOperators(keyedDepth).stream()
+                .filter(this::feedsKeyedOperator)
+                .mapToLong(node -> ((Operation.Process<?, ?, ?>) node.operation())
+                        .function()
+                        .getOutputDelayMillis())
+                .max()
+                .orElse(0);
+    }
+
+    private boolean feedsKeyedOperator(GraphNode node) {
+        return nodes.stream()
+                .filter(child ->
+                        child.inputs().stream().anyMatch(input -> input.node().index() == node.index()))
+                .anyMatch(child -> child.operation() instanceof Operation.Process || feedsKeyedOperator(child));
     }
 
     /** Returns what derives the watermarks of the source node with {@code sourceIndex}, or null if it has none. */
@@ -132,6 +157,7 @@ public final class JobGraph {
         GraphNode node = new GraphNode(
                 nodes.size(), inputs, operation, operation instanceof Operation.Process ? inputDepth + 1 : inputDepth);
         nodes.add(node);
+        finalNodes = null;
         return node;
     }
 

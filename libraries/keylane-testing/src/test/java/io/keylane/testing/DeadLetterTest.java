@@ -135,6 +135,24 @@ class DeadLetterTest {
     }
 
     @Test
+    void passesDeadLetterFromAfterKeyedOperatorToKeyedConsumerOfEarlierTag() {
+        JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
+                    DataStream<Event> events = readEvents(graph, "events").withDeadLetters(DEAD);
+                    keyEvents(events.getSideOutput(DEAD).map(letter -> (Event) letter.input()))
+                            .process("letters", new Forwarder())
+                            .writeTo(Placeholders.createSink());
+                    events.filter(event -> false)
+                            .union(keyEvents(events).process("forward", new Forwarder()))
+                            .map(event -> failAt(event, 1));
+                }))
+                .start();
+
+        harness.addRecords("events", new Event("a", 0), new Event("a", 1));
+
+        assertThat(harness.getOutput(Event.class)).containsExactly(new Event("a", 1));
+    }
+
+    @Test
     void keepsEffectsOfOperatorIfKeyOfNextOperatorIsNull() {
         JobHarness harness = JobHarness.builder(new GraphJob(graph -> {
                     DataStream<Event> first = keyEvents(readEvents(graph, "events"))

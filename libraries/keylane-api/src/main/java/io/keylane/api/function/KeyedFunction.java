@@ -29,7 +29,7 @@ public interface KeyedFunction<K, I, O> {
     }
 
     /**
-     * Returns by how much the event time of a timer's output may precede the timer. The watermark of the following
+     * Returns by how much the event time of an output may precede its timer, or the watermark that its record sees. The watermark of the following
      * operators trails by this delay, so that the output is not late.
      */
     default long getOutputDelayMillis() {

@@ -27,6 +27,9 @@ public final class CallScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(CallScheduler.class);
     private static final double DURATION_WEIGHT = 0.05;
 
+    /** A timeout that is handled this much too late shows a pause. */
+    private static final long MIN_PAUSE_NANOS = 20_000_000;
+
     /** Receives either a response or a failure. */
     public interface ResultListener<R> {
         void handleResult(@Nullable R response, @Nullable Throwable failure);
@@ -132,6 +135,10 @@ public final class CallScheduler {
         private @Nullable CompletionStage<R> result;
         private EventLoop.@Nullable ScheduledAction timeout;
         private long startNanos;
+        private boolean isExtended;
+
+        /** Ends the call with its result. The thread that completes the call sets it. */
+        private volatile @Nullable Runnable completion;
 
         Call(CallQueue queue, AsyncCall<Q, R> declaration, Q request, ResultListener<R> listener) {
             this.queue = queue;
@@ -149,9 +156,9 @@ public final class CallScheduler {
             try {
                 result = Objects.requireNonNull(
                         declaration.function().apply(request), "The call's function returned null");
-                result.whenComplete((response, failure) -> loop.execute(() -> finishCall(response, failure)));
+                result.whenComplete((response, failure) -> submitCompletion(() -> finishCall(response, failure)));
             } catch (Throwable failure) {
-                loop.execute(() -> finishCall(null, failure));
+                submitCompletion(() -> finishCall(null, failure));
             }
         }
 
@@ -170,8 +177,25 @@ public final class CallScheduler {
             }
         }
 
+        private void submitCompletion(Runnable action) {
+            completion = action;
+            loop.execute(action);
+        }
+
         private void handleTimeout() {
-            if (queue.runningCalls.contains(this)) {
+            if (!queue.runningCalls.contains(this)) {
+                return;
+            }
+            Runnable queuedCompletion = completion;
+            long timeoutNanos = declaration.timeout().toNanos();
+            long overdueNanos = loop.getNanos() - startNanos - timeoutNanos;
+            if (queuedCompletion != null) {
+                queuedCompletion.run();
+            } else if (overdueNanos >= MIN_PAUSE_NANOS && !isExtended) {
+                // A pause of the process has also kept the call's client from sending or receiving.
+                isExtended = true;
+                timeout = loop.schedule(timeoutNanos, this::handleTimeout);
+            } else {
                 timeoutCount++;
                 cancelCall();
                 finishCall(null, new TimeoutException("No response within timeout=" + declaration.timeout()));

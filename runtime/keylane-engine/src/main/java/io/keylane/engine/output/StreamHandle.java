@@ -4,6 +4,7 @@ import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.StreamSnapshot;
 import io.keylane.api.connector.StreamWriter;
+import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.Failure;
 import io.keylane.protocol.runtime.Environment;
 import io.keylane.protocol.runtime.EventLoop;
@@ -180,7 +181,7 @@ final class StreamHandle {
             try {
                 openWriter.close();
             } catch (RuntimeException exception) {
-                LOG.warn("Cannot close output stream {}", streamIndex, exception);
+                LOG.warn("Cannot close output stream {}", streamIndex, RedactedException.redactException(exception));
             }
         }
     }
@@ -227,8 +228,8 @@ final class StreamHandle {
     private void reportException(String verb, RuntimeException exception) {
         boolean isFatal = exception instanceof ConnectorException;
         String message = "Cannot %s output stream %d: %s"
-                .formatted(verb, streamIndex, isFatal ? exception.getMessage() : exception);
-        LOG.debug(message, exception);
+                .formatted(verb, streamIndex, RedactedException.describeConnectorFailure(exception));
+        LOG.debug(message, RedactedException.redactException(exception));
         onFailure.accept(new Failure(isFatal, message, "", -1, -1));
     }
 }

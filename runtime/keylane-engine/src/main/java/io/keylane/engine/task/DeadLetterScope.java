@@ -1,7 +1,6 @@
 package io.keylane.engine.task;
 
 import io.keylane.api.JobGraph;
-import io.keylane.api.function.DeadLetter;
 import io.keylane.api.function.SideOutput;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
@@ -23,7 +22,7 @@ record DeadLetterScope(@Nullable GraphNode receiver, boolean isWithinInvocation)
     /** Returns the scope of the outputs of {@code node}, whose input has this scope. */
     DeadLetterScope passNode(JobGraph graph, GraphNode node) {
         boolean isKeyed = node.operation() instanceof Operation.Process;
-        if (findTag(node) != null) {
+        if (node.findDeadLetterTag() != null) {
             return new DeadLetterScope(node, isKeyed);
         } else if (isKeyed) {
             return NONE;
@@ -31,7 +30,7 @@ record DeadLetterScope(@Nullable GraphNode receiver, boolean isWithinInvocation)
             return this;
         }
         // The steps after a union also follow the tags of its other inputs.
-        return listPrecedingReceivers(node)
+        return node.listPrecedingReceivers().stream()
                 .filter(other -> !feedsEarlierOperator(graph, other, node.keyedDepth()))
                 .min(Comparator.comparingInt(GraphNode::index))
                 .map(other -> new DeadLetterScope(other, false))
@@ -50,15 +49,8 @@ record DeadLetterScope(@Nullable GraphNode receiver, boolean isWithinInvocation)
         return receiver != null || findFollowingReceiver(graph, step) != null;
     }
 
-    static @Nullable SideOutput<DeadLetter> findTag(GraphNode node) {
-        if (node.operation() instanceof Operation.DeadLetters deadLetters) {
-            return deadLetters.tag();
-        }
-        return node.operation() instanceof Operation.Process<?, ?, ?> process ? process.deadLetters() : null;
-    }
-
     private static @Nullable GraphNode findFollowingReceiver(JobGraph graph, GraphNode node) {
-        if (findTag(node) != null) {
+        if (node.findDeadLetterTag() != null) {
             return node;
         }
         return node.operation() instanceof Operation.Process
@@ -70,18 +62,9 @@ record DeadLetterScope(@Nullable GraphNode receiver, boolean isWithinInvocation)
                         .orElse(null);
     }
 
-    private static Stream<GraphNode> listPrecedingReceivers(GraphNode node) {
-        return node.inputs().stream().map(GraphNode.Edge::node).flatMap(parent -> {
-            if (findTag(parent) != null) {
-                return Stream.of(parent);
-            }
-            return parent.operation() instanceof Operation.Process ? Stream.empty() : listPrecedingReceivers(parent);
-        });
-    }
-
     /** A record cannot return from {@code keyedDepth} to an operator of that depth or a lower one. */
     private static boolean feedsEarlierOperator(JobGraph graph, GraphNode receiver, int keyedDepth) {
-        return listConsumers(graph, receiver, findTag(receiver))
+        return listConsumers(graph, receiver, receiver.findDeadLetterTag())
                 .anyMatch(child -> reachesOperator(graph, child, keyedDepth));
     }
 

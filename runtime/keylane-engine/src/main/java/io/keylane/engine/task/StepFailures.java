@@ -163,7 +163,7 @@ final class StepFailures {
         try {
             Objects.requireNonNull(outputsByNodeIndex.get(receiver.index()))
                     .emit(
-                            Objects.requireNonNull(DeadLetterScope.findTag(receiver)),
+                            Objects.requireNonNull(receiver.findDeadLetterTag()),
                             new DeadLetter(operator, null, input, location.partition(), location.offset(), failure));
         } catch (OperatorException exception) {
             throw exception;
