@@ -69,7 +69,7 @@ final class SessionWindowOperator<K, T, S, C, O> extends WindowOperator<K, T, S,
 
     /** A record at a session's end still extends it, so the session fires 1 ms after its latest time. */
     @Override
-    public long getOutputDelayMillis() {
+    long getFiringDelayMillis() {
         return 1;
     }
 

@@ -54,6 +54,17 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
     /** Returns for how long a window is kept after it has closed. */
     abstract long getRetentionMillis();
 
+    /** Returns by how much a window's firing follows its latest time. */
+    long getFiringDelayMillis() {
+        return 0;
+    }
+
+    /** A window can fire until it has closed. */
+    @Override
+    public final long getOutputDelayMillis() {
+        return options.getClosingTime(getFiringDelayMillis());
+    }
+
     /** Returns the states that hold the summaries. */
     abstract List<State<?>> getWindowStates();
 
@@ -73,7 +84,7 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
 
     @Override
     public final long getCleanupWatermark(long watermark) {
-        long delayMillis = options.getClosingTime(getOutputDelayMillis());
+        long delayMillis = getOutputDelayMillis();
         return watermark < Long.MIN_VALUE + delayMillis ? Long.MIN_VALUE : watermark - delayMillis;
     }
 
@@ -106,7 +117,7 @@ abstract sealed class WindowOperator<K, T, S, C, O> implements KeyedFunction<K, 
     }
 
     final long getFiringTime(Window window) {
-        return Window.addSaturating(window.getMaxTimeMillis(), getOutputDelayMillis());
+        return Window.addSaturating(window.getMaxTimeMillis(), getFiringDelayMillis());
     }
 
     /**

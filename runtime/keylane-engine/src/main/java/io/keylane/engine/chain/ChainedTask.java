@@ -1,7 +1,6 @@
 package io.keylane.engine.chain;
 
 import io.keylane.api.function.Timer;
-import io.keylane.api.graph.Operation;
 import io.keylane.engine.client.StateClient;
 import io.keylane.engine.exchange.ExchangeReceiver;
 import io.keylane.engine.flow.PendingBytes;
@@ -244,12 +243,7 @@ final class ChainedTask implements TaskInput {
 
         FragmentEvents(int index) {
             this.index = index;
-            outputDelayMillis = factory.graph().getKeyedOperators(index).stream()
-                    .mapToLong(node -> ((Operation.Process<?, ?, ?>) node.operation())
-                            .function()
-                            .getOutputDelayMillis())
-                    .max()
-                    .orElse(0);
+            outputDelayMillis = factory.graph().getOutputDelayMillis(index);
         }
 
         @Override

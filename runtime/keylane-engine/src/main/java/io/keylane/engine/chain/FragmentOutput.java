@@ -95,12 +95,16 @@ final class FragmentOutput implements Fragment {
                 .map(GraphNode::index)
                 .toList()
                 .indexOf(operator.index());
+        boolean hasDeadLetters = graph.getNodes().stream().anyMatch(node -> node.findDeadLetterTag() != null);
         return (record, writer) -> {
             Invocation cause = index == 0 ? null : outboxTarget.getInvocation();
             writer.writeVarLong(operator.keyedDepth());
             writeCause(cause, writer);
             encoder.encodeKey(operation, record);
             encoder.encodeRecord(operation, record);
+            if (hasDeadLetters) {
+                encoder.checkReadable(operation);
+            }
             int start = writer.beginSized();
             encoder.writeToChunk(
                     writer,

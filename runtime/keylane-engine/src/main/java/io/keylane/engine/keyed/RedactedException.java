@@ -25,7 +25,7 @@ public final class RedactedException extends RuntimeException {
                     + "|files|kafka|node|worker|store|storage|coordinator)\\..*");
     private static final Pattern JDK_CLASS = Pattern.compile("(java|javax|jdk|sun|com\\.sun)\\..*");
     private static final Pattern CLIENT_CLASS =
-            Pattern.compile("org\\.apache\\.(kafka\\.(?!.*Serializ)(clients|common)|ratis)\\..*");
+            Pattern.compile("org\\.apache\\.(kafka\\.(?!.*[sS]erializ)(clients|common)|ratis)\\..*");
 
     /** Its factory methods have constant messages. */
     private static final String PROTOBUF_ERRORS = "com.google.protobuf.InvalidProtocolBufferException";

@@ -2,6 +2,7 @@ package io.keylane.engine.worker;
 
 import io.keylane.api.JobGraph;
 import io.keylane.api.graph.Operation;
+import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.message.ControlMessage;
 import io.keylane.protocol.message.ControlMessage.AssignedPartition;
@@ -143,7 +144,7 @@ public final class PartitionDiscovery {
         try {
             lookup.run();
         } catch (RuntimeException exception) {
-            LOG.warn("Cannot look for new partitions: {}", exception.toString());
+            LOG.warn("Cannot look for new partitions: {}", RedactedException.describeConnectorFailure(exception));
         }
     }
 

@@ -6,6 +6,7 @@ import io.keylane.api.connector.Destination;
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.graph.GraphNode;
 import io.keylane.api.graph.Operation;
+import io.keylane.engine.keyed.RedactedException;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.StateSchema;
 import io.keylane.protocol.message.ControlMessage;
@@ -75,7 +76,7 @@ public record PreparedJob(
         for (Operation.Read<?> read : discoveryGraph.getOperations(Operation.Read.class)) {
             outage = outage.isEmpty() ? read.source().describeOutage() : outage;
         }
-        return outage;
+        return outage.isEmpty() ? outage : RedactedException.limitLength(outage);
     }
 
     /** No task may be running. */

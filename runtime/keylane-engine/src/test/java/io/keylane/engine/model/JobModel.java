@@ -5,7 +5,6 @@ import static io.keylane.engine.model.PromiseViolation.Promise.P4;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keylane.api.function.Timer;
-import io.keylane.api.window.Windows;
 import io.keylane.protocol.EventTimeState;
 import io.keylane.protocol.SourcePosition;
 import io.keylane.protocol.format.KeyGroups;
@@ -125,16 +124,9 @@ public final class JobModel {
     /** Returns whether the last checkpoint covers all input, and all timers that the input makes due. */
     public boolean isCaughtUp() {
         long inputWatermark = getInputWatermark();
-        // The fragment after a session window trails by 1 ms.
-        boolean isDelayed = program.features().hasChainedOperator()
-                && program.features().window() != null
-                && program.features().window().windows() instanceof Windows.Sessions
-                && inputWatermark != Long.MIN_VALUE
-                && inputWatermark != Timer.END_OF_INPUT_MILLIS;
-        long expectedWatermark = isDelayed ? inputWatermark - 1 : inputWatermark;
         return IntStream.range(0, offsets.length)
                         .allMatch(partition -> offsets[partition] == input.getEndOffset(partition))
-                && Arrays.stream(keyGroupWatermarks).allMatch(watermark -> watermark == expectedWatermark)
+                && Arrays.stream(keyGroupWatermarks).allMatch(watermark -> watermark == inputWatermark)
                 && keys.values().stream().noneMatch(KeyModel::hasProcessingTimers);
     }
 

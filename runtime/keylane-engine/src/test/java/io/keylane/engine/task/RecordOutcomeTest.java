@@ -93,6 +93,7 @@ class RecordOutcomeTest {
         "record-write, 4, false",
         "record-read, 1, false",
         "record-read, 4, false",
+        "record-read, 4, true",
         "key-read, 1, false",
         "key-read, 4, false",
         "value-write, 1, false",
