@@ -43,10 +43,19 @@ public final class PrivateFiles {
                 ".",
                 ".tmp",
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(temporaryFile, text);
-        forcePath(temporaryFile);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        try {
+            Files.writeString(temporaryFile, text);
+            forcePath(temporaryFile);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
         forcePath(directory);
+    }
+
+    /** Returns whether {@code file} has the name that {@link #writeFile} leaves if its process is killed. */
+    public static boolean isTemporaryFile(Path file) {
+        return file.getFileName().toString().matches("\\.\\d+\\.tmp");
     }
 
     /** Makes the content of a file, or the entries of a directory, durable. */

@@ -103,10 +103,11 @@ public final class StateEraser {
 
     /** Returns the keys that had an entry. If a savepoint is unreachable, it fails after erasing from all others. */
     private Set<ByteBuffer> eraseFromSavepoints(
-            String operator, List<byte[]> keys, Set<Path> namedSavepoints, Consumer<String> output) {
+            String operator, List<byte[]> keys, Set<Path> namedSavepoints, Consumer<String> output) throws IOException {
         Set<Path> directories = new LinkedHashSet<>(namedSavepoints);
         List<String> failures = new ArrayList<>();
         for (SavepointLocation location : client.listSavepoints(jobName)) {
+            RegisteredSavepoints.waitUntilWritten(location, purgeTimeout);
             String failure = RegisteredSavepoints.findAccessFailure(location);
             if (failure == null) {
                 directories.add(Path.of(location.path()));
@@ -117,7 +118,7 @@ public final class StateEraser {
         Set<ByteBuffer> allMatchedKeys = new HashSet<>();
         for (Path directory : directories) {
             try {
-                Set<ByteBuffer> matchedKeys = new SavepointEraser(directory, graph).eraseKeys(operator, keys);
+                Set<ByteBuffer> matchedKeys = SavepointEraser.eraseKeys(directory, graph, operator, keys, purgeTimeout);
                 allMatchedKeys.addAll(matchedKeys);
                 output.accept("Erased %d keys from %s.".formatted(matchedKeys.size(), directory));
             } catch (IOException | StartupException exception) {

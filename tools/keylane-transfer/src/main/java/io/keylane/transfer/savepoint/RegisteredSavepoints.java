@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,11 @@ public record RegisteredSavepoints(ClusterClient client, String jobName) {
     /** Returns whether this machine wrote the savepoint, and no longer has its directory. */
     public static boolean isMissing(SavepointLocation location) {
         return location.host().equals(getHostName()) && Files.notExists(Path.of(location.path()));
+    }
+
+    /** Waits up to {@code timeout} for a command that is writing the savepoint at {@code location}. */
+    public static void waitUntilWritten(SavepointLocation location, Duration timeout) throws IOException {
+        SavepointLock.lockForReading(Path.of(location.path()), timeout).close();
     }
 
     /** Returns why this machine cannot read the savepoint at {@code location}, or null. */

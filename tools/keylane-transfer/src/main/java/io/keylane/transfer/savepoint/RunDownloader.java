@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,8 +37,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the runs of a pinned checkpoint from all storage nodes at once. It skips the runs that the directory has, and
- * links those that an earlier savepoint has intact.
+ * Copies the runs of a pinned checkpoint from all storage nodes at once. It skips the runs that the directory has intact,
+ * and links those that an earlier savepoint has intact.
  */
 final class RunDownloader implements SharedDownload.Downloader {
     private static final int STREAMS_PER_NODE = 3;
@@ -67,15 +66,21 @@ final class RunDownloader implements SharedDownload.Downloader {
     private final long startNanos = System.nanoTime();
     private final Set<String> unreachableNodes = ConcurrentHashMap.newKeySet();
     private final Map<Integer, List<SavedRun>> runsByShard = new ConcurrentSkipListMap<>();
-    private final Set<Path> unsyncedFiles = ConcurrentHashMap.newKeySet();
+    private final Map<Path, RunFileWriter> unsyncedFiles = new ConcurrentHashMap<>();
+    private final PartialRunFiles partialFiles = new PartialRunFiles();
+    private final boolean isLeader;
     private final AtomicInteger formatVersion = new AtomicInteger();
     private final AtomicLong downloadedBytes;
 
     /** Includes the shards that other machines have claimed. */
     private final AtomicInteger handledShardCount = new AtomicInteger();
 
-    /** {@code downloadedBytes} counts what comes from the storage nodes. */
-    RunDownloader(ClusterAccess access, TransferPlan plan, AtomicLong downloadedBytes) {
+    /**
+     * @param isLeader whether this process has the savepoint's lock, and so may delete the files of other writers
+     * @param downloadedBytes counts what comes from the storage nodes
+     */
+    RunDownloader(ClusterAccess access, TransferPlan plan, boolean isLeader, AtomicLong downloadedBytes) {
+        this.isLeader = isLeader;
         this.access = access;
         this.plan = plan;
         this.directory = plan.directory();
@@ -90,6 +95,7 @@ final class RunDownloader implements SharedDownload.Downloader {
         int streamCount = Math.min(
                 MAX_STREAM_COUNT, STREAMS_PER_NODE * plan.placement().nodes().size());
         handledShardCount.set(0);
+        partialFiles.scanDirectory(directory);
         List<BackupConnection> connections = new ArrayList<>();
         try {
             List<Futures.Task> streams = new ArrayList<>();
@@ -113,8 +119,8 @@ final class RunDownloader implements SharedDownload.Downloader {
             connections.forEach(BackupConnection::close);
         }
         Futures.runTasks(
-                unsyncedFiles.stream()
-                        .<Futures.Task>map(file -> () -> RunFile.finishFile(file))
+                unsyncedFiles.values().stream()
+                        .<Futures.Task>map(writer -> writer::finishFile)
                         .toList(),
                 SYNC_THREAD_COUNT);
         unsyncedFiles.clear();
@@ -163,20 +169,28 @@ final class RunDownloader implements SharedDownload.Downloader {
         List<SavedRun> runs = new ArrayList<>();
         for (RunSummary run : listing.runs()) {
             Path file = RunFile.getPath(directory, shard, run.runId());
-            if (!Files.exists(file)
-                    && !unsyncedFiles.contains(file)
+            if (!unsyncedFiles.containsKey(file)
+                    && !tryKeepFile(file, run.runId())
                     && !tryLinkBaseFile(file, run.runId())
                     && !tryDownloadRun(connection, nodeName, shard, run.runId())) {
                 return false;
             }
+            RunFileWriter unsynced = unsyncedFiles.get(file);
             runs.add(SavedRun.create(
-                    run.runId(),
-                    Files.size(unsyncedFiles.contains(file) ? RunFile.getPartialPath(file) : file),
-                    run.reclaimedExpiry()));
+                    run.runId(), unsynced == null ? Files.size(file) : unsynced.getFileBytes(), run.reclaimedExpiry()));
         }
         formatVersion.accumulateAndGet(Objects.requireNonNull(listing.format()).version(), Math::max);
         runsByShard.put(shard, runs);
         return true;
+    }
+
+    /** Returns whether an earlier command has left {@code file} intact on the disk. */
+    private static boolean tryKeepFile(Path file, long runId) throws IOException {
+        boolean isIntact = Files.exists(file) && RunFile.isIntact(file, runId);
+        if (!isIntact) {
+            Files.deleteIfExists(file);
+        }
+        return isIntact;
     }
 
     private boolean tryLinkBaseFile(Path file, long runId) throws IOException {
@@ -192,8 +206,12 @@ final class RunDownloader implements SharedDownload.Downloader {
         try {
             Files.createLink(file, baseFile);
         } catch (FileSystemException | UnsupportedOperationException linkFailure) {
-            Files.copy(baseFile, RunFile.getPartialPath(file), StandardCopyOption.REPLACE_EXISTING);
-            finishFile(file);
+            try (RunFileWriter writer = RunFileWriter.create(file, runId, baseFile)) {
+                if (!writer.isComplete()) {
+                    return false;
+                }
+                finishFile(file, writer);
+            }
         }
         return true;
     }
@@ -201,7 +219,12 @@ final class RunDownloader implements SharedDownload.Downloader {
     private boolean tryDownloadRun(BackupConnection connection, String nodeName, int shard, long runId)
             throws IOException {
         Path path = RunFile.getPath(directory, shard, runId);
-        try (RunFile file = RunFile.openForWriting(path, runId)) {
+        Path earlierFile = partialFiles.takeLongestFile(path);
+        try (RunFileWriter file = RunFileWriter.create(path, runId, earlierFile)) {
+            partialFiles.addFile(file.getPartialFile());
+            if (isLeader && earlierFile != null) {
+                Files.deleteIfExists(earlierFile);
+            }
             while (!file.isComplete()) {
                 PinnedRunResponse response = sendRequest(
                         connection, nodeName, shard, RunQuery.createForParts(shard, runId, file.getNextPartIndex()));
@@ -212,7 +235,7 @@ final class RunDownloader implements SharedDownload.Downloader {
                 file.appendPage(page);
                 recordBytes(page.countBytes());
             }
-            finishFile(path);
+            finishFile(path, file);
             return true;
         } catch (StoreException corruption) {
             System.err.printf("%s sent a damaged run of shard=%d; asking another replica.%n", nodeName, shard);
@@ -220,11 +243,11 @@ final class RunDownloader implements SharedDownload.Downloader {
         }
     }
 
-    private void finishFile(Path file) throws IOException {
-        if (Files.size(RunFile.getPartialPath(file)) < MIN_SYNCED_FILE_BYTES) {
-            unsyncedFiles.add(file);
+    private void finishFile(Path file, RunFileWriter writer) throws IOException {
+        if (writer.getFileBytes() < MIN_SYNCED_FILE_BYTES) {
+            unsyncedFiles.put(file, writer);
         } else {
-            RunFile.finishFile(file);
+            writer.finishFile();
         }
     }
 

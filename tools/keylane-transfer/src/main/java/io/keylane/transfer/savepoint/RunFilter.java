@@ -99,14 +99,14 @@ final class RunFilter {
         try (ShardSnapshot snapshot = store.openSnapshot(OUTPUT_SHARD)) {
             for (RunSummary run : snapshot.listRuns()) {
                 Path path = RunFile.getPath(directory, shard, run.runId());
-                try (RunFile file = RunFile.openForWriting(path, run.runId())) {
+                try (RunFileWriter file = RunFileWriter.create(path, run.runId(), null)) {
                     while (!file.isComplete()) {
                         file.appendPage(snapshot.readRun(
                                 RunQuery.createForParts(OUTPUT_SHARD, run.runId(), file.getNextPartIndex()),
                                 PAGE_BYTES));
                     }
+                    file.finishFile();
                 }
-                RunFile.finishFile(path);
                 savedRuns.add(SavedRun.create(run.runId(), Files.size(path)));
             }
         }

@@ -23,9 +23,16 @@ final class RunSavepoint implements Savepoint {
     private final SavepointRuns runs;
     private final String restoreProgress;
     private final @Nullable Path workDirectory;
+    private final SavepointLock lock;
 
-    RunSavepoint(Path directory, SavepointManifest manifest, SavepointRuns runs, @Nullable Path workDirectory)
+    RunSavepoint(
+            Path directory,
+            SavepointManifest manifest,
+            SavepointRuns runs,
+            @Nullable Path workDirectory,
+            SavepointLock lock)
             throws IOException {
+        this.lock = lock;
         this.workDirectory = workDirectory;
         this.directory = directory;
         this.manifest = manifest;
@@ -103,5 +110,7 @@ final class RunSavepoint implements Savepoint {
     }
 
     @Override
-    public void close() {}
+    public void close() throws IOException {
+        lock.close();
+    }
 }

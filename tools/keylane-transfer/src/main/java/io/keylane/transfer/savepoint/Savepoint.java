@@ -15,13 +15,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A complete savepoint of any format. */
 public interface Savepoint extends StateSource {
-    /** Checks the manifest and the size of each file. */
+    /** Checks the manifest and the size of each file. No command rewrites the savepoint until it is closed. */
     static Savepoint open(Path directory) throws IOException {
         return open(directory, null);
     }
 
     /** With a {@code workDirectory}, each {@link TransferAssistant} of that directory takes a part of a restore. */
     static Savepoint open(Path directory, @Nullable Path workDirectory) throws IOException {
+        SavepointLock lock = SavepointEraser.lockForReading(directory);
+        try {
+            return openLocked(directory, workDirectory, lock);
+        } catch (IOException | RuntimeException exception) {
+            lock.close();
+            throw exception;
+        }
+    }
+
+    private static Savepoint openLocked(Path directory, @Nullable Path workDirectory, SavepointLock lock)
+            throws IOException {
         SavepointManifest manifest = SavepointManifest.readManifest(directory);
         SavepointRuns runs = manifest.runs();
         if (runs == null && workDirectory != null) {
@@ -30,8 +41,8 @@ public interface Savepoint extends StateSource {
                             .formatted(directory));
         }
         return runs == null
-                ? new SavepointSource(directory)
-                : new RunSavepoint(directory, manifest, runs, workDirectory);
+                ? new SavepointSource(directory, lock)
+                : new RunSavepoint(directory, manifest, runs, workDirectory, lock);
     }
 
     static void checkFileSize(Path file, long expectedBytes) throws IOException {

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -34,16 +35,50 @@ public final class SavepointEraser {
     private final Path directory;
     private final SavepointManifest manifest;
 
-    public SavepointEraser(Path directory, JobGraph graph) throws IOException {
+    private SavepointEraser(Path directory, JobGraph graph) throws IOException {
         this.directory = directory;
         manifest = SavepointManifest.readManifest(directory);
         // The keys were serialized by this graph.
         StateFormat.listFormats(graph, manifest.catalog());
     }
 
+    /** Returns those of {@code keys} that had an entry. It waits up to {@code lockTimeout} for other commands. */
+    public static Set<ByteBuffer> eraseKeys(
+            Path directory, JobGraph graph, String operator, List<byte[]> keys, Duration lockTimeout)
+            throws IOException {
+        try (var unused = SavepointLock.lockForWriting(directory, lockTimeout)) {
+            movePendingFiles(directory);
+            return new SavepointEraser(directory, graph).rewriteShards(operator, keys);
+        }
+    }
+
+    /** Returns a lock under which no erasure is pending. */
+    static SavepointLock lockForReading(Path directory) throws IOException {
+        while (true) {
+            finishErasure(directory);
+            SavepointLock lock = SavepointLock.lockForReading(directory, SavepointLock.DEFAULT_TIMEOUT);
+            if (!hasPendingErasure(directory)) {
+                return lock;
+            }
+            lock.close();
+        }
+    }
+
     static void finishErasure(Path directory) throws IOException {
+        if (hasPendingErasure(directory)) {
+            try (var unused = SavepointLock.lockForWriting(directory, SavepointLock.DEFAULT_TIMEOUT)) {
+                movePendingFiles(directory);
+            }
+        }
+    }
+
+    private static boolean hasPendingErasure(Path directory) {
+        return Files.exists(directory.resolve(PENDING_DIRECTORY).resolve(SavepointManifest.FILE_NAME));
+    }
+
+    private static void movePendingFiles(Path directory) throws IOException {
         Path pending = directory.resolve(PENDING_DIRECTORY);
-        if (Files.exists(pending.resolve(SavepointManifest.FILE_NAME))) {
+        if (hasPendingErasure(directory)) {
             try (Stream<Path> files = Files.list(pending)) {
                 for (Path file : files.sorted(Comparator.comparing(path -> path.endsWith(SavepointManifest.FILE_NAME)))
                         .toList()) {
@@ -55,8 +90,7 @@ public final class SavepointEraser {
         }
     }
 
-    /** Returns those of {@code keys} that had an entry. */
-    public Set<ByteBuffer> eraseKeys(String operator, List<byte[]> keys) throws IOException {
+    private Set<ByteBuffer> rewriteShards(String operator, List<byte[]> keys) throws IOException {
         Path pending = directory.resolve(PENDING_DIRECTORY);
         PrivateFiles.deleteRecursively(pending);
         PrivateFiles.createDirectory(pending);
@@ -91,7 +125,7 @@ public final class SavepointEraser {
             PrivateFiles.forcePath(ShardFile.getPath(pending, shard.getKey()));
         }
         manifest.writeManifest(pending);
-        finishErasure(directory);
+        movePendingFiles(directory);
         return matchedKeys;
     }
 

@@ -15,6 +15,7 @@ public final class SavepointSource implements Savepoint, ImportSource {
     private static final int MAX_OPEN_FILE_COUNT = 64;
 
     private final Path directory;
+    private final SavepointLock lock;
     private final SavepointManifest manifest;
     private final String progressPrefix;
     private final long totalBytes;
@@ -23,7 +24,8 @@ public final class SavepointSource implements Savepoint, ImportSource {
     private long blockCount;
     private long readBytes;
 
-    public SavepointSource(Path directory) throws IOException {
+    SavepointSource(Path directory, SavepointLock lock) throws IOException {
+        this.lock = lock;
         this.directory = directory;
         manifest = SavepointManifest.readManifest(directory);
         progressPrefix = "savepoint " + manifest.computeChecksum() + " ";
@@ -48,7 +50,7 @@ public final class SavepointSource implements Savepoint, ImportSource {
 
     @Override
     public boolean seekProgress(String progress, int keyGroupCount) throws IOException {
-        close();
+        closeFiles();
         nextShard = 0;
         blockCount = 0;
         readBytes = 0;
@@ -84,6 +86,12 @@ public final class SavepointSource implements Savepoint, ImportSource {
 
     @Override
     public void close() throws IOException {
+        try (lock) {
+            closeFiles();
+        }
+    }
+
+    private void closeFiles() throws IOException {
         while (!openFiles.isEmpty()) {
             openFiles.removeFirst().close();
         }

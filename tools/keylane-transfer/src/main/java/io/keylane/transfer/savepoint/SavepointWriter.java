@@ -47,19 +47,34 @@ public final class SavepointWriter {
             throw new StartupException("%s is a file, expected a new or empty directory".formatted(directory));
         }
         PrivateFiles.createDirectory(directory);
-        // Run files without a manifest are what an interrupted command has left.
+        requireNoOtherFiles();
+    }
+
+    public SavepointManifest writeSavepoint() throws IOException {
+        try (var unused = SavepointLock.lockForWriting(directory, SavepointLock.DEFAULT_TIMEOUT)) {
+            // The lock's previous holder may have completed a savepoint.
+            requireNoOtherFiles();
+            for (Path file : listFiles()) {
+                if (PrivateFiles.isTemporaryFile(file)) {
+                    Files.delete(file);
+                }
+            }
+            SavepointManifest manifest = PinnedScan.runScan(client, this::copyCheckpoint);
+            manifest.writeManifest(directory);
+            return manifest;
+        }
+    }
+
+    /** Accepts what an interrupted command has left, which does not include a manifest. */
+    private void requireNoOtherFiles() throws IOException {
         for (Path file : listFiles()) {
-            if (!RunFile.isRunFile(file)) {
+            if (!RunFile.isRunFile(file)
+                    && !PrivateFiles.isTemporaryFile(file)
+                    && !file.endsWith(SavepointLock.FILE_NAME)) {
                 throw new StartupException(
                         "%s must be a new or empty directory, but it has %s".formatted(directory, file.getFileName()));
             }
         }
-    }
-
-    public SavepointManifest writeSavepoint() throws IOException {
-        SavepointManifest manifest = PinnedScan.runScan(client, this::copyCheckpoint);
-        manifest.writeManifest(directory);
-        return manifest;
     }
 
     /** Returns the size of what came from the storage nodes. */
@@ -102,7 +117,7 @@ public final class SavepointWriter {
     }
 
     private DownloadedShards downloadShards(TransferPlan plan) throws IOException {
-        RunDownloader downloader = new RunDownloader(client.getAccess(), plan, downloadedBytes);
+        RunDownloader downloader = new RunDownloader(client.getAccess(), plan, true, downloadedBytes);
         if (workDirectory == null) {
             return downloader.downloadShards(shard -> true);
         }

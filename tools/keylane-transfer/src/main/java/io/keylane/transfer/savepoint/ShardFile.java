@@ -39,6 +39,7 @@ final class ShardFile implements Closeable {
     private final int shard;
     private final String savepointId;
     private final FileChannel channel;
+    private final FileRanges ranges;
     private long offset;
 
     private ShardFile(Path directory, int shard, String savepointId, Set<StandardOpenOption> options)
@@ -48,6 +49,7 @@ final class ShardFile implements Closeable {
         this.savepointId = savepointId;
         this.channel = FileChannel.open(
                 file, options, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        this.ranges = FileRanges.openDirect(file);
     }
 
     static ShardFile createFile(Path directory, int shard, PinnedCheckpoint pin) throws IOException {
@@ -114,11 +116,13 @@ final class ShardFile implements Closeable {
 
     @Override
     public void close() throws IOException {
-        channel.close();
+        try (ranges) {
+            channel.close();
+        }
     }
 
     private ByteBuffer readBytes(long position, int length) throws IOException {
-        byte[] bytes = length > Segment.MAX_ENTRIES_BYTES ? null : FileRanges.readRange(channel, position, length);
+        byte[] bytes = length > Segment.MAX_ENTRIES_BYTES ? null : ranges.readRange(position, length);
         if (bytes == null) {
             throw createDamage();
         }

@@ -6,6 +6,7 @@ import io.keylane.admin.Polling;
 import io.keylane.node.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,8 +23,11 @@ public final class TransferAssistant {
 
     /** Returns the bytes that it has copied, once a transfer has succeeded. After a failed one, it waits for the next. */
     public long assistTransfer(Path workDirectory) throws IOException {
+        // Once only: a repeated command can succeed while this process still waits for the killed one.
+        Optional<String> earlierSuccess = TransferGroup.readLastSuccess(workDirectory);
         while (true) {
-            TransferGroup group = TransferGroup.joinGroup(workDirectory).orElse(null);
+            TransferGroup group =
+                    TransferGroup.joinGroup(workDirectory, earlierSuccess).orElse(null);
             if (group == null) {
                 return copiedBytes.get();
             }
@@ -35,7 +39,10 @@ public final class TransferAssistant {
             } catch (ClusterUnavailableException exception) {
                 System.err.println(exception.getMessage() + ". The other machines continue without this one.");
             } catch (IOException exception) {
-                if (!group.isFinished()) {
+                // The leader deletes the unfinished files of the runs that it has taken over.
+                boolean isTakenOver = exception instanceof NoSuchFileException missing
+                        && RunFile.isPartialFile(Path.of(missing.getFile()));
+                if (!isTakenOver && !group.isFinished()) {
                     throw exception;
                 }
             }
@@ -64,7 +71,10 @@ public final class TransferAssistant {
             new RestoreScheduler(access, plan, runs, group, copiedBytes)
                     .restoreShards(() -> group.readPlan().map(TransferPlan::placement));
         } else {
-            new SharedDownload(group, plan.placement().getShardCount(), new RunDownloader(access, plan, copiedBytes))
+            new SharedDownload(
+                            group,
+                            plan.placement().getShardCount(),
+                            new RunDownloader(access, plan, false, copiedBytes))
                     .assistLeader();
         }
     }

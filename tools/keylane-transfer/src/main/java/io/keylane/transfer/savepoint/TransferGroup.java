@@ -65,9 +65,12 @@ final class TransferGroup implements Closeable {
         return new TransferGroup(directory, LEADER_NAME);
     }
 
-    /** Waits for a group whose leader is running. Returns none if a transfer succeeds before that. */
-    static Optional<TransferGroup> joinGroup(Path workDirectory) throws IOException {
-        Optional<String> earlierSuccess = readFile(workDirectory.resolve(SUCCESS_FILE_NAME));
+    static Optional<String> readLastSuccess(Path workDirectory) throws IOException {
+        return readFile(workDirectory.resolve(SUCCESS_FILE_NAME));
+    }
+
+    /** Waits for a group whose leader is running. Returns none if a transfer has succeeded after {@code earlierSuccess}. */
+    static Optional<TransferGroup> joinGroup(Path workDirectory, Optional<String> earlierSuccess) throws IOException {
         ProgressReporter progress = new ProgressReporter("Assisting");
         Map<Path, String> firstHeartbeats = new HashMap<>();
         for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < JOIN_TIMEOUT.toNanos(); ) {
@@ -82,7 +85,7 @@ final class TransferGroup implements Closeable {
                     }
                 }
             }
-            if (!readFile(workDirectory.resolve(SUCCESS_FILE_NAME)).equals(earlierSuccess)) {
+            if (!readLastSuccess(workDirectory).equals(earlierSuccess)) {
                 return Optional.empty();
             }
             progress.recordWait("a savepoint command with --work-directory=" + workDirectory);

@@ -62,16 +62,18 @@ class RunFileTest {
 
     /** Writes each part in a process of its own, which ends with a torn write. Returns the part count. */
     private int writeWithInterruptions() throws IOException {
+        Path earlierFile = null;
         for (int partIndex = 0; ; partIndex++) {
-            try (RunFile writer = RunFile.openForWriting(file, runId)) {
+            try (RunFileWriter writer = RunFileWriter.create(file, runId, earlierFile)) {
                 assertThat(writer.getNextPartIndex()).isEqualTo(partIndex);
                 if (writer.isComplete()) {
-                    RunFile.finishFile(file);
+                    writer.finishFile();
                     return partIndex;
                 }
                 writer.appendPage(readPart(partIndex));
+                earlierFile = writer.getPartialFile();
             }
-            Files.write(RunFile.getPartialPath(file), new byte[] {0, 0, 0, 1, 7}, StandardOpenOption.APPEND);
+            Files.write(earlierFile, new byte[] {0, 0, 0, 1, 7}, StandardOpenOption.APPEND);
         }
     }
 
@@ -90,15 +92,14 @@ class RunFileTest {
 
     @Test
     void staysIntactWhenPausedWriterContinuesAfterItsSuccessor() throws IOException {
-        try (RunFile paused = RunFile.openForWriting(file, runId)) {
+        try (RunFileWriter paused = RunFileWriter.create(file, runId, null)) {
             writeWithInterruptions();
             while (!paused.isComplete()) {
                 paused.appendPage(readPart(paused.getNextPartIndex()));
                 assertThat(RunFile.isIntact(file, runId)).isTrue();
             }
+            paused.finishFile();
         }
-        RunFile.openForWriting(file, runId).close();
-        RunFile.finishFile(file);
 
         assertThat(RunFile.isIntact(file, runId)).isTrue();
         assertThat(Files.size(file)).isLessThan(snapshot.listRuns().get(0).byteCount() / 2);
@@ -106,7 +107,7 @@ class RunFileTest {
 
     @Test
     void refusesDamagedPartFromNode() throws IOException {
-        try (RunFile writer = RunFile.openForWriting(file, runId)) {
+        try (RunFileWriter writer = RunFileWriter.create(file, runId, null)) {
             writer.appendPage(readPart(0));
             RunPage page = readPart(1);
             page.parts().get(0)[100]++;
@@ -130,5 +131,25 @@ class RunFileTest {
                     .hasMessageStartingWith(file + " is damaged");
             assertThat(RunFile.isIntact(file, runId)).isFalse();
         }
+    }
+
+    /** Zeroing the earlier file stands for the eviction of pages that a failed fsync has marked as clean. */
+    @Test
+    void dependsOnNoPageThatEarlierWriterHasLeft() throws IOException {
+        Path earlierFile = file.resolveSibling(file.getFileName() + ".partial");
+        writeWithInterruptions();
+        Files.move(file, earlierFile);
+        Path earlierInode = Files.createLink(directory.resolve("earlier-inode"), earlierFile);
+        PartialRunFiles partialFiles = new PartialRunFiles();
+        partialFiles.scanDirectory(directory);
+        assertThat(partialFiles.takeLongestFile(file)).matches(RunFile::isPartialFile);
+
+        try (RunFileWriter writer = RunFileWriter.create(file, runId, earlierFile)) {
+            assertThat(writer.isComplete()).isTrue();
+            writer.finishFile();
+        }
+        Files.write(earlierInode, new byte[(int) Files.size(earlierInode)], StandardOpenOption.WRITE);
+
+        assertThat(RunFile.isIntact(file, runId)).isTrue();
     }
 }

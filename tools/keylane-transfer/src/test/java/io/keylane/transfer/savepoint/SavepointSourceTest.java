@@ -73,7 +73,7 @@ class SavepointSourceTest {
     }
 
     private void verifySavepoint() throws IOException {
-        try (var source = new SavepointSource(directory)) {
+        try (var source = (SavepointSource) Savepoint.open(directory)) {
             source.verifyBlocks();
         }
     }
@@ -83,7 +83,7 @@ class SavepointSourceTest {
         Map<Integer, List<Integer>> blocksByShard = new HashMap<>();
         int batchCount = 0;
         for (String progress = ""; progress != null; batchCount++) {
-            try (var source = new SavepointSource(directory)) {
+            try (var source = (SavepointSource) Savepoint.open(directory)) {
                 assertThat(source.seekProgress("savepoint 1 1", SHARD_COUNT)).isFalse();
                 assertThat(source.seekProgress(progress, SHARD_COUNT)).isTrue();
                 ImportSource.Batch batch = source.readBatch();

@@ -3,14 +3,19 @@ package io.keylane.transfer.savepoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keylane.admin.Polling;
 import io.keylane.protocol.CheckpointId;
 import io.keylane.protocol.Placement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +30,13 @@ class SharedDownloadTest {
         return TransferGroup.createGroup(
                 workDirectory,
                 new TransferPlan(
-                        false, 1, new CheckpointId(1, 2), placement, directory.resolve("savepoint"), null, ""));
+                        false,
+                        1,
+                        new CheckpointId(1, 2),
+                        placement,
+                        directory.resolve("savepoint"),
+                        null,
+                        RunFile.COMPRESSOR_VERSION));
     }
 
     private static DownloadedShards claimShards(SharedDownload.Claims claims, int endShard) throws IOException {
@@ -41,7 +52,8 @@ class SharedDownloadTest {
     @Test
     void keepsPublishedShardsOfFailedAssistantAndTakesOverItsOtherClaims() throws IOException {
         try (TransferGroup leader = createGroup(directory)) {
-            try (TransferGroup assistant = TransferGroup.joinGroup(directory).orElseThrow()) {
+            try (TransferGroup assistant =
+                    TransferGroup.joinGroup(directory, Optional.empty()).orElseThrow()) {
                 SharedDownload download = new SharedDownload(assistant, SHARD_COUNT, claims -> {
                     DownloadedShards shards = claimShards(claims, 2);
                     if (shards.runsByShard().isEmpty() && claims.tryClaimShard(2)) {
@@ -66,7 +78,8 @@ class SharedDownloadTest {
         Files.writeString(Files.createDirectory(directory.resolve("transfer-0")).resolve("member-leader"), "killed");
         for (boolean isSuccess : new boolean[] {false, true}) {
             TransferGroup leader = createGroup(directory);
-            try (TransferGroup assistant = TransferGroup.joinGroup(directory).orElseThrow()) {
+            try (TransferGroup assistant =
+                    TransferGroup.joinGroup(directory, Optional.empty()).orElseThrow()) {
                 assertThat(assistant.readPlan().orElseThrow().directory()).isEqualTo(directory.resolve("savepoint"));
                 assertThat(assistant.listLiveMembers()).hasSize(2).isEqualTo(leader.listLiveMembers());
                 if (isSuccess) {
@@ -84,5 +97,26 @@ class SharedDownloadTest {
     void refusesWorkDirectoryWithinSavepoint() {
         assertThatThrownBy(() -> createGroup(directory.resolve("savepoint")))
                 .hasMessageContaining("outside the savepoint");
+    }
+
+    @Test
+    void endsAssistantWhenRepeatedCommandHasSucceededBeforeItNoticesTheFailure() throws Exception {
+        Files.createDirectory(directory.resolve("savepoint"));
+        FutureTask<Long> assistant = new FutureTask<>(() -> new TransferAssistant(null).assistTransfer(directory));
+        Thread thread = new Thread(assistant);
+        try (TransferGroup failed = createGroup(directory)) {
+            thread.start();
+            while (failed.listLiveMembers().size() < 2) {
+                Polling.sleepFor(Duration.ofMillis(10));
+            }
+            try (TransferGroup repeated = createGroup(directory)) {
+                repeated.finishTransfer();
+            }
+        }
+        try {
+            assertThat(assistant.get(30, TimeUnit.SECONDS)).isZero();
+        } finally {
+            thread.interrupt();
+        }
     }
 }

@@ -1,0 +1,120 @@
+package io.keylane.transfer.savepoint;
+
+import io.keylane.node.PrivateFiles;
+import io.keylane.protocol.format.Compression;
+import io.keylane.protocol.message.RunMessage.RunPage;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a {@link RunFile} under a temporary name that no other writer uses. Not thread-safe.
+ *
+ * <p>A successful fsync therefore covers each byte of the file. An earlier writer's file is copied and never
+ * continued: if its fsync has failed, its pages are readable and count as clean, but are not on the disk.
+ */
+final class RunFileWriter implements Closeable {
+    private final Path file;
+    private final Path partialFile;
+    private final FileChannel channel;
+    private RunFile.PartSequence parts;
+    private long fileBytes;
+
+    private RunFileWriter(Path file, long runId) throws IOException {
+        this.file = file;
+        partialFile = RunFile.createPartialPath(file);
+        parts = new RunFile.PartSequence(runId);
+        channel = FileChannel.open(
+                partialFile,
+                Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
+
+    /** Starts with the intact parts of {@code earlierFile}, if that exists. */
+    static RunFileWriter create(Path file, long runId, @Nullable Path earlierFile) throws IOException {
+        RunFileWriter writer = new RunFileWriter(file, runId);
+        try (RunFile earlier = earlierFile == null ? null : RunFile.openForReading(earlierFile, runId)) {
+            if (earlier != null) {
+                writer.parts = earlier.readIntactParts(writer::writeBytes);
+            }
+        } catch (NoSuchFileException finishedOrDeleted) {
+            return writer;
+        } catch (IOException exception) {
+            writer.close();
+            Files.deleteIfExists(writer.partialFile);
+            throw exception;
+        }
+        return writer;
+    }
+
+    Path getPartialFile() {
+        return partialFile;
+    }
+
+    long getFileBytes() {
+        return fileBytes;
+    }
+
+    int getNextPartIndex() {
+        return parts.getNextPartIndex();
+    }
+
+    boolean isComplete() {
+        return parts.isComplete();
+    }
+
+    /** Appends the next parts. A damaged one throws the store's corruption, and is not written. */
+    void appendPage(RunPage page) throws IOException {
+        for (byte[] part : page.parts()) {
+            byte[] frame = Compression.compressBytes(new byte[0], part);
+            ByteBuffer header = ByteBuffer.allocate(parts.getHeaderBytes());
+            if (parts.getNextPartIndex() == 0) {
+                header.putInt(page.directoryBytes());
+            }
+            header.putInt(frame.length).putInt(part.length);
+            parts.verifyPart(part, page.directoryBytes());
+            writeBytes(header.array(), frame);
+        }
+    }
+
+    private void writeBytes(byte[] header, byte[] frame) throws IOException {
+        ByteBuffer[] buffers = {ByteBuffer.wrap(header), ByteBuffer.wrap(frame)};
+        while (buffers[1].hasRemaining()) {
+            fileBytes += channel.write(buffers);
+        }
+    }
+
+    /** Makes the complete file durable, and gives it its name, also after {@link #close}. The caller syncs the directory. */
+    void finishFile() throws IOException {
+        try {
+            if (Files.exists(file)) {
+                Files.delete(partialFile);
+                return;
+            } else if (channel.isOpen()) {
+                channel.force(true);
+            } else {
+                PrivateFiles.forcePath(partialFile);
+            }
+            Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (NoSuchFileException exception) {
+            // Another writer may have finished the run, and deleted this one's file.
+            if (!Files.exists(file)) {
+                throw exception;
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

@@ -1,0 +1,163 @@
+package io.keylane.transfer.savepoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.Job;
+import io.keylane.api.JobGraph;
+import io.keylane.api.connector.PartitionOffset;
+import io.keylane.api.connector.Source;
+import io.keylane.api.connector.SourceReader;
+import io.keylane.api.serialization.ByteWriter;
+import io.keylane.api.serialization.Serializers;
+import io.keylane.api.window.Windows;
+import io.keylane.protocol.CheckpointId;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import io.keylane.protocol.format.Entries;
+import io.keylane.protocol.format.StorageKeys;
+import io.keylane.protocol.message.RunMessage.RunQuery;
+import io.keylane.store.ShardPosition;
+import io.keylane.store.ShardSnapshot;
+import io.keylane.store.StateStore;
+import io.keylane.store.StateStores;
+import io.keylane.store.StoreMemory;
+import io.keylane.transfer.session.Futures;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SavepointEraserTest {
+    private static final List<String> KEYS = List.of("a", "b", "c", "kept");
+    private static final CheckpointId CHECKPOINT = new CheckpointId(1, 1);
+    private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
+
+    private static final class CountJob implements Job, Source<String> {
+        @Override
+        public String getName() {
+            return "job";
+        }
+
+        @Override
+        public void defineGraph(JobGraph graph, List<String> arguments) {
+            graph.readFrom("input", this)
+                    .keyBy(key -> key, Serializers.STRING, Serializers.STRING)
+                    .window(Windows.createTumbling(Duration.ofSeconds(1)), String::length)
+                    .countRecords("counts");
+        }
+
+        @Override
+        public List<PartitionOffset> discoverPartitions() {
+            return List.of();
+        }
+
+        @Override
+        public SourceReader<String> openReader(List<PartitionOffset> partitions, Runnable wakeUp) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    private final JobGraph graph = JobGraph.buildGraph(new CountJob(), List.of());
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void writeSavepoint(@TempDir Path storeDirectory) throws IOException {
+        ByteWriter entries = new ByteWriter();
+        for (String key : KEYS) {
+            ByteWriter storageKey = new ByteWriter();
+            StorageKeys.writeTimerPrefix(storageKey, 5, 0, Serializers.STRING.toBytes(key));
+            Entries.writeKey(entries, storageKey.getArray(), 0, storageKey.getSize());
+            Entries.writeCell(entries, new byte[0], 0, 0, Long.MAX_VALUE);
+        }
+        try (StateStore store =
+                StateStores.open(storeDirectory, new StoreMemory(256 << 20, 16 << 20), 1, new SimpleMeterRegistry())) {
+            store.applySegment(0, new ShardPosition(CHECKPOINT, 0), entries.toByteArray());
+            try (ShardSnapshot snapshot = store.openSnapshot(0)) {
+                long runId = snapshot.listRuns().get(0).runId();
+                try (var writer = RunFileWriter.create(RunFile.getPath(directory, 0, runId), runId, null)) {
+                    while (!writer.isComplete()) {
+                        writer.appendPage(
+                                snapshot.readRun(RunQuery.createForParts(0, runId, writer.getNextPartIndex()), 1));
+                    }
+                    writer.finishFile();
+                    writeManifest(new SavepointRuns(
+                            store.getRunFormat().version(),
+                            List.of(List.of(SavepointRuns.SavedRun.create(runId, writer.getFileBytes())))));
+                }
+            }
+        }
+    }
+
+    private void writeManifest(SavepointRuns runs) throws IOException {
+        var catalog = new StateCatalog(StateSchema.describeGraph(graph));
+        new SavepointManifest(
+                        "job",
+                        "instance",
+                        CHECKPOINT,
+                        0,
+                        1,
+                        List.of(),
+                        catalog,
+                        new long[1],
+                        runs.sumShardBytes(),
+                        null,
+                        runs,
+                        null)
+                .writeManifest(directory);
+    }
+
+    private Set<ByteBuffer> eraseKeys(List<String> keys, Duration lockTimeout) throws IOException {
+        return SavepointEraser.eraseKeys(
+                directory,
+                graph,
+                "counts",
+                keys.stream().map(Serializers.STRING::toBytes).toList(),
+                lockTimeout);
+    }
+
+    @Test
+    void keepsEachOfSeveralConcurrentErasures() throws IOException {
+        Futures.runTasks(
+                KEYS.subList(0, 3).stream()
+                        .<Futures.Task>map(key -> () -> assertThat(eraseKeys(List.of(key), LOCK_TIMEOUT))
+                                .hasSize(1))
+                        .toList(),
+                3);
+
+        try (Savepoint savepoint = Savepoint.open(directory)) {
+            savepoint.verifyBlocks();
+        }
+        assertThat(eraseKeys(KEYS, LOCK_TIMEOUT)).containsExactly(ByteBuffer.wrap(Serializers.STRING.toBytes("kept")));
+    }
+
+    @Test
+    void changesNothingWhileAnotherCommandReadsTheSavepoint() throws IOException {
+        Files.createFile(directory.resolve(SavepointLock.FILE_NAME));
+        try (Savepoint savepoint = Savepoint.open(directory)) {
+            assertThatThrownBy(() -> eraseKeys(KEYS, Duration.ZERO)).hasMessageStartingWith("Another command has used");
+            savepoint.verifyBlocks();
+        }
+        assertThat(eraseKeys(KEYS, Duration.ZERO)).hasSameSizeAs(KEYS);
+    }
+
+    @Test
+    void acceptsDirectoryOfCommandThatWasKilledWhileWritingItsManifest() throws IOException {
+        Files.createFile(directory.resolve(SavepointLock.FILE_NAME));
+        assertThatThrownBy(() -> new SavepointWriter(null, directory, null, null))
+                .hasMessageEndingWith("manifest.json");
+        Files.move(directory.resolve(SavepointManifest.FILE_NAME), directory.resolve(".123456789.tmp"));
+
+        assertThatCode(() -> new SavepointWriter(null, directory, null, null)).doesNotThrowAnyException();
+    }
+}
