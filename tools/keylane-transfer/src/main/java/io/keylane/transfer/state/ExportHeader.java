@@ -46,7 +46,10 @@ public record ExportHeader(
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, String> keyFormats,
         @JsonInclude(Include.NON_EMPTY) @Nullable Map<String, List<Integer>> formerPartitionCounts) {
 
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
+
+    /** Up to this version, the JSON of a record followed its Jackson annotations. */
+    private static final int LAST_ANNOTATED_VERSION = 2;
 
     /** The next offset to read in one partition. */
     public record Offset(
@@ -108,10 +111,15 @@ public record ExportHeader(
 
     /** Returns {@code formats} with conversions from the Base64 of the exported job. */
     public List<StateFormat> adaptFormats(List<StateFormat> formats) {
+        boolean isAnnotated = Objects.requireNonNullElse(formatVersion, 1) <= LAST_ANNOTATED_VERSION;
         return formats.stream()
+                .map(format -> isAnnotated ? format.preferAnnotations() : format)
                 .map(format -> {
                     String exported = base64Formats == null ? null : base64Formats.get(format.getName());
-                    return (exported == null || !format.hasBase64Values()) ? format : format.withBase64Format(exported);
+                    // Any other JSON type refuses Base64 by itself.
+                    boolean acceptsBase64 = format.hasBase64Values()
+                            || format.value().getSerializer().getValueClass() == String.class;
+                    return (exported == null || !acceptsBase64) ? format : format.withBase64Format(exported);
                 })
                 .toList();
     }

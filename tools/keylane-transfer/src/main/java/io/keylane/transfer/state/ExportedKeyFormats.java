@@ -10,7 +10,8 @@ import java.util.TreeMap;
 
 /**
  * The header's {@code key_formats}, by {@code OPERATOR} for keys and by {@code OPERATOR/STATE} for map keys. It lists the
- * keys whose JSON does not say which bytes the job looks for: those with the bytes of release 0.1.0, and messages in Base64.
+ * keys whose JSON does not say which bytes the job looks for: those with the bytes of release 0.1.0, and those in Base64.
+ * The latter include the starts of windows, whose format has the size, slide, offset or gap.
  */
 public final class ExportedKeyFormats {
     private ExportedKeyFormats() {}
@@ -22,9 +23,7 @@ public final class ExportedKeyFormats {
             boolean isTimers = schema.kind() == StateSchema.Kind.TIMERS;
             String keyFormat = isTimers ? schema.keyFormat() : schema.mapKeyFormat();
             boolean isBase64 = (isTimers ? format.key() : format.mapKey()).isBase64();
-            if (format.isDeclared()
-                    && (KeyFormats.hasFirstReleaseBytes(keyFormat)
-                            || (isBase64 && KeyFormats.isAnnotated(keyFormat)))) {
+            if (format.isDeclared() && (isBase64 || KeyFormats.hasFirstReleaseBytes(keyFormat))) {
                 formatsByName.put(isTimers ? schema.operator() : format.getName(), keyFormat);
             }
         }
@@ -56,7 +55,7 @@ public final class ExportedKeyFormats {
         } else if (exportedFormat != null && !KeyFormats.areEquivalent(exportedFormat, declaredFormat)) {
             throw new StartupException(
                     ("The keys of '%s' have changed incompatibly: they are exported with format='%s', but declared with"
-                                    + " format='%s'. Once each key has its new bytes, remove '%1$s' from the header's key_formats")
+                                    + " format='%s'. Once each of its lines has the new bytes or is deleted, remove '%1$s' from the header's key_formats")
                             .formatted(name, exportedFormat, declaredFormat));
         }
         return declaredFormat;

@@ -50,6 +50,17 @@ public record StateFormat(
         return state != null && value.isBase64();
     }
 
+    StateFormat preferAnnotations() {
+        return new StateFormat(
+                stateId,
+                schema,
+                isDeclared,
+                state,
+                key.preferAnnotations(),
+                mapKey.preferAnnotations(),
+                value.preferAnnotations());
+    }
+
     StateFormat withBase64Format(String exportedFormat) {
         String conflict = FormatEvolution.findConflict(exportedFormat, schema.valueFormat());
         conflict = conflict != null ? conflict : FormatEvolution.findRenamedField(exportedFormat, schema.valueFormat());

@@ -57,10 +57,24 @@ public final class ValueJson<T> {
             .addModule(CompositeMapKeys.createModule())
             .build();
 
+    private static final List<Serializer<?>> BUILT_IN_SERIALIZERS = List.of(
+            Serializers.STRING,
+            Serializers.LONG,
+            Serializers.INTEGER,
+            Serializers.DOUBLE,
+            Serializers.BOOLEAN,
+            Serializers.BYTES);
+
     private final Serializer<T> declared;
     private final Serializer<T> serializer;
     private final @Nullable JsonMapping<T> mapping;
     private final @Nullable ObjectReader reader;
+
+    /** {@link RecordJson#MAPPER} for the values of {@code Serializers.forRecord}, otherwise {@link #MAPPER}. */
+    private final JsonMapper mapper;
+
+    /** Reads what {@link #mapper} refuses: a record's JSON as its annotations define it, which release 0.2.0 used. */
+    private final @Nullable ValueJson<T> alternative;
 
     /** Base64 has the bytes of this serializer, which do not depend on the state's format history. */
     private final Serializer<T> portable;
@@ -71,15 +85,50 @@ public final class ValueJson<T> {
         this(serializer, serializer, serializer);
     }
 
-    @SuppressWarnings("unchecked") // A serializer maps its own values.
     private ValueJson(Serializer<T> declared, Serializer<T> serializer, Serializer<T> portable) {
+        this(
+                declared,
+                serializer,
+                portable,
+                isDerivedFromRecord(declared) ? RecordJson.MAPPER : MAPPER,
+                isDerivedFromRecord(declared) ? new ValueJson<>(declared, serializer, portable, MAPPER, null) : null);
+    }
+
+    @SuppressWarnings("unchecked") // A serializer maps its own values.
+    private ValueJson(
+            Serializer<T> declared,
+            Serializer<T> serializer,
+            Serializer<T> portable,
+            JsonMapper mapper,
+            @Nullable ValueJson<T> alternative) {
+        this.mapper = mapper;
+        this.alternative = alternative;
         this.declared = declared;
         this.serializer = serializer;
         this.portable = portable;
         this.mapping = declared instanceof JsonMapping<?> ? (JsonMapping<T>) declared : null;
         Class<T> valueClass = declared.getValueClass();
-        this.reader = valueClass == null ? null : MAPPER.readerFor(valueClass);
+        this.reader = valueClass == null ? null : mapper.readerFor(valueClass);
         this.comparison = new JsonComparison(declared.getFormat());
+    }
+
+    private static boolean isDerivedFromRecord(Serializer<?> serializer) {
+        Class<?> valueClass = serializer.getValueClass();
+        return valueClass != null
+                && valueClass.isRecord()
+                && serializer.getFormat().startsWith("record(");
+    }
+
+    /** Returns a converter for exports of release 0.2.0 and earlier, in which a name of an annotation has precedence. */
+    ValueJson<T> preferAnnotations() {
+        return alternative == null
+                ? this
+                : new ValueJson<>(
+                        declared,
+                        serializer,
+                        portable,
+                        MAPPER,
+                        new ValueJson<>(declared, serializer, portable, RecordJson.MAPPER, null));
     }
 
     static <V> ValueJson<V> forState(StateCatalog catalog, int stateId, Serializer<V> declared) {
@@ -109,11 +158,40 @@ public final class ValueJson<T> {
     void writeField(JsonGenerator generator, String name, byte[] bytes) throws IOException {
         generator.writeFieldName(name);
         if (mapping != null) {
-            generator.writeRawValue(mapping.toJson(serializer.fromBytes(bytes)));
+            // A line break in JSON is white space, and would split the entry's line.
+            generator.writeRawValue(mapping.toJson(serializer.fromBytes(bytes))
+                    .replace('\n', ' ')
+                    .replace('\r', ' '));
         } else if (reader != null) {
-            generator.writePOJO(serializer.fromBytes(bytes));
+            T value = serializer.fromBytes(bytes);
+            if (alternative == null && !BUILT_IN_SERIALIZERS.contains(declared)) {
+                requireSameValueFromJson(value, reader);
+            }
+            mapper.writeValue(generator, value);
         } else {
             generator.writeBinary(portable.toBytes(serializer.fromBytes(bytes)));
+        }
+    }
+
+    /** A job's own serializer may store what its class's JSON omits, such as an ignored or transient field. */
+    private void requireSameValueFromJson(T value, ObjectReader valueReader) throws IOException {
+        byte[] json = mapper.writeValueAsBytes(value);
+        byte[] importedBytes;
+        try {
+            importedBytes = serializer.toBytes(valueReader.<T>readValue(json));
+        } catch (IOException | RuntimeException refusal) {
+            // An import refuses this JSON too, and a reader can still use it.
+            return;
+        }
+        byte[] storedBytes = serializer.toBytes(value);
+        // The elements of a set or map may have another order.
+        Arrays.sort(storedBytes);
+        Arrays.sort(importedBytes);
+        if (!Arrays.equals(storedBytes, importedBytes)) {
+            throw new StartupException(
+                    ("The JSON of class=%s lacks a part of what its serializer of format='%s' stores, so an import would"
+                                    + " change the value. Implement JsonMapping, or return null from getValueClass")
+                            .formatted(valueReader.getValueType().getRawClass().getName(), serializer.getFormat()));
         }
     }
 
@@ -123,6 +201,21 @@ public final class ValueJson<T> {
      * @throws IllegalArgumentException that names {@code name} and the field within it, but no data
      */
     public T parseValue(String name, byte[] json, int offset, int length) {
+        try {
+            return bindValue(name, json, offset, length);
+        } catch (IllegalArgumentException refusal) {
+            if (alternative == null) {
+                throw refusal;
+            }
+            try {
+                return alternative.bindValue(name, json, offset, length);
+            } catch (IllegalArgumentException alsoRefused) {
+                throw refusal;
+            }
+        }
+    }
+
+    private T bindValue(String name, byte[] json, int offset, int length) {
         T value;
         String change;
         try {
@@ -149,7 +242,7 @@ public final class ValueJson<T> {
         if (isBase64()) {
             return null;
         }
-        byte[] stored = mapping != null ? mapping.toJson(value).getBytes(UTF_8) : MAPPER.writeValueAsBytes(value);
+        byte[] stored = mapping != null ? mapping.toJson(value).getBytes(UTF_8) : mapper.writeValueAsBytes(value);
         return Arrays.equals(input, stored)
                 ? null
                 : comparison.findChange(MAPPER.readTree(input), MAPPER.readTree(stored), name);

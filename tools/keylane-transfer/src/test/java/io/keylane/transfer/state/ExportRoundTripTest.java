@@ -23,7 +23,10 @@ import io.keylane.api.state.MapState;
 import io.keylane.api.state.ReducingState;
 import io.keylane.api.state.State;
 import io.keylane.api.state.ValueState;
+import io.keylane.api.window.Windows;
 import io.keylane.json.JsonFormat;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
 import io.keylane.transfer.load.ExportFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -91,7 +94,7 @@ class ExportRoundTripTest {
     }
 
     /** Only declares states. */
-    private static final class Declarations implements Job, Source<Key>, KeyedFunction<Key, Key, Key> {
+    private static class Declarations implements Job, Source<Key>, KeyedFunction<Key, Key, Key> {
         @Override
         public String getName() {
             return "job";
@@ -190,6 +193,12 @@ class ExportRoundTripTest {
     }
 
     @Test
+    void refusesBase64AsValuesOfStrings() throws IOException {
+        writeFile("a", "{'base64_formats':{'op/history':'opaque'}," + HEADER.substring(1));
+        assertThatThrownBy(this::importAndRender).hasMessageContainingAll("op/history", "stored with format='opaque'");
+    }
+
+    @Test
     void namesFileThatIsNotJsonLinesInUtf8() throws IOException {
         Path file = writeFile("a", "[\n" + HEADER + "]");
         assertThatThrownBy(this::importAndRender).hasMessageContaining("is a JSON array");
@@ -233,7 +242,7 @@ class ExportRoundTripTest {
             {'operator':'op','key':{'id':null},'state':'total','value':1}            | key.id must not be null
             {'operator':'op','key':{'id':1},'state':'profile','value':{'is_open':1}} | value.is_open is a JSON number
             {'operator':'op','key':{'id':1},'state':'profile','value':{'ratio':16777217}} | its type cannot hold
-            {'format_version':3,'source_offsets':[],'new_field':1}                   | format_version=3
+            {'format_version':4,'source_offsets':[],'new_field':1}                   | format_version=4
             {'source_offsets':[]}                                                    | differs from the first
             """)
     void reportsFileLineAndCauseWithoutData(String line, String expectedCause) throws IOException {
@@ -272,6 +281,43 @@ class ExportRoundTripTest {
             assertThat(source.describeCounts()).isEqualTo("2 entries");
             writeFile("a", HEADER + "\n" + largeLine.replace('x', 'y').repeat(7));
             assertThat(source.seekProgress(progress, 1)).isFalse();
+        }
+    }
+
+    private static JobGraph createWindowGraph(Windows windows) {
+        Job job = new Declarations() {
+            @Override
+            public void defineGraph(JobGraph graph, List<String> arguments) {
+                graph.readFrom("input", this)
+                        .keyBy(Key::region, Serializers.STRING, Serializers.forRecord(Key.class))
+                        .window(windows, Key::id)
+                        .countRecords("counts");
+            }
+        };
+        return JobGraph.buildGraph(job, List.of());
+    }
+
+    @Test
+    void refusesWindowsWithOtherParameters() throws IOException {
+        Duration second = Duration.ofSeconds(1);
+        Duration minute = Duration.ofMinutes(1);
+        for (List<Windows> change : List.<List<Windows>>of(
+                List.of(Windows.createTumbling(second), Windows.createTumbling(minute)),
+                List.of(Windows.createTumbling(minute), Windows.createSliding(minute, second)),
+                List.of(
+                        Windows.createTumbling(minute),
+                        Windows.createTumbling(minute).withOffset(second)),
+                List.of(Windows.createSessions(second), Windows.createSessions(minute)))) {
+            JobGraph exported = createWindowGraph(change.get(0));
+            Map<String, String> keyFormats = ExportedKeyFormats.listFormats(
+                    StateFormat.listFormats(exported, new StateCatalog(StateSchema.describeGraph(exported))));
+            writeFile(
+                    "a",
+                    "{'key_formats':" + ValueJson.MAPPER.writeValueAsString(keyFormats) + "," + HEADER.substring(1));
+
+            new ExportFiles(List.of(directory), exported).close();
+            assertThatThrownBy(() -> new ExportFiles(List.of(directory), createWindowGraph(change.get(1))))
+                    .hasMessageContainingAll("'counts/", "have changed incompatibly");
         }
     }
 }
