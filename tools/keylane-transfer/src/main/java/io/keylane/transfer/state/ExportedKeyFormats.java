@@ -10,7 +10,7 @@ import java.util.TreeMap;
 
 /**
  * The header's {@code key_formats}, by {@code OPERATOR} for keys and by {@code OPERATOR/STATE} for map keys. It lists the
- * keys whose JSON does not say which bytes the job looks for: those with the bytes of release 0.1.0, and those in Base64.
+ * keys whose JSON does not say which bytes the job looks for: those with the bytes of an earlier release, and those in Base64.
  * The latter include the starts of windows, whose format has the size, slide, offset or gap.
  */
 public final class ExportedKeyFormats {
@@ -23,7 +23,7 @@ public final class ExportedKeyFormats {
             boolean isTimers = schema.kind() == StateSchema.Kind.TIMERS;
             String keyFormat = isTimers ? schema.keyFormat() : schema.mapKeyFormat();
             boolean isBase64 = (isTimers ? format.key() : format.mapKey()).isBase64();
-            if (format.isDeclared() && (isBase64 || KeyFormats.hasFirstReleaseBytes(keyFormat))) {
+            if (format.isDeclared() && (isBase64 || KeyFormats.hasReleasedBytes(keyFormat))) {
                 formatsByName.put(isTimers ? schema.operator() : format.getName(), keyFormat);
             }
         }
@@ -49,8 +49,10 @@ public final class ExportedKeyFormats {
         String exportedFormat = Objects.requireNonNullElse(header.keyFormats(), Map.<String, String>of())
                 .get(name);
         // A header that an application has written needs no checkpoint.
-        boolean isFromFirstRelease = header.formatVersion() == null && header.checkpoint() != null;
-        if (isFromFirstRelease || (exportedFormat != null && KeyFormats.hasFirstReleaseBytes(exportedFormat))) {
+        boolean isExport = header.checkpoint() != null;
+        if (exportedFormat != null && KeyFormats.hasReleasedBytes(exportedFormat)) {
+            return KeyFormats.withBytesOf(exportedFormat, declaredFormat);
+        } else if (isExport && header.formatVersion() == null) {
             return KeyFormats.withFirstReleaseBytes(declaredFormat);
         } else if (exportedFormat != null && !KeyFormats.areEquivalent(exportedFormat, declaredFormat)) {
             throw new StartupException(
@@ -58,6 +60,8 @@ public final class ExportedKeyFormats {
                                     + " format='%s'. Once each of its lines has the new bytes or is deleted, remove '%1$s' from the header's key_formats")
                             .formatted(name, exportedFormat, declaredFormat));
         }
-        return declaredFormat;
+        return isExport && Objects.equals(header.formatVersion(), 2)
+                ? KeyFormats.withSecondReleaseBytes(declaredFormat)
+                : declaredFormat;
     }
 }

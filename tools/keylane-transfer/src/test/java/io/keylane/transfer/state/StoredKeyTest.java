@@ -79,6 +79,8 @@ class StoredKeyTest {
         assertThat(writeKey(importState(header + ",\"key_formats\":{\"card/days\":\"" + format + "\"}"), FORMAT))
                 .isEqualTo(FIRST_RELEASE_JSON);
         assertThat(writeKey(importState(header), FORMAT)).contains("[Europe/Berlin]");
+        assertThat(importState(header).schemas().get(0).mapKeyFormat())
+                .isEqualTo(secondRelease.withSchemas(declared).schemas().get(0).mapKeyFormat());
         assertThatThrownBy(() -> importState(header + ",\"key_formats\":{\"card\":\"protobuf:Card\"}"))
                 .hasMessageContaining("The keys of 'card' have changed incompatibly");
     }
