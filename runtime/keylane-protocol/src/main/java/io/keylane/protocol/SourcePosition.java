@@ -17,6 +17,10 @@ public record SourcePosition(
         return new SourcePosition(source, partition, identity, offset, newWatermark, generation);
     }
 
+    public SourcePosition withIdentity(String newIdentity) {
+        return new SourcePosition(source, partition, newIdentity, offset, watermark, generation);
+    }
+
     /** Returns whether the partition is bounded and has no record from {@code offset} on. */
     public boolean hasEnded() {
         return watermark == Timer.END_OF_INPUT_MILLIS;

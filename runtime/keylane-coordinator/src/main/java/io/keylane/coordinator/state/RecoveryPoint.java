@@ -216,10 +216,14 @@ public record RecoveryPoint(
         return isFinal ? completion.checkpoint().epoch() : finalEpoch;
     }
 
+    /** A checkpoint omits the identities, which may be as long as a file's path. */
     private List<SourcePosition> mergePositions(List<SourcePosition> newPositions) {
         Map<PartitionKey, SourcePosition> merged = new LinkedHashMap<>();
         for (List<SourcePosition> list : List.of(positions, newPositions)) {
-            list.forEach(position -> merged.put(new PartitionKey(position.source(), position.partition()), position));
+            list.forEach(position -> merged.merge(
+                    new PartitionKey(position.source(), position.partition()),
+                    position,
+                    (stored, next) -> next.identity().isEmpty() ? next.withIdentity(stored.identity()) : next));
         }
         return List.copyOf(merged.values());
     }

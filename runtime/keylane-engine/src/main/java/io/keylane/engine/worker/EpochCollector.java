@@ -20,6 +20,10 @@ final class EpochCollector {
     private final Consumer<List<TaskCheckpoint>> onDurable;
     private final List<ArrayDeque<TaskCheckpoint>> checkpointsByTask = new ArrayList<>();
     private final ArrayDeque<EpochAcknowledgment> acknowledgments = new ArrayDeque<>();
+
+    /** The positions of each acknowledgment, with the identities that it omits. */
+    private final ArrayDeque<List<SourcePosition>> acknowledgedPositions = new ArrayDeque<>();
+
     private long nextStagedEpoch;
     private long nextEpoch;
     private List<SourcePosition> completedPositions = List.of();
@@ -50,7 +54,8 @@ final class EpochCollector {
     void completeCheckpoint(long epoch) {
         stager.completeCheckpoint(epoch);
         while (!acknowledgments.isEmpty() && acknowledgments.getFirst().epoch() <= epoch) {
-            completedPositions = acknowledgments.removeFirst().positions();
+            acknowledgments.removeFirst();
+            completedPositions = acknowledgedPositions.removeFirst();
         }
     }
 
@@ -100,10 +105,13 @@ final class EpochCollector {
     }
 
     private void acknowledgeEpoch(List<TaskCheckpoint> checkpoints, int placementVersion) {
+        List<SourcePosition> positions =
+                checkpoints.stream().flatMap(part -> part.positions().stream()).toList();
+        acknowledgedPositions.addLast(positions);
         acknowledgments.addLast(new EpochAcknowledgment(
                 nextEpoch++,
                 placementVersion,
-                checkpoints.stream().flatMap(part -> part.positions().stream()).toList(),
+                positions.stream().map(position -> position.withIdentity("")).toList(),
                 checkpoints.stream().mapToLong(TaskCheckpoint::watermark).toArray(),
                 TaskCheckpoint.combineSummaries(checkpoints)));
         onDurable.accept(checkpoints);

@@ -125,7 +125,7 @@ public sealed interface ControlMessage extends Message {
      * States that all segments of a worker's tasks, up to {@code epoch}, have a quorum.
      *
      * @param placementVersion the lowest placement version under which a task counted this epoch's quorum
-     * @param positions the worker's source partitions at the barrier
+     * @param positions the worker's source partitions at the barrier, without the identities, which the attempt has
      * @param taskWatermarks the effective watermark of each of the worker's tasks, in task order
      */
     record EpochAcknowledgment(
