@@ -132,7 +132,7 @@ record DirectoryAdmission(FileDestination destination, String jobTag) {
             }
         }
         for (Path entry : entries) {
-            if (PartNames.isOfOtherJob(entry.getFileName().toString(), jobTag)) {
+            if (PartNames.isOfOtherJob(entry.getFileName().toString(), jobTag) && !Files.isDirectory(entry)) {
                 throw new ConnectorException(("The output directory %s holds %s, which another job or an earlier run"
                                 + " wrote. Delete that output, or choose another directory.")
                         .formatted(directory, directory.relativize(entry)));

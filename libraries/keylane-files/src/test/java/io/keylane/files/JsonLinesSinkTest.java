@@ -187,6 +187,13 @@ class JsonLinesSinkTest {
     }
 
     @Test
+    void acceptsSubdirectoryThatIsNamedLikeOutputFile() {
+        JsonLinesSink.create(directory, "part-payments", FORMAT).open();
+
+        assertThat(openWriter().readProgress()).isNull();
+    }
+
+    @Test
     void ordersFileNamesAcrossWorkersAndRestores() throws IOException {
         FileDestination destination = new FileDestination(directory);
         int number = 0;

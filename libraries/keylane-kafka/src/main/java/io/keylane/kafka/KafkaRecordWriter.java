@@ -29,6 +29,8 @@ public final class KafkaRecordWriter {
     private int headerCount;
     private int keyEnd;
     private int keyLength = OutputRecord.NULL_LENGTH;
+    private @Nullable Object keyObject;
+    private @Nullable Object valueObject;
     private int valueEnd;
     private int valueLength = OutputRecord.NULL_LENGTH;
 
@@ -54,6 +56,7 @@ public final class KafkaRecordWriter {
     public <K> void writeKey(K key, BiConsumer<? super K, ByteWriter> encoder) {
         keyLength = writeField(KEY_TAG, key, encoder);
         keyEnd = output.getSize();
+        keyObject = key;
     }
 
     /** Writes the value as UTF-8. */
@@ -71,6 +74,7 @@ public final class KafkaRecordWriter {
     public <V> void writeValue(V value, BiConsumer<? super V, ByteWriter> encoder) {
         valueLength = writeField(VALUE_TAG, value, encoder);
         valueEnd = output.getSize();
+        valueObject = value;
     }
 
     /** Adds a header whose value is UTF-8. */
@@ -91,8 +95,18 @@ public final class KafkaRecordWriter {
         return keyLength != OutputRecord.NULL_LENGTH;
     }
 
+    /** Names the objects from which the written bytes were serialized. */
+    void setObjects(@Nullable Object key, @Nullable Object value) {
+        keyObject = key;
+        valueObject = value;
+    }
+
+    int selectPartition(RecordPartitioner partitioner) {
+        return partitioner.selectPartition(viewRecord(), keyObject, valueObject);
+    }
+
     /** Returns a view of the key and the value, which is valid until the next write. */
-    OutputRecord viewRecord() {
+    private OutputRecord viewRecord() {
         var record = new OutputRecord();
         record.resetRecord(output.getArray());
         record.setKey(keyEnd - keyLength, keyLength);

@@ -57,8 +57,10 @@ public final class KafkaSink<T> implements Sink<T> {
         var valueSerializer = valueSerde.serializer();
         return create(cluster, topic, (record, writer) -> {
             Headers headers = new RecordHeaders();
-            writer.writeKey(keySerializer.serialize(topic, headers, keySelector.apply(record)));
+            K key = keySelector.apply(record);
+            writer.writeKey(keySerializer.serialize(topic, headers, key));
             writer.writeValue(valueSerializer.serialize(topic, headers, record));
+            writer.setObjects(key, record);
             headers.forEach(header -> writer.addHeader(header.key(), header.value()));
         });
     }

@@ -50,12 +50,17 @@ final class RecordPartitioner {
         return partitioner != null;
     }
 
-    /** @throws IllegalArgumentException if the user's partitioner selects no partition of the topic */
+    /** For a stored record of version 1, whose writer gave the user's partitioner only bytes. */
     int selectPartition(OutputRecord record) {
+        return selectPartition(record, record.copyKey(), record.copyValue());
+    }
+
+    /** @throws IllegalArgumentException if the user's partitioner selects no partition of the topic */
+    int selectPartition(OutputRecord record, @Nullable Object keyObject, @Nullable Object valueObject) {
         byte[] key = record.copyKey();
         if (partitioner != null) {
             byte[] value = record.copyValue();
-            int partition = partitioner.partition(topic, key, key, value, value, cluster);
+            int partition = partitioner.partition(topic, keyObject, key, valueObject, value, cluster);
             if (partition < 0 || partition >= partitionCount) {
                 throw new IllegalArgumentException(
                         "partitioner.class returned partition=%d, but topic '%s' has partitionCount=%d"

@@ -71,7 +71,7 @@ final class TopicEncoder {
         if (!isSameView(current.view, monitor.peekView())) {
             current = updateTarget();
         }
-        writer.writePartition(current.partitioner.selectPartition(writer.viewRecord()));
+        writer.writePartition(writer.selectPartition(current.partitioner));
     }
 
     @SuppressWarnings("ReferenceEquality") // A view is immutable and large.

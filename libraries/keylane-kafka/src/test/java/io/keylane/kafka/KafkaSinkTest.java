@@ -3,6 +3,7 @@ package io.keylane.kafka;
 import static io.keylane.kafka.TestOutput.openSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -29,6 +30,8 @@ import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RoundRobinPartitioner;
+import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -37,6 +40,7 @@ import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +75,34 @@ class KafkaSinkTest extends BrokerFixture {
             assertThat(reader.records.get(0).headers())
                     .containsExactly(new RecordHeader("name", "é".getBytes(UTF_8)), new RecordHeader("absent", null));
         }
+    }
+
+    /** Selects partition 0 only for the arguments that a {@code KafkaProducer} would pass. */
+    public static final class TypedPartitioner extends RoundRobinPartitioner {
+        @Override
+        public int partition(
+                String topic, Object key, byte[] keyBytes, Object value, byte[] valueBytes, Cluster nodes) {
+            return Integer.valueOf(1).equals(key) && "a".equals(value) && keyBytes.length == Integer.BYTES ? 0 : -1;
+        }
+    }
+
+    @Test
+    void passesKeyAndValueObjectsToPartitioner() {
+        KafkaCluster partitioned = createClusterBuilder(broker.getAddress())
+                .setProperty("partitioner.class", TypedPartitioner.class.getName())
+                .build();
+        List<KafkaSink<String>> sinks = List.of(
+                KafkaSink.create(partitioned, topic, String::length, Serdes.Integer(), Serdes.String()),
+                KafkaSink.create(partitioned, topic, String::length, Serializers.INTEGER, Serializers.STRING),
+                KafkaSink.create(partitioned, topic, (text, writer) -> {
+                    writer.writeKey(text.length(), Serializers.INTEGER::write);
+                    writer.writeValue(text);
+                }));
+
+        assertThat(sinks).allSatisfy(typedSink -> {
+            typedSink.open();
+            assertThatCode(() -> typedSink.encodeRecord("a", new ByteWriter())).doesNotThrowAnyException();
+        });
     }
 
     @Test

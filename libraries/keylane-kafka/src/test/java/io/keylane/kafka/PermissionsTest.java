@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.StreamWriter;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -64,6 +66,33 @@ class PermissionsTest {
                 assertThat(writer.defersProgress()).isTrue();
             }
             assertFinishedStreamNeedsNoFormerTopic(broker, cluster);
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void ignoresUnusedBrokerThatRefusesAuthentication(@TempDir Path directory) throws Exception {
+        Map<String, String> properties = new HashMap<>(BROKER_PROPERTIES);
+        properties.remove("authorizer.class.name");
+        try (TestBroker broker = new TestBroker(directory.resolve("first"), null, properties)) {
+            broker.createTopic("job-output", Map.of());
+            broker.createTopic("job-progress", Map.of("cleanup.policy", "compact"));
+            properties.put("listener.name.proxied.plain.sasl.jaas.config", LOGIN_MODULE + "user_job=\"other\";");
+            try (TestBroker unused = new TestBroker(directory.resolve("second"), broker, properties)) {
+                unused.createTopic(new NewTopic("refused", Map.of(0, List.of(2))));
+                KafkaCluster cluster = createCluster(broker, "correct");
+
+                assertThat(KafkaSource.builder(cluster, "job-output").build().discoverPartitions())
+                        .hasSize(1);
+                var monitor = SharedClients.forProperties(cluster.getProperties()).monitor;
+                assertThat(monitor.getView().brokers()).hasSize(2);
+                assertThat(monitor.describeOutage()).isEmpty();
+                monitor.watchTopic("refused");
+                while (monitor.describeOutage().isEmpty()) {
+                    Thread.sleep(20);
+                }
+                assertThat(monitor.describeOutage()).contains(unused.getProxy().getAddress(), "Authentication failed");
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package io.keylane.kafka.client;
 
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ public final class BrokerCall {
     private final Node node;
     private final AbstractRequest.Builder<?> request;
     private @Nullable ClientResponse response;
+    private @Nullable AuthenticationException authenticationFailure;
     private boolean isDone;
 
     BrokerCall(Node node, AbstractRequest.Builder<?> request) {
@@ -32,6 +34,16 @@ public final class BrokerCall {
 
     boolean hasResponse() {
         return response != null && response.hasResponse();
+    }
+
+    @Nullable
+    AuthenticationException getAuthenticationFailure() {
+        return authenticationFailure;
+    }
+
+    void failCall(@Nullable AuthenticationException failure) {
+        authenticationFailure = failure;
+        completeCall(null);
     }
 
     void completeCall(@Nullable ClientResponse clientResponse) {

@@ -29,8 +29,15 @@ final class BrokerConnections implements AutoCloseable {
     private final Metrics metrics = new Metrics();
     private final NetworkClient client;
     private final int requestTimeoutMillis;
+    private final boolean throwsAuthenticationFailures;
 
     BrokerConnections(AbstractConfig config) {
+        this(config, true);
+    }
+
+    /** Unless {@code throwsAuthenticationFailures}, such a failure only ends the calls to its broker. */
+    BrokerConnections(AbstractConfig config, boolean throwsAuthenticationFailures) {
+        this.throwsAuthenticationFailures = throwsAuthenticationFailures;
         String clientId = config.getString(CommonClientConfigs.CLIENT_ID_CONFIG);
         requestTimeoutMillis = config.getInt(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG);
         client = ClientUtils.createNetworkClient(
@@ -59,7 +66,7 @@ final class BrokerConnections implements AutoCloseable {
         return call;
     }
 
-    /** Performs I/O, and waits up to {@code timeoutMillis} for any. Throws authentication errors. */
+    /** Performs I/O, and waits up to {@code timeoutMillis} for any. */
     void pollConnections(long timeoutMillis) {
         long nowMillis = Time.SYSTEM.milliseconds();
         unsentCalls.removeIf(call -> trySendCall(call, nowMillis));
@@ -115,8 +122,10 @@ final class BrokerConnections implements AutoCloseable {
         if (!client.connectionFailed(call.getNode())) {
             return false;
         }
-        NetworkClientUtils.maybeThrowAuthFailure(client, call.getNode());
-        call.completeCall(null);
+        if (throwsAuthenticationFailures) {
+            NetworkClientUtils.maybeThrowAuthFailure(client, call.getNode());
+        }
+        call.failCall(client.authenticationException(call.getNode()));
         return true;
     }
 }

@@ -42,7 +42,7 @@ public final class ClusterMonitor {
         }
     }
 
-    /** @throws KafkaException while the client's security settings are invalid or refused */
+    /** @throws KafkaException while the client's security settings are invalid, or no broker accepts them */
     public ClusterView getView() {
         startThread();
         RuntimeException cause = failure;
@@ -82,7 +82,7 @@ public final class ClusterMonitor {
     private void runMonitor() {
         try {
             while (unusedRoundCount.incrementAndGet() < MAX_UNUSED_ROUND_COUNT) {
-                try (var connections = new BrokerConnections(config)) {
+                try (var connections = new BrokerConnections(config, false)) {
                     wakeThread = connections::wakeUp;
                     runRounds(connections);
                 } catch (RuntimeException exception) {
@@ -118,6 +118,7 @@ public final class ClusterMonitor {
             // A pause of this process is not an outage of the brokers.
             poller.advanceClock(Math.min(BrokerClient.getMonotonicMillis() - nowMillis, ROUND_INTERVAL_MILLIS));
             boolean hasResponse = poller.collectResponses();
+            poller.checkAuthentication();
             if (hasResponse) {
                 failure = null;
             }

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Utils;
@@ -28,6 +30,9 @@ final class MetadataPoller {
     private static final class Probe {
         @Nullable
         BrokerCall call;
+
+        @Nullable
+        AuthenticationException authenticationFailure;
 
         boolean hasLastCallSucceeded;
         boolean hasCompletedCall;
@@ -96,6 +101,7 @@ final class MetadataPoller {
             Probe probe = entry.getValue();
             if (probe.call != null && probe.call.isDone()) {
                 MetadataResponse response = probe.call.getResponse(MetadataResponse.class);
+                probe.authenticationFailure = probe.call.getAuthenticationFailure();
                 probe.call = null;
                 probe.hasCompletedCall = true;
                 probe.hasLastCallSucceeded = response != null;
@@ -111,6 +117,21 @@ final class MetadataPoller {
             }
         }
         return hasResponse;
+    }
+
+    /** @throws AuthenticationException if a broker has refused this client, and all have had time to answer without success */
+    void checkAuthentication() {
+        List<Probe> probes = metadata.getNodes().isEmpty()
+                ? List.copyOf(probesByNodeId.values())
+                : metadata.getNodes().stream().map(this::getProbe).toList();
+        boolean hasNoUsableBroker = probes.stream()
+                .allMatch(probe -> !probe.hasLastCallSucceeded
+                        && (probe.hasCompletedCall || nowMillis - probe.unansweredMillis >= RESPONSE_TIMEOUT_MILLIS));
+        for (Probe probe : probes) {
+            if (hasNoUsableBroker && probe.authenticationFailure != null) {
+                throw probe.authenticationFailure;
+            }
+        }
     }
 
     /** The view is empty until all brokers have had time to answer, because the first answer may be stale. */
@@ -130,16 +151,23 @@ final class MetadataPoller {
         if (nowMillis - lastBrokerResponseMillis >= OUTAGE_TIMEOUT_MILLIS) {
             return describeOutage(String.join(",", bootstrapServers));
         }
-        String addresses = view.brokers().values().stream()
+        List<Node> silentLeaders = view.brokers().values().stream()
                 .filter(node -> isSilent(node, OUTAGE_TIMEOUT_MILLIS)
                         && view.topics().values().stream()
                                 .flatMap(topic -> topic.partitions().stream())
                                 .anyMatch(partition -> partition.leaderId() == node.id()))
+                .toList();
+        String addresses = silentLeaders.stream()
                 .map(node -> Utils.formatAddress(node.host(), node.port()))
                 .sorted()
                 .collect(Collectors.joining(","));
         if (!addresses.isEmpty()) {
-            return describeOutage(addresses);
+            return describeOutage(addresses)
+                    + silentLeaders.stream()
+                            .flatMap(node -> Stream.ofNullable(getProbe(node).authenticationFailure))
+                            .map(failure -> ": " + failure.getMessage())
+                            .findFirst()
+                            .orElse("");
         }
         return offlinePartitions.isEmpty()
                 ? ""

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -18,6 +19,7 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeQuorumResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A former leader that has lost its controller still answers in its old epoch. An offset is therefore <b>confirmed</b>
  * only if followers are in that epoch too: so many that no later leader can have had {@code min.insync.replicas} or, if that is 1, all in-sync
  * ones, from which the controller elects. A confirmed offset covers all writes that were acknowledged before the query began.
+ *
+ * <p>If too few replicas run for the first rule, as two of four do, the in-sync ones suffice once the active controller reports that they have
+ * its whole metadata log.
  */
 public final class OffsetQuery {
     /** Which offset a leader returns. A null {@code isolationLevel} includes records above the high watermark. */
@@ -53,6 +58,9 @@ public final class OffsetQuery {
 
     /** Null unless confirmation was requested. */
     private @Nullable ToIntFunction<String> getMinInSyncReplicas;
+
+    private @Nullable Call quorumCall;
+    private Set<Integer> currentBrokerIds = Set.of();
 
     /** Asks the responsive leaders that {@code view} names. */
     OffsetQuery(
@@ -101,6 +109,24 @@ public final class OffsetQuery {
     OffsetQuery requireConfirmation(ToIntFunction<String> minInSyncReplicas) {
         getMinInSyncReplicas = minInSyncReplicas;
         startCalls(Target.LOG_END, false);
+        Set<Integer> responsiveIds =
+                view.responsiveBrokers().stream().map(Node::id).collect(Collectors.toSet());
+        for (var entry : partitions.entrySet()) {
+            Set<Integer> running = new HashSet<>(entry.getValue().replicas());
+            running.retainAll(responsiveIds);
+            int minCount = minInSyncReplicas.applyAsInt(entry.getKey().topic());
+            Node leader = view.findLeader(entry.getKey());
+            if (leader != null
+                    && !isEpochConfirmed(entry.getValue(), running, minCount, Set.of())
+                    && isEpochConfirmed(entry.getValue(), running, minCount, running)) {
+                quorumCall = new Call(
+                        client.startCall(selectConnection.apply(leader), MetadataQuorum.createRequest()),
+                        leader.id(),
+                        true);
+                calls.add(quorumCall);
+                break;
+            }
+        }
         return this;
     }
 
@@ -134,7 +160,20 @@ public final class OffsetQuery {
         int minCount = getMinInSyncReplicas.applyAsInt(partition.topic());
         ClusterView.Partition replicas = Objects.requireNonNull(partitions.get(partition));
         Set<Integer> answering = answeringReplicas.getOrDefault(partition, Set.of());
-        return isEpochConfirmed(replicas.replicas().size(), replicas.inSyncReplicas(), answering, minCount);
+        return isEpochConfirmed(replicas, answering, minCount, currentBrokerIds);
+    }
+
+    /** {@code currentBrokerIds} have the active controller's metadata, so they know of any later leader epoch. */
+    static boolean isEpochConfirmed(
+            ClusterView.Partition partition,
+            Set<Integer> answering,
+            int minInSyncCount,
+            Set<Integer> currentBrokerIds) {
+        List<Integer> inSyncReplicas = partition.inSyncReplicas();
+        return isEpochConfirmed(partition.replicas().size(), inSyncReplicas, answering, minInSyncCount)
+                || (inSyncReplicas.size() >= minInSyncCount
+                        && answering.containsAll(inSyncReplicas)
+                        && currentBrokerIds.containsAll(inSyncReplicas));
     }
 
     /** {@code inSyncReplicas} may be stale, so they count only where the alternative would need every replica. */
@@ -172,6 +211,11 @@ public final class OffsetQuery {
     private boolean tryReadResponse(Call call) {
         if (!call.call.isDone()) {
             return client.getView().responsiveBrokers().stream().noneMatch(node -> node.id() == call.brokerId);
+        }
+        if (call.equals(quorumCall)) {
+            DescribeQuorumResponse quorum = call.call.getResponse(DescribeQuorumResponse.class);
+            currentBrokerIds = quorum == null ? Set.of() : MetadataQuorum.findCurrentBrokerIds(quorum.data());
+            return true;
         }
         ListOffsetsResponse response = call.call.getResponse(ListOffsetsResponse.class);
         if (response != null) {
