@@ -6,7 +6,7 @@
 
 **Cause.** Only the last stable offset ended idleness. A leader that stopped answering did not end it either.
 
-**Fix.** The end offset is the high watermark. A partition whose leader has not confirmed its end for 2 s also has unread input.
+**Fix.** The end offset is the high watermark. A partition whose leader has not confirmed its end for 2 s also has unread input. [core-1](bug-core-1-idle-partition-outage.md) tightens that.
 
 **Test.** `KafkaSourceTest.hasUnreadInputOnceTransactionOpensInSilentPartition`, `ReplicatedTopicTest.reportsPartitionWithoutLeaderAndKeepsItFromIdleness`.
 

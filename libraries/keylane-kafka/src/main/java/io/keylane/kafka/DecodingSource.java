@@ -59,6 +59,11 @@ record DecodingSource<T>(Source<ConsumerRecord<byte[], byte[]>> source, KafkaDec
             }
 
             @Override
+            public boolean isEndOffsetCurrent(int partition) {
+                return reader.isEndOffsetCurrent(partition);
+            }
+
+            @Override
             public boolean hasUnreadInput(int partition) {
                 return reader.hasUnreadInput(partition);
             }

@@ -9,12 +9,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Hands fetched records from a fetcher thread to one task thread, with one wake-up per response. Beyond {@link
- * #CAPACITY_BYTES}, only partitions without queued records are fetched, with a share of that size each: the others may be
+ * #CAPACITY_BYTES}, or its part of the heap, only partitions without queued records are fetched, with a share of that size each: the others may be
  * waiting for them. A merging reader has a response of each partition open, so its fetches never exceed that share.
  *
  * <p>With an alignment, records that may be newer than a partition which the attempt does not read are never released.
@@ -24,6 +25,11 @@ final class FetchQueue implements FetchTarget {
     private static final int MIN_SHARE_BYTES = 64 << 10;
     private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
+    /** Shared by all open queues. The responses that readers have opened and those in flight need about twice as much again. */
+    private static final long PROCESS_CAPACITY_BYTES = Runtime.getRuntime().maxMemory() / 12;
+
+    private static final AtomicInteger OPEN_COUNT = new AtomicInteger();
+
     private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
     private final @Nullable ReaderAlignment alignment;
     private final int readPartitionCount;
@@ -31,6 +37,7 @@ final class FetchQueue implements FetchTarget {
     private final AtomicLong queuedBytes = new AtomicLong();
     private final Runnable wakeReader;
     private boolean hasUnflushedRecords;
+    private boolean isClosed;
     private volatile int partitionCount;
     private int reportedPartitionCount;
     private volatile @Nullable RuntimeException failure;
@@ -42,6 +49,7 @@ final class FetchQueue implements FetchTarget {
         readPartitionCount = counts.get(counts.size() - 1);
         isMerged = counts.size() > 1;
         this.wakeReader = wakeReader;
+        OPEN_COUNT.incrementAndGet();
     }
 
     @Override
@@ -57,11 +65,13 @@ final class FetchQueue implements FetchTarget {
 
     @Override
     public int getFreeBytes(int partition) {
-        if (!isMerged && queuedBytes.get() < CAPACITY_BYTES) {
+        int capacityBytes = getCapacityBytes();
+        boolean hasRoom = !isMerged && queuedBytes.get() < capacityBytes;
+        if (hasRoom && capacityBytes == CAPACITY_BYTES) {
             return Integer.MAX_VALUE;
         }
-        return getQueue(partition).entries.isEmpty()
-                ? Math.max(MIN_SHARE_BYTES, CAPACITY_BYTES / queuesByPartition.size())
+        return hasRoom || getQueue(partition).entries.isEmpty()
+                ? Math.max(MIN_SHARE_BYTES, capacityBytes / queuesByPartition.size())
                 : 0;
     }
 
@@ -86,8 +96,8 @@ final class FetchQueue implements FetchTarget {
     }
 
     @Override
-    public void confirmCaughtUp(int partition) {
-        getQueue(partition).confirmCaughtUp();
+    public void confirmCaughtUp(int partition, long expiryMillis) {
+        getQueue(partition).confirmCaughtUp(expiryMillis);
     }
 
     @Override
@@ -119,10 +129,15 @@ final class FetchQueue implements FetchTarget {
         return readPartitionCount;
     }
 
-    /** Passes a higher partition count to {@code output}. It covers all records that were polled. */
+    /** Returns whether the topic has partitions that the attempt does not read, so that none of its partitions may be idle. */
+    boolean hasUnreadPartitions() {
+        return partitionCount > readPartitionCount;
+    }
+
+    /** Passes a higher partition count to {@code output}, if records may be newer than an unread partition. It covers all polled records. */
     void reportPartitionCount(SourceOutput<?> output) {
         int count = partitionCount;
-        if (count > reportedPartitionCount) {
+        if (alignment == null && count > reportedPartitionCount) {
             reportedPartitionCount = count;
             output.reportPartitionCount(count);
         }
@@ -141,10 +156,21 @@ final class FetchQueue implements FetchTarget {
             return null;
         }
         queue.entries.remove();
-        if (queuedBytes.getAndAdd(-estimateBytes(records)) >= CAPACITY_BYTES || isMerged) {
+        if (queuedBytes.getAndAdd(-estimateBytes(records)) >= getCapacityBytes() || isMerged) {
             wakeFetcher.run();
         }
         return records;
+    }
+
+    void close() {
+        if (!isClosed) {
+            isClosed = true;
+            OPEN_COUNT.decrementAndGet();
+        }
+    }
+
+    private static int getCapacityBytes() {
+        return (int) Math.min(CAPACITY_BYTES, PROCESS_CAPACITY_BYTES / Math.max(1, OPEN_COUNT.get()));
     }
 
     private static long estimateBytes(FetchedRecords records) {

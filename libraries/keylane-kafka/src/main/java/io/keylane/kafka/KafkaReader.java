@@ -93,7 +93,12 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
 
     @Override
     public boolean hasUnreadInput(int partition) {
-        return queue.getQueue(partition).mayHaveHiddenInput();
+        return queue.hasUnreadPartitions() || queue.getQueue(partition).mayHaveHiddenInput();
+    }
+
+    @Override
+    public boolean isEndOffsetCurrent(int partition) {
+        return queue.getQueue(partition).isEndOffsetCurrent();
     }
 
     @Override
@@ -103,6 +108,7 @@ final class KafkaReader implements SourceReader<ConsumerRecord<byte[], byte[]>> 
 
     @Override
     public void close() {
+        queue.close();
         fetcher.removeReader(queue);
         for (PartitionReader reader : readOrder) {
             if (reader.response != null) {

@@ -95,10 +95,11 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
         return decodeRecords(record -> record.value() == null ? null : format.fromBytes(record.value()));
     }
 
-    /** Returns a source of the values, as a configured {@code serde} reads them. It skips those that are null. */
+    /** Returns a source of the values, as a configured {@code serde} reads them. It skips records without a value, and null results. */
     public <T> Source<T> decodeValues(Serde<T> serde) {
         Deserializer<T> deserializer = serde.deserializer();
-        return decodeRecords(record -> deserializer.deserialize(topic, record.headers(), record.value()));
+        return decodeRecords(record ->
+                record.value() == null ? null : deserializer.deserialize(topic, record.headers(), record.value()));
     }
 
     /** Returns a source of the results of {@code decoder}. */

@@ -82,7 +82,6 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
     @Override
     public int pollRecords(SourceOutput<ConsumerRecord<byte[], byte[]>> output, int maxRecordCount) {
         RuntimeException failure = queue.findFailure();
-        queue.reportPartitionCount(output);
         takeSamples();
         inputs.forEach(input -> input.fillWindow(output));
         int recordCount = 0;
@@ -117,7 +116,12 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
 
     @Override
     public boolean hasUnreadInput(int partition) {
-        return queue.getQueue(partition).mayHaveHiddenInput();
+        return queue.hasUnreadPartitions() || queue.getQueue(partition).mayHaveHiddenInput();
+    }
+
+    @Override
+    public boolean isEndOffsetCurrent(int partition) {
+        return queue.getQueue(partition).isEndOffsetCurrent();
     }
 
     @Override
@@ -127,6 +131,7 @@ final class MergingReader implements SourceReader<ConsumerRecord<byte[], byte[]>
 
     @Override
     public void close() {
+        queue.close();
         fetcher.removeReader(queue);
         inputs.forEach(input -> input.cursor.close());
     }

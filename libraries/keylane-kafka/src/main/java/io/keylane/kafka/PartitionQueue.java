@@ -17,6 +17,7 @@ final class PartitionQueue {
     final AtomicLong responseCount = new AtomicLong();
 
     private volatile long endOffset = -1;
+    private volatile long endOffsetExpiryMillis = Long.MIN_VALUE;
     private volatile long confirmationMillis = BrokerClient.getMonotonicMillis();
 
     PartitionQueue(PartitionOffset start) {
@@ -31,9 +32,14 @@ final class PartitionQueue {
         endOffset = offset;
     }
 
-    void confirmCaughtUp() {
+    void confirmCaughtUp(long expiryMillis) {
+        endOffsetExpiryMillis = expiryMillis;
         confirmationMillis = BrokerClient.getMonotonicMillis();
         responseCount.incrementAndGet();
+    }
+
+    boolean isEndOffsetCurrent() {
+        return BrokerClient.getMonotonicMillis() < endOffsetExpiryMillis;
     }
 
     /** Returns whether Kafka may have records beyond the end offset, on a leader that does not answer. */

@@ -92,6 +92,7 @@ class AddedPartitionTest extends BrokerFixture {
             assertThat(reader.readAvailableRecords()).isEmpty();
             assertThat(reader.nextOffset).isEqualTo(offset + 1);
             assertThat(alignment.hasAddedPartitions).isTrue();
+            assertThat(reader.hasUnreadInput(1)).isTrue();
         }
     }
 

@@ -38,6 +38,9 @@ class KafkaFormatsTest extends BrokerFixture {
 
         assertThat(readRecords(source.decodeValues(Serializers.LONG), 2)).containsExactly(7L, 8L);
         assertThat(readRecords(source.decodeValues(Serdes.Long()), 2)).containsExactly(7L, 8L);
+        Serde<Long> withDefault =
+                Serdes.serdeFrom(Serdes.Long().serializer(), (name, bytes) -> bytes == null ? -1L : bytes.length);
+        assertThat(readRecords(source.decodeValues(withDefault), 2)).containsExactly(8L, 8L);
         assertThat(readRecords(source.decodeRecords(record -> Serializers.STRING.fromBytes(record.key())), 3))
                 .containsExactly("tombstone", "7", "8");
     }

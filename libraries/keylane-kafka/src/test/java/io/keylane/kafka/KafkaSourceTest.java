@@ -111,7 +111,13 @@ class KafkaSourceTest extends BrokerFixture {
         List<PartitionOffset> start = source.discoverPartitions();
         try (TestReader running = new TestReader(source, start)) {
             running.readThrough("a");
+            while (!running.isEndOffsetCurrent(0)) {
+                Thread.sleep(10);
+            }
             broker.stopServer();
+            while (running.isEndOffsetCurrent(0)) {
+                Thread.sleep(10);
+            }
             try (TestReader openedDuringOutage = new TestReader(source, start)) {
                 broker.startServer();
                 produceTransaction(true, "b");

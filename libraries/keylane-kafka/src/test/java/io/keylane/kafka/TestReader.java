@@ -63,6 +63,10 @@ final class TestReader implements SourceOutput<ConsumerRecord<byte[], byte[]>>, 
         return reader.hasUnreadInput(partition) || reader.getEndOffset(partition) > nextOffset;
     }
 
+    boolean isEndOffsetCurrent(int partition) {
+        return reader.isEndOffsetCurrent(partition);
+    }
+
     /** Waits without reading a record. */
     void awaitEndOffset(long endOffset) throws InterruptedException {
         while (reader.getEndOffset(0) != endOffset) {

@@ -14,6 +14,14 @@ public interface SourceReader<T> extends AutoCloseable {
     }
 
     /**
+     * Returns false while the end offset of {@code partition} may be outdated, as during an outage or after a pause of the process. An
+     * idle partition holds the watermark back meanwhile.
+     */
+    default boolean isEndOffsetCurrent(int partition) {
+        return true;
+    }
+
+    /**
      * Returns how many answers about {@code partition} have arrived from a remote system, empty ones included, or -1 if the
      * source is always reachable. A partition becomes idle only while this number rises.
      */

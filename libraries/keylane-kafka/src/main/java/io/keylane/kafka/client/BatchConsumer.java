@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Fetches the committed batches of some partitions of one topic, with one request in flight per broker. Requests name
  * the topic by its id, so no record of a recreated topic is ever returned.
  *
- * <p>An empty response proves nothing, because a former leader sends those too. The leaders of partitions without records are
+ * <p>An empty response proves nothing, because a former leader sends those too. The leaders are
  * confirmed periodically.
  *
  * <p>A broker answers a client that exceeds a quota without any partition. Only fewer requests get it below the quota, so it then
@@ -34,7 +34,10 @@ public final class BatchConsumer {
     /** The first version with topic ids, of Kafka 3.1. */
     private static final short MIN_FETCH_VERSION = 13;
 
-    private static final long CONFIRMATION_INTERVAL_MILLIS = 200;
+    static final long CONFIRMATION_INTERVAL_MILLIS = 200;
+
+    /** A confirmation is valid from its request until the next one is this late. */
+    private static final long CONFIRMATION_TOLERANCE_MILLIS = 100;
 
     /** Each consecutive refusal adds up to this time to the broker's throttle time. */
     private static final long QUOTA_BACKOFF_MILLIS = 1000;
@@ -56,6 +59,7 @@ public final class BatchConsumer {
     private long quotaEndMillis = Long.MIN_VALUE;
     private @Nullable OffsetQuery confirmation;
     private List<FetchPosition> unconfirmedPositions = List.of();
+    private long lastRoundTripMillis;
     private long confirmationMillis = BrokerClient.getMonotonicMillis();
 
     public BatchConsumer(BrokerClient client, ConsumerConfig config, String topic, Uuid topicId) {
@@ -221,21 +225,29 @@ public final class BatchConsumer {
         if (query != null && query.pollCompletion()) {
             confirmation = null;
             Map<TopicPartition, Long> highWatermarks = query.getOffsets();
+            // A pause of this process prolongs only one round trip.
+            long roundTripMillis = Math.min(lastRoundTripMillis, nowMillis - confirmationMillis);
+            lastRoundTripMillis = nowMillis - confirmationMillis;
+            long expiryMillis = confirmationMillis
+                    + CONFIRMATION_INTERVAL_MILLIS
+                    + CONFIRMATION_TOLERANCE_MILLIS
+                    + 2 * roundTripMillis;
             for (FetchPosition position : unconfirmedPositions) {
                 Long highWatermark = highWatermarks.get(position.getPartition());
-                if (highWatermark != null && !position.hasRecordsSince(confirmationMillis)) {
+                if (highWatermark != null) {
                     updatePosition(
                             position,
                             () -> position.confirmLeader(
-                                    query.getLeaderEpoch(position.getPartition()), highWatermark, nowMillis));
+                                    query.getLeaderEpoch(position.getPartition()),
+                                    highWatermark,
+                                    confirmationMillis,
+                                    expiryMillis));
                 }
             }
         } else if (query == null
                 && nowMillis - confirmationMillis
                         >= Math.max(CONFIRMATION_INTERVAL_MILLIS, getMinQueryIntervalMillis(nowMillis))) {
-            unconfirmedPositions = positions.stream()
-                    .filter(position -> !position.hasRecordsSince(confirmationMillis))
-                    .toList();
+            unconfirmedPositions = List.copyOf(positions);
             confirmationMillis = nowMillis;
             List<TopicPartition> partitions = unconfirmedPositions.stream()
                     .map(FetchPosition::getPartition)

@@ -43,6 +43,10 @@ final class FetchPosition {
     private int missingOffsetEpoch = NO_EPOCH;
 
     private long confirmedEndOffset;
+
+    /** That of the confirmation of {@code confirmedEndOffset}, until the target has got it. */
+    private long pendingExpiryMillis = Long.MIN_VALUE;
+
     private long lastRecordsMillis = Long.MIN_VALUE;
 
     /** The replica to which the leader has referred a client with a {@code client.rack}. */
@@ -81,7 +85,7 @@ final class FetchPosition {
         return retryMillis > nowMillis ? retryMillis - nowMillis : Long.MAX_VALUE;
     }
 
-    boolean hasRecordsSince(long millis) {
+    private boolean hasRecordsSince(long millis) {
         return lastRecordsMillis >= millis;
     }
 
@@ -152,6 +156,7 @@ final class FetchPosition {
         lastFetchedEpoch = records.getLastLeaderEpoch();
         isCheckingLastBatch = false;
         lastRecordsMillis = nowMillis;
+        deliverConfirmation();
         return records;
     }
 
@@ -161,19 +166,33 @@ final class FetchPosition {
         retryMillis = nextFetchMillis;
     }
 
-    /** Handles the high watermark of a leader whose followers have confirmed {@code leaderEpoch}. */
-    void confirmLeader(int leaderEpoch, long highWatermark, long nowMillis) {
+    /** Handles the high watermark of a leader whose followers have confirmed {@code leaderEpoch}. See {@link FetchTarget#confirmCaughtUp}. */
+    void confirmLeader(int leaderEpoch, long highWatermark, long requestMillis, long expiryMillis) {
         if (leaderEpoch == missingOffsetEpoch) {
             throw new ConnectorException(
                     "Kafka no longer has the next offsets {%s=%d}: retention or truncation removed input"
                             .formatted(partition, offset));
         }
-        if (highWatermark == offset) {
-            target.confirmCaughtUp(partition.partition());
-        } else if (follower != null && offset < confirmedEndOffset && getFreeBytes() > 0) {
-            nextReferralMillis = nowMillis + FOLLOWER_BACKOFF_MILLIS;
+        if (follower != null
+                && !hasRecordsSince(requestMillis - BatchConsumer.CONFIRMATION_INTERVAL_MILLIS)
+                && offset < confirmedEndOffset
+                && getFreeBytes() > 0) {
+            nextReferralMillis = requestMillis + FOLLOWER_BACKOFF_MILLIS;
+        }
+        if (highWatermark > offset) {
+            // The lag is also known while fetches are refused.
+            target.setEndOffset(partition.partition(), highWatermark);
         }
         confirmedEndOffset = highWatermark;
+        pendingExpiryMillis = expiryMillis;
+        deliverConfirmation();
+    }
+
+    private void deliverConfirmation() {
+        if (offset >= confirmedEndOffset && pendingExpiryMillis != Long.MIN_VALUE) {
+            target.confirmCaughtUp(partition.partition(), pendingExpiryMillis);
+            pendingExpiryMillis = Long.MIN_VALUE;
+        }
     }
 
     private int getFreeBytes() {

@@ -17,8 +17,11 @@ public interface FetchTarget {
     /** Reports the high watermark, which includes open transactions, also while the target is full. */
     void setEndOffset(int partition, long endOffset);
 
-    /** The current leader has no record, committed or not, beyond those that the target has received. */
-    void confirmCaughtUp(int partition);
+    /**
+     * The target has received all records, committed or not, that the current leader had at a recent request. The next confirmation is
+     * due before the monotonic {@code expiryMillis}.
+     */
+    void confirmCaughtUp(int partition, long expiryMillis);
 
     /** Follows one or more releases. */
     void flushRecords();

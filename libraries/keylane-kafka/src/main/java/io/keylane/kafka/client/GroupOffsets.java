@@ -9,8 +9,12 @@ import org.apache.kafka.common.requests.OffsetCommitResponse;
 
 /** Stores offsets in a consumer group that has no members, where Kafka's lag tools find them. Not thread-safe. */
 public final class GroupOffsets {
+    /** After a throttled commit, those of this multiple of the throttle time are omitted, so that fetches get the quota. */
+    private static final int THROTTLE_FACTOR = 30;
+
     private final String groupId;
     private final CoordinatorClient coordinator;
+    private long nextCommitMillis = Long.MIN_VALUE;
 
     public GroupOffsets(String groupId) {
         this.groupId = groupId;
@@ -18,6 +22,9 @@ public final class GroupOffsets {
     }
 
     public void commitOffsets(RetryLoop retries, String topic, List<PartitionOffset> offsets) {
+        if (BrokerClient.getMonotonicMillis() < nextCommitMillis) {
+            return;
+        }
         var partitions = offsets.stream()
                 .map(offset -> new OffsetCommitRequestData.OffsetCommitRequestPartition()
                         .setPartitionIndex(offset.partition())
@@ -29,7 +36,8 @@ public final class GroupOffsets {
                 .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
                         .setName(topic)
                         .setPartitions(partitions)));
-        coordinator.callCoordinator(
+        OffsetCommitResponse response = coordinator.callCoordinator(
                 retries, OffsetCommitRequest.Builder.forTopicNames(request), OffsetCommitResponse.class);
+        nextCommitMillis = BrokerClient.getMonotonicMillis() + (long) THROTTLE_FACTOR * response.throttleTimeMs();
     }
 }

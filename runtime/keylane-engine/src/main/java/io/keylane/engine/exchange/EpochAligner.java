@@ -1,5 +1,6 @@
 package io.keylane.engine.exchange;
 
+import io.keylane.engine.source.WatermarkEncoding;
 import io.keylane.protocol.message.ExchangeMessage.RecordChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -111,7 +112,7 @@ final class EpochAligner {
     private void advanceWatermark() {
         long minimum = Long.MAX_VALUE;
         for (long watermark : watermarks) {
-            minimum = Math.min(minimum, watermark);
+            minimum = WatermarkEncoding.combineWatermarks(minimum, watermark);
         }
         if (minimum != outputWatermark) {
             outputWatermark = minimum;

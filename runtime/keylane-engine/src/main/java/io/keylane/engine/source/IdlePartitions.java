@@ -9,13 +9,14 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the source partitions that have had no record for their idle timeout, and have no unread input. Its clock
+ * Finds the source partitions that have had no event time for their idle timeout, and are known to have no unread input. Its clock
  * stops while the task refuses to read, and a pause of the process counts as at most one check interval.
  *
  * <p>Thread ownership: the task's loop.
  */
 public final class IdlePartitions {
     private static final int CHECKS_PER_TIMEOUT = 8;
+    private static final long MAX_INTERVAL_NANOS = 100_000_000;
 
     /** The first response after the timeout may answer a request from before an outage. */
     private static final int CONFIRMING_RESPONSE_COUNT = 2;
@@ -24,27 +25,37 @@ public final class IdlePartitions {
 
     /** The activity of one partition. */
     static final class Activity {
-        private final LongSupplier offset;
+        private final LongSupplier eventCount;
         private final LongSupplier responseCount;
         private final BooleanSupplier hasUnreadInput;
+        private final BooleanSupplier isCaughtUp;
         private final long timeoutNanos;
-        private long checkedOffset;
+        private long checkedEventCount;
         private long activeNanos;
         private long responseCountAtTimeout = NO_COUNT;
         private boolean hasTimedOut;
+        private boolean wasIdle;
 
         private Activity(
-                LongSupplier offset, LongSupplier responseCount, BooleanSupplier hasUnreadInput, long timeoutNanos) {
+                LongSupplier eventCount,
+                LongSupplier responseCount,
+                BooleanSupplier hasUnreadInput,
+                BooleanSupplier isCaughtUp,
+                long timeoutNanos) {
             this.hasUnreadInput = hasUnreadInput;
+            this.isCaughtUp = isCaughtUp;
             this.responseCount = responseCount;
-            this.offset = offset;
+            this.eventCount = eventCount;
             this.timeoutNanos = timeoutNanos;
-            checkedOffset = offset.getAsLong();
+            checkedEventCount = eventCount.getAsLong();
         }
 
-        /** Input ends the idleness at once, so the watermark that follows it never ignores its partition. */
+        /** Input ends the idleness at once, so the watermark that follows it never ignores its partition. Doubt suspends it. */
         boolean isIdle() {
-            return hasTimedOut && offset.getAsLong() == checkedOffset && !hasUnreadInput.getAsBoolean();
+            return hasTimedOut
+                    && eventCount.getAsLong() == checkedEventCount
+                    && !hasUnreadInput.getAsBoolean()
+                    && isCaughtUp.getAsBoolean();
         }
 
         /** Returns whether the source has answered since the timeout, so that the silence is not an outage. */
@@ -73,14 +84,18 @@ public final class IdlePartitions {
     }
 
     Activity addPartition(
-            LongSupplier offset, LongSupplier responseCount, BooleanSupplier hasUnreadInput, Duration timeout) {
-        Activity activity = new Activity(offset, responseCount, hasUnreadInput, timeout.toNanos());
+            LongSupplier eventCount,
+            LongSupplier responseCount,
+            BooleanSupplier hasUnreadInput,
+            BooleanSupplier isCaughtUp,
+            Duration timeout) {
+        Activity activity = new Activity(eventCount, responseCount, hasUnreadInput, isCaughtUp, timeout.toNanos());
         partitions.add(activity);
-        intervalNanos = Math.min(intervalNanos, timeout.toNanos() / CHECKS_PER_TIMEOUT);
+        intervalNanos = Math.min(intervalNanos, Math.min(MAX_INTERVAL_NANOS, timeout.toNanos() / CHECKS_PER_TIMEOUT));
         return activity;
     }
 
-    /** {@code onIdle} runs when a partition has become idle. */
+    /** {@code onIdle} runs when a partition has become idle, or has ceased to be. */
     public void start(Runnable onIdle) {
         if (!partitions.isEmpty()) {
             lastUpdateNanos = loop.getNanos();
@@ -110,8 +125,9 @@ public final class IdlePartitions {
     private void checkPartitions(Runnable onIdle) {
         updateClock();
         for (Activity partition : partitions) {
-            if (partition.offset.getAsLong() != partition.checkedOffset || partition.hasUnreadInput.getAsBoolean()) {
-                partition.checkedOffset = partition.offset.getAsLong();
+            if (partition.eventCount.getAsLong() != partition.checkedEventCount
+                    || partition.hasUnreadInput.getAsBoolean()) {
+                partition.checkedEventCount = partition.eventCount.getAsLong();
                 partition.activeNanos = readyNanos;
                 partition.hasTimedOut = false;
                 partition.responseCountAtTimeout = NO_COUNT;
@@ -120,6 +136,9 @@ public final class IdlePartitions {
                     && !isBackpressured
                     && partition.confirmSilence()) {
                 partition.hasTimedOut = true;
+            }
+            if (partition.wasIdle != partition.isIdle()) {
+                partition.wasIdle = !partition.wasIdle;
                 onIdle.run();
             }
         }

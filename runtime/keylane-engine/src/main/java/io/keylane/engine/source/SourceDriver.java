@@ -147,6 +147,7 @@ public final class SourceDriver {
         if (isFutureDated(eventTimeMillis)) {
             countRecord(RecordOutcome.FUTURE_DATED);
         } else if (eventTimeMillis > Long.MIN_VALUE + maxOutOfOrdernessMillis) {
+            state.eventCount++;
             state.raiseWatermark(eventTimeMillis - maxOutOfOrdernessMillis - 1);
         }
     }
@@ -163,9 +164,9 @@ public final class SourceDriver {
         for (SourceInput input : inputs) {
             for (SourcePartition state : input.partitions.values()) {
                 if (input.determinesWatermark) {
-                    watermark = Math.min(watermark, state.encodeWatermark());
+                    watermark = WatermarkEncoding.combineWatermarks(watermark, state.encodeWatermark());
                 } else if (input.feedsKeyedOperator && !state.hasEnded) {
-                    watermark = Math.min(watermark, WatermarkEncoding.WITHOUT_EVENT_TIME);
+                    watermark = WatermarkEncoding.combineWatermarks(watermark, WatermarkEncoding.WITHOUT_EVENT_TIME);
                 }
             }
         }

@@ -125,11 +125,12 @@ final class SourceInput implements SourceOutput<Object> {
     IdlePartitions.Activity trackActivity(IdlePartitions idlePartitions, SourcePartition state, Duration idleTimeout) {
         int partition = state.start.partition();
         return idlePartitions.addPartition(
-                () -> state.offset,
+                () -> state.eventCount,
                 () -> state.hasEnded ? -1 : getReader().getResponseCount(partition),
-                () -> !state.hasEnded
-                        && (getReader().hasUnreadInput(partition)
-                                || getReader().getEndOffset(partition) > state.offset),
+                () -> !state.hasEnded && getReader().hasUnreadInput(partition),
+                () -> state.hasEnded
+                        || (getReader().isEndOffsetCurrent(partition)
+                                && getReader().getEndOffset(partition) <= state.offset),
                 idleTimeout);
     }
 

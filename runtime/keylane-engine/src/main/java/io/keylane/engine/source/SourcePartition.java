@@ -21,6 +21,9 @@ final class SourcePartition {
     IntSupplier generation;
     boolean hasEnded;
 
+    /** The records whose event time could move the watermark. Others do not keep the partition from becoming idle. */
+    long eventCount;
+
     /** The end of the partition does not change it. */
     long watermark = Long.MIN_VALUE;
 

@@ -3,10 +3,10 @@ package io.keylane.engine.source;
 import io.keylane.api.function.Timer;
 
 /**
- * Encodes the watermark of a partition together with its condition, because a task and the exchange only take the
- * minimum over partitions. The ranges are, from the lowest: active, idle, without event time, ended. Within the idle and
- * the ended range, a later watermark is lower. So the minimum is the earliest active watermark or, if there is none, the
- * latest idle one, and it is in the last range only once all partitions have ended.
+ * Encodes the watermark of a partition together with its condition, because a task and the exchange {@link #combineWatermarks combine}
+ * all partitions into one number. The ranges are, from the lowest: active, idle, without event time, ended. Within the idle and
+ * the ended range, a later watermark is lower. The result is the earliest active watermark or, if there is none, the
+ * latest of the others, and it is in the last range only once all partitions have ended.
  *
  * <p>Watermarks saturate 18 million years from 1970.
  */
@@ -36,7 +36,18 @@ public final class WatermarkEncoding {
         return ENDED_ORIGIN - Math.max(-MAX_MAGNITUDE, watermark);
     }
 
-    /** Returns the job's watermark, given the {@code minimum} of the encodings of all partitions. */
+    /** It is associative and commutative, and {@link Long#MAX_VALUE} is its identity. */
+    public static long combineWatermarks(long first, long second) {
+        long minimum = Math.min(first, second);
+        long maximum = Math.max(first, second);
+        if (minimum <= MAX_MAGNITUDE || minimum > WITHOUT_EVENT_TIME || maximum <= WITHOUT_EVENT_TIME) {
+            return minimum;
+        }
+        long endedWatermark = decodeExpiryLimit(maximum);
+        return endedWatermark == Long.MIN_VALUE ? minimum : Math.min(minimum, encodeIdle(endedWatermark));
+    }
+
+    /** Returns the job's watermark, given the combined {@code minimum} of the encodings of all partitions. */
     public static long decodeWatermark(long minimum) {
         return minimum > WITHOUT_EVENT_TIME ? Timer.END_OF_INPUT_MILLIS : decodeExpiryLimit(minimum);
     }

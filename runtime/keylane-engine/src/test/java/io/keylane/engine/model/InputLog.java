@@ -23,6 +23,7 @@ public final class InputLog<T> implements Source<T> {
     private final BitSet endedPartitions = new BitSet();
     private final BitSet withheldPartitions = new BitSet();
     private boolean startsAtEnd;
+    private boolean areEndOffsetsCurrent = true;
     private long replayCount;
     private long responseCount = -1;
 
@@ -141,6 +142,10 @@ public final class InputLog<T> implements Source<T> {
         responseCount = count;
     }
 
+    public void setEndOffsetsCurrent(boolean areCurrent) {
+        areEndOffsetsCurrent = areCurrent;
+    }
+
     private final class Reader implements SourceReader<T> {
         private final int[] partitionIndexes;
         private final long[] offsets;
@@ -155,6 +160,11 @@ public final class InputLog<T> implements Source<T> {
             this.offsets =
                     startOffsets.stream().mapToLong(PartitionOffset::offset).toArray();
             this.wakeUp = wakeUp;
+        }
+
+        @Override
+        public boolean isEndOffsetCurrent(int partition) {
+            return areEndOffsetsCurrent;
         }
 
         @Override

@@ -84,6 +84,42 @@ class IdleSourceTest {
         assertThat(getWatermark()).isEqualTo(Long.MIN_VALUE);
     }
 
+    @Test
+    void holdsWatermarkWhileEndOffsetOfIdlePartitionIsOutdated() {
+        cluster.startAttempt(1);
+        sendEachSecond(0, 101, 111);
+        input.setEndOffsetsCurrent(false);
+        sendEachSecond(0, 112, 113);
+        assertThat(getWatermark()).isEqualTo(110);
+
+        input.setEndOffsetsCurrent(true);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(getWatermark()).isEqualTo(112);
+    }
+
+    @Test
+    void ignoresPartitionWhoseRecordsHaveNoEventTime() {
+        cluster.startAttempt(1);
+        for (long timeMillis = 101; timeMillis <= 111; timeMillis++) {
+            input.appendRecord(1, new Event("key", timeMillis, "filtered"));
+            input.appendMarker(1);
+            sendEachSecond(0, timeMillis, timeMillis);
+        }
+
+        assertThat(getWatermark()).isEqualTo(110);
+    }
+
+    @Test
+    void keepsLastWatermarkOfEndedPartitionBesideIdleOne() {
+        cluster.startAttempt(1);
+        cluster.simulation.runFor(IDLE_TIMEOUT.multipliedBy(2));
+        input.appendRecord(0, new Event("key", 500, ""));
+        input.endPartition(0);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(getWatermark()).isEqualTo(499);
+    }
+
     private void sendEachSecond(int partition, long firstTimeMillis, long lastTimeMillis) {
         for (long timeMillis = firstTimeMillis; timeMillis <= lastTimeMillis; timeMillis++) {
             input.appendRecord(partition, new Event("key", timeMillis, ""));
@@ -97,7 +133,9 @@ class IdleSourceTest {
 
     private JobGraph buildGraph() {
         JobGraph graph = new JobGraph();
-        graph.readFrom("input", input).withEventTime(Event::timeMillis, Duration.ZERO, IDLE_TIMEOUT);
+        graph.readFrom("input", input)
+                .filter(event -> event.text().isEmpty())
+                .withEventTime(Event::timeMillis, Duration.ZERO, IDLE_TIMEOUT);
         return graph;
     }
 }
