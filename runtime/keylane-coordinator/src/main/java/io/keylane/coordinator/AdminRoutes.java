@@ -84,8 +84,14 @@ final class AdminRoutes {
                         query.getOrDefault("source", ""),
                         parseNumber(query, "partition", Integer::parseInt),
                         parseNumber(query, "offset", Long::parseLong)))));
-        context.addAdminRoute(
-                "POST", "/stop", query -> awaitResult(callLeader(leader -> leader.stopJob(query.get("job")))));
+        context.addAdminRoute("POST", "/stop", query -> {
+            // A stop that outlived its command would end the job later, with nobody to resume it.
+            Duration timeout = query.containsKey("timeout_millis")
+                    ? Duration.ofMillis(
+                            Math.min(parseNumber(query, "timeout_millis", Long::parseLong), REQUEST_TIMEOUT.toMillis()))
+                    : REQUEST_TIMEOUT;
+            return awaitResult(callLeader(leader -> leader.stopJob(query.get("job"))), timeout);
+        });
         context.addAdminRoute(
                 "POST", "/pins", query -> awaitResult(callLeader(leader -> leader.pinCheckpoint(query.get("job")))));
         context.addAdminRoute(
@@ -116,14 +122,18 @@ final class AdminRoutes {
     }
 
     private static <T> T awaitResult(CompletableFuture<T> result) throws InterruptedException {
+        return awaitResult(result, REQUEST_TIMEOUT);
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> result, Duration timeout) throws InterruptedException {
         try {
-            return result.get(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            return result.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
         } catch (TimeoutException e) {
             throw new IllegalStateException(
                     "The request did not finish within %d s; the status names what the job waits for"
-                            .formatted(REQUEST_TIMEOUT.toSeconds()),
+                            .formatted(Math.round(timeout.toMillis() / 1000.0)),
                     e);
         } finally {
             result.cancel(false);

@@ -53,6 +53,13 @@ final class CoordinatorRoleTest {
             assertThatThrownBy(() -> cluster.postJson(leader, "/pins/renew", pinParameters, Map.class))
                     .hasMessageContaining("is not pinned");
 
+            // No checkpoint completes without its worker, so this stop times out, and must not take effect later.
+            cluster.stopNode("worker-0");
+            assertThatThrownBy(() -> cluster.postJson(leader, "/stop", Map.of("timeout_millis", "1000"), Map.class))
+                    .hasMessageContaining("did not finish within 1 s");
+            cluster.startWorker("worker-0", 12, 2);
+            cluster.waitForStatus(status -> status.attempt() > 1 && status.jobState() == JobState.RUNNING);
+
             StopResponse stop = cluster.postJson(leader, "/stop", Map.of("job", "job"), StopResponse.class);
             assertThat(cluster.waitForStatus(status -> status.jobState() == JobState.STOPPED)
                             .lastCheckpoint()

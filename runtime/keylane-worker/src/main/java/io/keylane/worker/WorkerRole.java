@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,8 +62,19 @@ public final class WorkerRole implements NodeRole {
     static PreparedJob prepareJob(Configuration configuration) {
         RedactedException.setShowsMessages(configuration.get(WorkerConfiguration.SHOW_EXCEPTION_MESSAGES));
         Job job = JobFinder.findJob(configuration.get(WorkerConfiguration.JOB));
+        String codeHash = JobCode.computeHash(job);
         try {
-            return awaitConnectors(job, configuration).withName(WorkerConfiguration.getJobName(configuration));
+            PreparedJob prepared = awaitConnectors(job, configuration);
+            // The workers of a job must agree on its code as on its arguments.
+            return new PreparedJob(
+                    WorkerConfiguration.getJobName(configuration),
+                    Stream.concat(prepared.sharedArguments().stream(), Stream.of(codeHash))
+                            .toList(),
+                    prepared.graphs(),
+                    prepared.discoveryGraph(),
+                    prepared.startPositions(),
+                    prepared.sinkPartitionCounts(),
+                    prepared.keyMovements());
         } catch (Exception exception) {
             // No record has been read yet, and this class is how a job refuses its arguments.
             String description = exception instanceof IllegalArgumentException

@@ -1,11 +1,13 @@
 package io.keylane.endtoend;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keylane.coordinator.admin.JobState;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.json.JsonFormat;
 import io.keylane.launcher.local.LocalNode;
+import io.keylane.worker.WorkerConfiguration;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.spi.ToolProvider;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +103,53 @@ class UpgradeIT extends AccountClusterFixture {
         cluster.readManifest().nodes().forEach(node -> cluster.startNode(node.name()));
         assertThat(export.waitFor()).isZero();
         assertAllNodesRun();
+    }
+
+    @Test
+    void runsEachJobWithOnlyItsOwnVersionAndArguments() throws IOException {
+        String first = buildVersion("first", "long count", "count", "last-index");
+        String second = buildVersion("second", "long count", "count", "last-index");
+        String third = buildVersion("third", "long count", "count", "last-index");
+        Path euOutput = directory.resolveSibling("eu-output");
+        startCluster("tally", first, "output");
+        List<Object> addition = List.of("--job", "tally", "--name", "eu", "--workers", 1);
+        runCommand("cluster add-job", addition, "--class-path", second, "--", euOutput, "previous-argument")
+                .requireSuccess();
+        runCommand("cluster upgrade", "--job", "tally", "--class-path", third).requireSuccess();
+
+        cluster.killNode("worker-1");
+        runCommand("cluster add-job", addition, "--", euOutput).requireSuccess();
+        assertThat(cluster.loadConfiguration(cluster.findWorker("eu")).get(WorkerConfiguration.JOB_ARGUMENTS))
+                .containsExactly(euOutput.toString());
+
+        Files.move(directory.resolveSibling("first.jar"), directory.resolveSibling("second.jar"), REPLACE_EXISTING);
+        runCommand("cluster add-node", "--job", "eu", "worker").requireFailure("The job's code");
+        runCommand("cluster stop").requireSuccess();
+        assertThat(readResults(euOutput)).extracting(Result::version).containsOnly("second");
+    }
+
+    @Test
+    void keepsNewVersionIfWorkerDiesAfterItsFirstCheckpoint() throws Exception {
+        startCluster("tally", buildVersion("original", "long count", "count", "last-index"), "output");
+        runCommand("cluster add-node", "worker").requireSuccess();
+        String renamed = buildVersion("renamed", "long count", "count", "newest-index");
+        long previousPid = cluster.readManifest().findNode("worker-1").pid();
+        var upgrade = CompletableFuture.supplyAsync(() ->
+                runCommand("cluster upgrade", "--class-path", renamed, "--confirm-removal", "counter/last-index"));
+        Keylane.waitUntil(
+                "worker-1 has a new process",
+                () -> cluster.readManifest().findNode("worker-1").pid() != previousPid);
+        int attempt = getStatus().attempt();
+        long pid = cluster.readManifest().findNode("worker-1").pid();
+        assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + pid).start().waitFor())
+                .isZero();
+        Keylane.waitUntil("the new version runs", () -> {
+            StatusResponse status = getStatus();
+            return status.attempt() > attempt && status.jobState() == JobState.RUNNING;
+        });
+        cluster.killNode("worker-1");
+        upgrade.join().requireFailure("worker-1 exited");
+        waitForEachKey();
     }
 
     private void assertAllNodesRun() {

@@ -111,10 +111,16 @@ public final class ClusterClient {
                 leader -> client.getJson(leader.address(), "/checkpoints", parameters, CheckpointsResponse.class));
     }
 
-    /** Returns when a last checkpoint is complete and published. */
+    /** Returns when a last checkpoint is complete and published. After {@code timeout}, the leader cancels the stop. */
     public StopResponse stopJob(Duration timeout) {
-        return withRetryTimeout(timeout).callLeader(leader -> client.withTimeout(timeout)
-                .postJson(leader.address(), "/stop", jobParameters, StopResponse.class));
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        return withRetryTimeout(timeout).callLeader(leader -> {
+            Duration remaining = Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
+            Map<String, String> parameters = new HashMap<>(jobParameters);
+            parameters.put("timeout_millis", Long.toString(remaining.toMillis()));
+            return client.withTimeout(remaining.plus(PROBE_TIMEOUT))
+                    .postJson(leader.address(), "/stop", parameters, StopResponse.class);
+        });
     }
 
     /** Returns when the coordinators have stored the decision. */

@@ -125,7 +125,13 @@ final class StatusReporter {
             JobController controller, JobRecord job, ShardHealth shards, @Nullable Failure failure) {
         String failureLine = failure == null ? "" : getFirstLine(failure);
         return switch (job.lifecycle().phase()) {
-            case FAILED, LOG_LOST -> new Condition(JobState.FAILED, failureLine);
+            case FAILED ->
+                controller.workers.hasResumingWorker(job)
+                        ? new Condition(
+                                JobState.RESTARTING,
+                                "A new worker process resumes the job once the expected workers and storage nodes have reported")
+                        : new Condition(JobState.FAILED, failureLine);
+            case LOG_LOST -> new Condition(JobState.FAILED, failureLine);
             case STOPPED -> new Condition(JobState.STOPPED, "A new worker process resumes the job");
             case BACKING_OFF ->
                 new Condition(

@@ -126,6 +126,11 @@ final class WorkerRegistry {
                 .toList();
     }
 
+    /** Returns whether a process that has started since {@code job} stopped or failed is about to resume it. */
+    boolean hasResumingWorker(JobRecord job) {
+        return getEligible().stream().anyMatch(session -> !job.lifecycle().isKnown(session.incarnation));
+    }
+
     /** Returns the first worker of {@code attempt} that is dead, replaced or refused, or null. */
     @Nullable
     AssignedWorker findLostWorker(Attempt attempt) {
@@ -198,6 +203,9 @@ final class WorkerRegistry {
             refuseWorker(session, schemaConflict);
             return;
         }
+        if (job != null && job.lifecycle().needsNewWorker() && !job.lifecycle().isKnown(session.incarnation)) {
+            refuseSupersededWorkers(session, job);
+        }
         int taskCount = registration.taskCount();
         boolean hasConflict = false;
         for (WorkerSession other : getAdmitted()) {
@@ -205,7 +213,7 @@ final class WorkerRegistry {
             String conflict = null;
             if (!session.hasSameGraph(other)) {
                 conflict =
-                        ("The job graph, its states or the job's shared arguments differ from those of the running worker"
+                        ("The job's code, the job graph, its states or the job's shared arguments differ from those of the running worker"
                                         + " '%s'. Stop all workers of job='%s' to change the job")
                                 .formatted(other.getName(), registration.jobName());
             } else if (taskCount > keyGroupCount) {
@@ -223,6 +231,19 @@ final class WorkerRegistry {
             hasConflict |= conflict != null;
         }
         session.isAdmitted = !hasConflict;
+    }
+
+    /** The idle processes of a stopped or failed job give way to a new process with another version. */
+    private void refuseSupersededWorkers(WorkerSession successor, JobRecord job) {
+        for (WorkerSession other : getAdmitted()) {
+            if (job.lifecycle().isKnown(other.incarnation) && !other.isLeaving() && !successor.hasSameGraph(other)) {
+                other.isAdmitted = false;
+                refuseWorker(
+                        other,
+                        "Worker '%s' resumes job='%s' with another version. Restart this worker with that version"
+                                .formatted(successor.getName(), job.name()));
+            }
+        }
     }
 
     private void refuseWorker(WorkerSession session, String reason) {

@@ -11,7 +11,6 @@ import io.keylane.node.config.Configuration;
 import io.keylane.worker.WorkerConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -80,15 +79,20 @@ final class ClusterTarget {
         LocalCluster cluster = findLocalCluster();
         Configuration configuration =
                 cluster != null ? cluster.loadConfiguration(cluster.findWorker(jobName)) : loadConfiguration();
-        String configuredName = WorkerConfiguration.getJobName(configuration);
-        jobName = Objects.requireNonNullElse(jobName, configuredName);
-        String name = jobName.equals(configuredName) ? configuration.get(WorkerConfiguration.JOB) : jobName;
-        List<String> classPath = new ArrayList<>(Jobs.resolveClassPath(classPaths));
-        if (cluster != null) {
-            classPath.addAll(cluster.readManifest().jobClassPath());
-        }
+        jobName = Objects.requireNonNullElse(jobName, WorkerConfiguration.getJobName(configuration));
+        String name = findCodeName(configuration);
+        List<String> classPath = Jobs.overlayClassPath(
+                Jobs.resolveClassPath(classPaths),
+                cluster == null ? List.of() : cluster.readManifest().getClassPath(jobName));
         return WorkerConfiguration.confirmRemovals(
                 configuration, Jobs.buildGraph(name, configuration.get(WorkerConfiguration.JOB_ARGUMENTS), classPath));
+    }
+
+    /** Returns the name that the selected job has on the class path. Requires {@link #loadJob}, or the option. */
+    String findCodeName(Configuration configuration) {
+        return getJobName().equals(WorkerConfiguration.getJobName(configuration))
+                ? configuration.get(WorkerConfiguration.JOB)
+                : getJobName();
     }
 
     Configuration loadConfiguration() {

@@ -46,6 +46,10 @@ final class UpgradeCommand implements Runnable {
             System.out.printf("Job %s is running the new version.%n", jobName);
         } else if (jobArguments.isEmpty() && removals.isEmpty()) {
             JobGraph graph = target.loadJob(classPath.classPaths);
+            if (!classPath.classPaths.isEmpty()) {
+                Jobs.requireJob(
+                        target.findCodeName(target.loadConfiguration()), Jobs.resolveClassPath(classPath.classPaths));
+            }
             StateFormat.checkUpgrade(graph, PinnedScan.readCatalog(target.createClient()));
             System.out.printf(
                     "The new version of job %s can read its state. Run \"cluster stop\", then restart all its workers with it.%n",

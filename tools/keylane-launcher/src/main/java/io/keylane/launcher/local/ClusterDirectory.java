@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The files of a local cluster. Only a node's own data is in its data directory, so that wiping or rewinding that
@@ -27,6 +28,9 @@ public final class ClusterDirectory {
     public interface FileOperation<T> {
         T runOperation() throws IOException;
     }
+
+    /** A file lock excludes only other processes. */
+    private static final Map<Path, Object> WORKER_MONITORS = new ConcurrentHashMap<>();
 
     private final Path root;
 
@@ -94,8 +98,8 @@ public final class ClusterDirectory {
         try {
             ClusterManifest manifest =
                     AdminJson.MAPPER.readValue(getManifestFile().toFile(), ClusterManifest.class);
-            if (manifest.formatVersion() != ClusterManifest.FORMAT_VERSION) {
-                throw new StartupException("%s has format_version=%d, expected %d"
+            if (manifest.formatVersion() < 1 || manifest.formatVersion() > ClusterManifest.FORMAT_VERSION) {
+                throw new StartupException("%s has format_version=%d, expected 1 to %d"
                         .formatted(getManifestFile(), manifest.formatVersion(), ClusterManifest.FORMAT_VERSION));
             }
             return manifest;
@@ -154,6 +158,26 @@ public final class ClusterDirectory {
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
+        }
+    }
+
+    /**
+     * Runs {@code operation} while no other command changes which workers the cluster has, or what they run. This lock
+     * is held while nodes start, is not reentrant, and precedes that of {@link #runLocked}.
+     */
+    <T> T runWorkerChange(FileOperation<T> operation) {
+        requireManifest();
+        synchronized (WORKER_MONITORS.computeIfAbsent(root, unused -> new Object())) {
+            try (FileChannel channel = FileChannel.open(
+                    root.resolve("workers.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                if (channel.tryLock() == null) {
+                    System.err.println("Waiting for another command that changes the cluster's workers.");
+                    channel.lock();
+                }
+                return operation.runOperation();
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
         }
     }
 

@@ -1,13 +1,16 @@
 package io.keylane.launcher.local;
 
 import io.keylane.admin.ClusterClient;
+import io.keylane.admin.ClusterUnavailableException;
 import io.keylane.admin.ExitAction;
 import io.keylane.admin.Polling;
 import io.keylane.api.JobGraph;
 import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.launcher.local.ClusterDirectory.FileOperation;
 import io.keylane.launcher.process.Jobs;
 import io.keylane.launcher.process.Role;
+import io.keylane.launcher.process.Settings;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
 import io.keylane.node.config.Configuration;
@@ -18,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Restarts some nodes of a local cluster: to load state before the workers start, or to change what they run. */
@@ -28,6 +32,7 @@ public final class ClusterMaintenance {
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
     private static final String ARGUMENTS_SETTING = WorkerConfiguration.JOB_ARGUMENTS.name();
+    private static final String REMOVALS_SETTING = WorkerConfiguration.CONFIRMED_REMOVALS.name();
 
     private final LocalCluster cluster;
     private final ClusterDirectory directory;
@@ -65,8 +70,12 @@ public final class ClusterMaintenance {
 
     /** Ends a node with SIGTERM, and returns when its next process answers. */
     public void restartNode(String nodeName) {
-        endGracefully(List.of(cluster.readManifest().findNode(nodeName)));
-        cluster.startNode(nodeName);
+        cluster.requireSeparateProcesses();
+        directory.runWorkerChange(() -> {
+            endGracefully(List.of(cluster.readManifest().findNode(nodeName)));
+            cluster.requireRunning();
+            return cluster.startNode(nodeName);
+        });
     }
 
     /**
@@ -76,75 +85,129 @@ public final class ClusterMaintenance {
      * @param classPath empty to keep it; so is {@code arguments}
      */
     public void upgradeJob(String jobName, List<String> classPath, List<String> arguments, List<String> removals) {
-        cluster.requireRunning();
-        Version previous = new Version(
-                cluster.readManifest().jobClassPath(),
-                Objects.requireNonNull(directory
-                        .runLocked(() -> directory.readSettings(
-                                cluster.findWorker(jobName).name()))
-                        .get(ARGUMENTS_SETTING)),
-                "");
-        Version next = new Version(
-                classPath.isEmpty() ? previous.classPath() : classPath,
-                arguments.isEmpty()
-                        ? previous.arguments()
-                        : AdminJson.MAPPER.valueToTree(arguments).toString(),
-                String.join(",", removals));
-        ClusterClient client = cluster.createClient(jobName);
-        // All jobs of a local cluster share its class path.
-        for (LocalNode worker : cluster.readManifest().findNodes(Role.WORKER)) {
-            Configuration configuration = cluster.loadConfiguration(worker);
-            boolean isUpgraded = cluster.getJobName(worker).equals(jobName);
-            JobGraph graph = Jobs.buildGraph(
-                    configuration.get(WorkerConfiguration.JOB),
-                    isUpgraded && !arguments.isEmpty()
-                            ? arguments
-                            : configuration.get(WorkerConfiguration.JOB_ARGUMENTS),
-                    next.classPath());
-            if (worker.equals(cluster.findWorker(jobName))) {
-                removals.forEach(graph::confirmRemoval);
-                StateFormat.checkUpgrade(graph, PinnedScan.readCatalog(client));
+        directory.runWorkerChange(() -> {
+            cluster.requireRunning();
+            cluster.requireSeparateProcesses();
+            Map<String, String> settings =
+                    directory.readSettings(cluster.findWorker(jobName).name());
+            Version previous = new Version(
+                    cluster.readManifest().getClassPath(jobName),
+                    Objects.requireNonNull(settings.get(ARGUMENTS_SETTING)),
+                    settings.getOrDefault(REMOVALS_SETTING, ""));
+            Version next = new Version(
+                    classPath.isEmpty() ? previous.classPath() : classPath,
+                    arguments.isEmpty()
+                            ? previous.arguments()
+                            : AdminJson.MAPPER.valueToTree(arguments).toString(),
+                    String.join(",", removals));
+            if (!classPath.isEmpty()) {
+                Jobs.requireJob(getCodeName(jobName), classPath);
             }
-        }
-        ExitAction.runUninterruptibly("the upgrade", () -> replaceWorkers(jobName, previous, next));
+            checkVersion(jobName, next);
+            ExitAction.runUninterruptibly("the upgrade", () -> replaceWorkers(jobName, previous, next));
+            return next;
+        });
+    }
+
+    /** Throws {@link StartupException} unless {@code version} loads, and can read the stored state. */
+    private void checkVersion(String jobName, Version version) {
+        Configuration configuration = Settings.validateSettings(
+                Map.of(ARGUMENTS_SETTING, version.arguments(), REMOVALS_SETTING, version.removals()));
+        JobGraph graph = Jobs.buildGraph(
+                getCodeName(jobName), configuration.get(WorkerConfiguration.JOB_ARGUMENTS), version.classPath());
+        StateFormat.checkUpgrade(
+                WorkerConfiguration.confirmRemovals(configuration, graph),
+                PinnedScan.readCatalog(cluster.createClient(jobName)));
+    }
+
+    private String getCodeName(String jobName) {
+        return cluster.loadConfiguration(cluster.findWorker(jobName)).get(WorkerConfiguration.JOB);
     }
 
     private void replaceWorkers(String jobName, Version previous, Version next) {
         ClusterClient client = cluster.createClient(jobName);
-        if (client.getStatus().jobState() == JobState.RUNNING) {
-            client.stopJob(STOP_TIMEOUT);
+        StatusResponse status = client.getStatus();
+        if (status.jobState() == JobState.RUNNING) {
+            try {
+                client.stopJob(STOP_TIMEOUT);
+            } catch (ClusterUnavailableException | StartupException failure) {
+                // The job may have stopped nevertheless, and only new worker processes resume it.
+                System.err.printf(
+                        "The job did not confirm its stop (%s). The new version resumes from the last completed checkpoint.%n",
+                        failure.getMessage());
+            }
         }
         try {
             switchVersion(jobName, next);
-        } catch (StartupException failure) {
-            System.err.println("The new version did not start, so the previous one resumes.");
-            NodeLauncher.killNodes(listWorkers(jobName));
-            try {
-                switchVersion(jobName, previous);
-            } catch (StartupException secondFailure) {
-                System.err.println("The previous version did not start either: " + secondFailure.getMessage());
+        } catch (StartupException | UncheckedIOException failure) {
+            if (isRunningAfterAttempt(jobName, status.attempt())) {
+                throw new StartupException(
+                        "The new version runs, but not on all workers: %s. \"cluster start-node\" starts a worker again"
+                                .formatted(failure.getMessage()),
+                        failure);
             }
+            resumeAfterFailure(jobName, previous, next);
             throw failure;
         }
     }
 
+    private boolean isRunningAfterAttempt(String jobName, int attempt) {
+        try {
+            StatusResponse status = cluster.createClient(jobName).getStatus();
+            // The leader may not have noticed yet that a worker has exited.
+            List<String> liveNames = cluster.readManifest().findLiveNodes().stream()
+                    .map(LocalNode::name)
+                    .toList();
+            return status.jobState() == JobState.RUNNING
+                    && status.lastCheckpoint() != null
+                    && status.lastCheckpoint().attempt() > attempt
+                    && status.workers().stream()
+                            .allMatch(worker -> worker.taskCount() == 0 || liveNames.contains(worker.name()));
+        } catch (ClusterUnavailableException exception) {
+            return false;
+        }
+    }
+
+    /** Resumes {@code previous}, or {@code next} if that has changed the state so that {@code previous} is refused. */
+    private void resumeAfterFailure(String jobName, Version previous, Version next) {
+        System.err.println("The new version did not start, so the previous one resumes.");
+        if (trySwitchVersion(jobName, previous)) {
+            return;
+        }
+        try {
+            checkVersion(jobName, previous);
+        } catch (StartupException refusal) {
+            System.err.println("The previous version cannot run any more, so the new one starts again.");
+            trySwitchVersion(jobName, next);
+        } catch (ClusterUnavailableException exception) {
+            System.err.println("Cannot check the previous version: " + exception.getMessage());
+        }
+    }
+
+    private boolean trySwitchVersion(String jobName, Version version) {
+        NodeLauncher.killNodes(cluster.listWorkers(jobName));
+        try {
+            switchVersion(jobName, version);
+            return true;
+        } catch (StartupException failure) {
+            System.err.println("That version did not start either: " + failure.getMessage());
+            return false;
+        }
+    }
+
     private void switchVersion(String jobName, Version version) {
-        endGracefully(listWorkers(jobName));
+        endGracefully(cluster.listWorkers(jobName));
         List<LocalNode> workers = directory.runLocked(() -> {
-            for (LocalNode worker : listWorkers(jobName)) {
-                directory.updateSetting(worker.name(), ARGUMENTS_SETTING, version.arguments());
-                directory.updateSetting(
-                        worker.name(), WorkerConfiguration.CONFIRMED_REMOVALS.name(), version.removals());
-            }
-            ClusterManifest manifest = directory.readManifest();
-            directory.writeManifest(new ClusterManifest(
-                    manifest.formatVersion(),
-                    manifest.basePort(),
-                    manifest.workingDirectory(),
-                    version.classPath(),
-                    manifest.nodes()));
             // A worker that "cluster start-node" has started meanwhile runs the other version.
-            return launcher.launchWithoutRollback(NodeLauncher.killNodes(listWorkers(jobName)));
+            List<LocalNode> deadWorkers = NodeLauncher.killNodes(cluster.listWorkers(jobName));
+            // After a concurrent "cluster stop", no process may remain.
+            cluster.requireRunning();
+            for (LocalNode worker : deadWorkers) {
+                directory.updateSetting(worker.name(), ARGUMENTS_SETTING, version.arguments());
+                directory.updateSetting(worker.name(), REMOVALS_SETTING, version.removals());
+            }
+            directory.writeManifest(directory.readManifest().withClassPath(jobName, version.classPath()));
+            return launcher.launchWithoutRollback(deadWorkers);
         });
         new StartupMonitor(cluster.createClient(jobName), workers).waitForJob();
     }
@@ -152,7 +215,7 @@ public final class ClusterMaintenance {
     /** A worker that {@code cluster start-node} has started meanwhile is killed, or its pid would be overwritten. */
     private List<LocalNode> launchWorkers(String jobName) {
         return launcher.launchNodes(
-                () -> NodeLauncher.killNodes(listWorkers(jobName)),
+                () -> NodeLauncher.killNodes(cluster.listWorkers(jobName)),
                 workers -> new StartupMonitor(cluster.createClient(jobName), workers).waitForJob());
     }
 
@@ -170,12 +233,6 @@ public final class ClusterMaintenance {
     private static List<LocalNode> listStatefulNodes(ClusterManifest manifest) {
         return manifest.nodes().stream()
                 .filter(node -> node.role() != Role.WORKER)
-                .toList();
-    }
-
-    private List<LocalNode> listWorkers(String jobName) {
-        return cluster.readManifest().findNodes(Role.WORKER).stream()
-                .filter(worker -> cluster.getJobName(worker).equals(jobName))
                 .toList();
     }
 

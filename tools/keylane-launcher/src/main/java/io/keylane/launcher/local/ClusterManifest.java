@@ -3,16 +3,34 @@ package io.keylane.launcher.local;
 import io.keylane.launcher.process.Role;
 import io.keylane.node.StartupException;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code cluster.json}.
  *
  * @param workingDirectory that of the last start, against which all workers resolve relative paths in job arguments
+ * @param jobClassPath that of the last start; it applies to each job that {@code classPathsByJob} lacks
+ * @param classPathsByJob what each job last ran, also if it has no workers; absent in version 1
  */
 public record ClusterManifest(
-        int formatVersion, int basePort, String workingDirectory, List<String> jobClassPath, List<LocalNode> nodes) {
-    static final int FORMAT_VERSION = 1;
+        int formatVersion,
+        int basePort,
+        String workingDirectory,
+        List<String> jobClassPath,
+        Map<String, List<String>> classPathsByJob,
+        List<LocalNode> nodes) {
+    static final int FORMAT_VERSION = 2;
+
+    public ClusterManifest {
+        classPathsByJob = Objects.requireNonNullElse(classPathsByJob, Map.of());
+    }
+
+    public List<String> getClassPath(String jobName) {
+        return classPathsByJob.getOrDefault(jobName, jobClassPath);
+    }
 
     public List<LocalNode> findNodes(Role role) {
         return nodes.stream().filter(node -> node.role() == role).toList();
@@ -30,21 +48,26 @@ public record ClusterManifest(
                         .formatted(name, nodes.stream().map(LocalNode::name).toList())));
     }
 
-    ClusterManifest withNodes(List<LocalNode> newNodes, List<String> addedClassPath) {
-        return new ClusterManifest(
-                formatVersion,
-                basePort,
-                workingDirectory,
-                Stream.concat(jobClassPath.stream(), addedClassPath.stream())
-                        .distinct()
-                        .toList(),
-                newNodes);
+    ClusterManifest withNodes(List<LocalNode> newNodes) {
+        return new ClusterManifest(FORMAT_VERSION, basePort, workingDirectory, jobClassPath, classPathsByJob, newNodes);
+    }
+
+    ClusterManifest withoutNodes(List<LocalNode> removedNodes) {
+        return withNodes(
+                nodes.stream().filter(node -> !removedNodes.contains(node)).toList());
+    }
+
+    /** A null {@code classPath} removes the job's entry. */
+    ClusterManifest withClassPath(String jobName, @Nullable List<String> classPath) {
+        Map<String, List<String>> classPaths = new TreeMap<>(classPathsByJob);
+        classPaths.compute(jobName, (name, previous) -> classPath);
+        return new ClusterManifest(FORMAT_VERSION, basePort, workingDirectory, jobClassPath, classPaths, nodes);
     }
 
     ClusterManifest withNode(LocalNode replacement) {
         List<LocalNode> newNodes = nodes.stream()
                 .map(node -> node.name().equals(replacement.name()) ? replacement : node)
                 .toList();
-        return new ClusterManifest(formatVersion, basePort, workingDirectory, jobClassPath, newNodes);
+        return withNodes(newNodes);
     }
 }

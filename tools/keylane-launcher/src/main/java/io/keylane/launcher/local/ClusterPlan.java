@@ -2,9 +2,11 @@ package io.keylane.launcher.local;
 
 import io.keylane.launcher.process.LoopbackPorts;
 import io.keylane.launcher.process.Role;
+import io.keylane.launcher.process.Settings;
 import io.keylane.node.StartupException;
 import io.keylane.node.admin.AdminJson;
 import io.keylane.protocol.Placement;
+import io.keylane.worker.WorkerConfiguration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,8 +37,15 @@ final class ClusterPlan {
                 .forEach(index -> nodes.add(createNode(Role.COORDINATOR, index, basePort)));
         selectStorageIndexes(previous).forEach(index -> nodes.add(createNode(Role.STORAGE, index, basePort)));
         IntStream.range(0, spec.workerCount()).forEach(index -> nodes.add(createNode(Role.WORKER, index, basePort)));
+        // Further jobs keep their class paths, for "cluster add-job" to resume them.
         manifest = new ClusterManifest(
-                ClusterManifest.FORMAT_VERSION, basePort, System.getProperty("user.dir"), spec.jobClassPath(), nodes);
+                        ClusterManifest.FORMAT_VERSION,
+                        basePort,
+                        System.getProperty("user.dir"),
+                        spec.jobClassPath(),
+                        previous == null ? Map.of() : previous.classPathsByJob(),
+                        nodes)
+                .withClassPath(selectJobName(spec), spec.jobClassPath());
     }
 
     ClusterManifest getManifest() {
@@ -141,6 +150,12 @@ final class ClusterPlan {
             case STORAGE -> COORDINATOR_COUNT + 2 * index;
             case WORKER -> COORDINATOR_COUNT + 2 * index + 1;
         };
+    }
+
+    private static String selectJobName(ClusterSpec spec) {
+        return Settings.validateSettings(spec.settings())
+                .get(WorkerConfiguration.JOB_NAME)
+                .orElse(spec.jobName());
     }
 
     private static int selectBasePort(ClusterSpec spec, @Nullable ClusterManifest previous) {

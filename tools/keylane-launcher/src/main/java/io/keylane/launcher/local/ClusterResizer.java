@@ -1,6 +1,7 @@
 package io.keylane.launcher.local;
 
 import io.keylane.launcher.process.Jobs;
+import io.keylane.launcher.process.ProcessIdentity;
 import io.keylane.launcher.process.Role;
 import io.keylane.launcher.process.Settings;
 import io.keylane.node.StartupException;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,78 +43,146 @@ public final class ClusterResizer {
     /** Starts nodes like the first storage node, and returns when they run. Shards move to them afterwards. */
     public List<LocalNode> addStorageNodes(int count, Map<String, String> settings) {
         LocalNode template = cluster.readManifest().findNodes(Role.STORAGE).get(0);
-        return addNodes(Role.STORAGE, template, count, checkSettings(settings), List.of(), nodes -> new StartupMonitor(
+        return addNodes(template, count, checkSettings(settings), UnaryOperator.identity(), nodes -> new StartupMonitor(
                         cluster.createClient(null), nodes)
                 .waitForNodes());
     }
 
     /** Starts workers like the first one of the job, and returns when they have tasks. */
     public List<LocalNode> addWorkers(@Nullable String jobName, int count, Map<String, String> settings) {
-        LocalNode template = cluster.findWorker(jobName);
-        return addWorkers(cluster.getJobName(template), template, count, checkSettings(settings), List.of());
+        return directory.runWorkerChange(() -> {
+            LocalNode template = cluster.findWorker(jobName);
+            return addWorkers(
+                    cluster.getJobName(template), template, count, checkSettings(settings), UnaryOperator.identity());
+        });
     }
 
-    /** Starts the first workers of a further job, or resumes it, and returns when it runs. */
+    /**
+     * Starts the first workers of a further job, or resumes it, and returns when it runs. They replace its dead workers,
+     * which may have another version.
+     */
     public List<LocalNode> addJob(String jobName, JobSpec spec) {
-        Jobs.buildGraph(
-                spec.jobName(),
-                spec.jobArguments(),
-                Stream.concat(cluster.readManifest().jobClassPath().stream(), spec.jobClassPath().stream())
-                        .toList());
-        ClusterManifest manifest = cluster.readManifest();
-        if (manifest.findLiveNodes().stream()
-                .anyMatch(node ->
-                        node.role() == Role.WORKER && cluster.getJobName(node).equals(jobName))) {
-            throw new StartupException("Job '%s' is already running. Choose another --name, or use \"cluster add-node\""
-                    .formatted(jobName));
-        }
-        Map<String, String> settings = new HashMap<>(Map.of("worker.tasks", Integer.toString(spec.tasksPerWorker())));
+        return directory.runWorkerChange(() -> replaceDeadWorkers(jobName, spec));
+    }
+
+    private List<LocalNode> replaceDeadWorkers(String jobName, JobSpec spec) {
+        ClusterManifest previous = cluster.readManifest();
+        List<String> classPath = selectClassPath(previous, jobName, spec);
+        Jobs.buildGraph(spec.jobName(), spec.jobArguments(), classPath);
+        List<LocalNode> deadWorkers = listDeadWorkers(jobName);
+        Map<String, String> settings = new HashMap<>(
+                Map.of("worker.tasks", Integer.toString(spec.tasksPerWorker()), "worker.confirmed-removals", ""));
         settings.putAll(checkSettings(spec.settings()));
         settings.put("worker.job", spec.jobName());
         settings.put("worker.job-name", jobName);
         settings.put(
                 "worker.job-arguments",
                 AdminJson.MAPPER.valueToTree(spec.jobArguments()).toString());
-        List<LocalNode> workers = manifest.findNodes(Role.WORKER);
-        return addWorkers(jobName, workers.get(0), spec.workerCount(), settings, spec.jobClassPath());
+        List<LocalNode> workers;
+        try {
+            workers = addWorkers(
+                    jobName,
+                    previous.findNodes(Role.WORKER).get(0),
+                    spec.workerCount(),
+                    settings,
+                    manifest -> manifest.withoutNodes(listDeadWorkers(jobName)).withClassPath(jobName, classPath));
+        } catch (StartupException exception) {
+            restoreJob(jobName, previous, deadWorkers);
+            throw exception;
+        }
+        directory.runLocked(() -> deleteDataDirectories(deadWorkers));
+        return workers;
+    }
+
+    /** Without {@code --class-path}, a job keeps the one that it last ran, and a new job gets that of the first job. */
+    private List<String> selectClassPath(ClusterManifest manifest, String jobName, JobSpec spec) {
+        if (!spec.jobClassPath().isEmpty()) {
+            return spec.jobClassPath();
+        }
+        String firstJobName = cluster.getJobName(manifest.findNodes(Role.WORKER).get(0));
+        List<String> classPath = manifest.classPathsByJob().getOrDefault(jobName, manifest.getClassPath(firstJobName));
+        // If an entry has been deleted, the version in jobs/ would run instead.
+        return Jobs.resolveClassPath(classPath);
+    }
+
+    /** Returns all workers of a job, and throws if one of them is alive. */
+    private List<LocalNode> listDeadWorkers(String jobName) {
+        List<LocalNode> workers = cluster.listWorkers(jobName);
+        if (workers.stream().anyMatch(worker -> worker.toProcess().isAlive())) {
+            throw new StartupException("Job '%s' is already running. Choose another --name, or use \"cluster add-node\""
+                    .formatted(jobName));
+        }
+        return workers;
+    }
+
+    private void restoreJob(String jobName, ClusterManifest previous, List<LocalNode> workers) {
+        directory.runLocked(() -> {
+            ClusterManifest current = directory.readManifest();
+            if (cluster.listWorkers(jobName).isEmpty()) {
+                directory.writeManifest(current.withNodes(Stream.concat(current.nodes().stream(), workers.stream())
+                                .toList())
+                        .withClassPath(jobName, previous.classPathsByJob().get(jobName)));
+            }
+            return workers;
+        });
     }
 
     /** Ends the node with SIGTERM, at which a worker hands its tasks over, and deletes its data directory. */
     public void removeNode(String nodeName) {
-        ClusterManifest manifest = cluster.readManifest();
-        LocalNode node = manifest.findNode(nodeName);
-        if (node.role() == Role.WORKER && manifest.findNodes(Role.WORKER).size() == 1) {
-            throw new StartupException("%s is the last worker; use \"cluster stop\"".formatted(nodeName));
+        cluster.requireSeparateProcesses();
+        if (cluster.readManifest().findNode(nodeName).role() != Role.WORKER) {
+            endAndDeleteNode(nodeName);
+            return;
         }
-        node.toProcess().requestExit();
-        node.toProcess().waitForExit(EXIT_TIMEOUT);
-        NodeLauncher.killNodes(List.of(node));
-        directory.runLocked(() -> {
-            ClusterManifest current = directory.readManifest();
-            directory.writeManifest(current.withNodes(
-                    current.nodes().stream()
-                            .filter(other -> !other.name().equals(nodeName))
-                            .toList(),
-                    List.of()));
-            ClusterDirectory.deleteRecursively(directory.getDataDirectory(nodeName));
-            return node;
+        directory.runWorkerChange(() -> {
+            if (cluster.readManifest().findNodes(Role.WORKER).size() == 1) {
+                throw new StartupException("%s is the last worker; use \"cluster stop\"".formatted(nodeName));
+            }
+            return endAndDeleteNode(nodeName);
         });
     }
 
+    private List<LocalNode> endAndDeleteNode(String nodeName) {
+        ProcessIdentity process = cluster.readManifest().findNode(nodeName).toProcess();
+        process.requestExit();
+        process.waitForExit(EXIT_TIMEOUT);
+        return directory.runLocked(() -> {
+            ClusterManifest current = directory.readManifest();
+            // "cluster start-node" may have started another process meanwhile.
+            List<LocalNode> nodes = NodeLauncher.killNodes(List.of(current.findNode(nodeName)));
+            directory.writeManifest(current.withoutNodes(nodes));
+            return deleteDataDirectories(nodes);
+        });
+    }
+
+    private List<LocalNode> deleteDataDirectories(List<LocalNode> nodes) throws IOException {
+        for (LocalNode node : nodes) {
+            ClusterDirectory.deleteRecursively(directory.getDataDirectory(node.name()));
+        }
+        return nodes;
+    }
+
     private List<LocalNode> addWorkers(
-            String jobName, LocalNode template, int count, Map<String, String> settings, List<String> classPath) {
-        return addNodes(Role.WORKER, template, count, settings, classPath, nodes -> new StartupMonitor(
+            String jobName,
+            LocalNode template,
+            int count,
+            Map<String, String> settings,
+            UnaryOperator<ClusterManifest> manifestChange) {
+        return addNodes(template, count, settings, manifestChange, nodes -> new StartupMonitor(
                         cluster.createClient(jobName), nodes)
                 .waitForJob());
     }
 
-    /** Workers that do not start leave {@code cluster.json} again. A storage node stays, since it may hold shards. */
+    /**
+     * Workers that do not start leave {@code cluster.json} again. A storage node stays, since it may hold shards.
+     *
+     * @param manifestChange is written together with the new nodes
+     */
     private List<LocalNode> addNodes(
-            Role role,
             LocalNode template,
             int count,
             Map<String, String> overrides,
-            List<String> classPath,
+            UnaryOperator<ClusterManifest> manifestChange,
             Consumer<List<LocalNode>> startupWait) {
         ClusterSpec.requireAtLeast("--count", count, 1);
         cluster.requireRunning();
@@ -120,24 +190,27 @@ public final class ClusterResizer {
         try {
             return launcher.launchNodes(
                     () -> {
-                        addedNodes.addAll(prepareNodes(role, template, count, overrides, classPath));
+                        addedNodes.addAll(prepareNodes(template, count, overrides, manifestChange));
                         return addedNodes;
                     },
                     startupWait);
         } catch (StartupException exception) {
-            addedNodes.stream().filter(node -> node.role() == Role.WORKER).forEach(node -> removeNode(node.name()));
+            addedNodes.stream()
+                    .filter(node -> node.role() == Role.WORKER)
+                    .forEach(node -> endAndDeleteNode(node.name()));
             throw exception;
         }
     }
 
     private List<LocalNode> prepareNodes(
-            Role role, LocalNode template, int count, Map<String, String> overrides, List<String> classPath)
+            LocalNode template, int count, Map<String, String> overrides, UnaryOperator<ClusterManifest> manifestChange)
             throws IOException {
         ClusterManifest manifest = directory.readManifest();
-        List<LocalNode> nodes = ClusterPlan.findFreeIndexes(directory, role, manifest.nodes())
+        ClusterManifest changed = manifestChange.apply(manifest);
+        List<LocalNode> nodes = ClusterPlan.findFreeIndexes(directory, template.role(), manifest.nodes())
                 .limit(count)
-                .mapToObj(index ->
-                        ClusterPlan.createNode(directory, role, index, manifest.basePort(), template.jvmOptions()))
+                .mapToObj(index -> ClusterPlan.createNode(
+                        directory, template.role(), index, manifest.basePort(), template.jvmOptions()))
                 .toList();
         for (LocalNode node : nodes) {
             Map<String, String> identity = ClusterPlan.createIdentitySettings(node);
@@ -149,8 +222,8 @@ public final class ClusterResizer {
             node.requireFreePorts();
             directory.writeSettings(node.name(), settings);
         }
-        directory.writeManifest(manifest.withNodes(
-                Stream.concat(manifest.nodes().stream(), nodes.stream()).toList(), classPath));
+        directory.writeManifest(changed.withNodes(
+                Stream.concat(changed.nodes().stream(), nodes.stream()).toList()));
         return nodes;
     }
 

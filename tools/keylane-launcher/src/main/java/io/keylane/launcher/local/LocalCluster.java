@@ -53,7 +53,7 @@ public final class LocalCluster {
         return directory.describeNode(node).loadConfiguration();
     }
 
-    /** Returns the first worker of a job. {@code jobName} may be null if all workers run the same one. */
+    /** Returns the first worker of a job, whose workers all have the same version. {@code jobName} may be null if all workers run the same one. */
     public LocalNode findWorker(@Nullable String jobName) {
         Map<String, LocalNode> workersByJob = new TreeMap<>();
         readManifest().findNodes(Role.WORKER).forEach(node -> workersByJob.putIfAbsent(getJobName(node), node));
@@ -66,6 +66,22 @@ public final class LocalCluster {
                     .formatted(Objects.requireNonNullElse(jobName, ""), workersByJob.keySet()));
         }
         return worker;
+    }
+
+    List<LocalNode> listWorkers(String jobName) {
+        return readManifest().findNodes(Role.WORKER).stream()
+                .filter(worker -> getJobName(worker).equals(jobName))
+                .toList();
+    }
+
+    /** Refuses to end single nodes of {@code keylane run}, since that would end all. */
+    void requireSeparateProcesses() {
+        List<LocalNode> liveNodes = readManifest().findLiveNodes();
+        if (liveNodes.stream().map(LocalNode::pid).distinct().count() < liveNodes.size()) {
+            throw new StartupException(
+                    "The nodes in %s share the process of \"keylane run\". End that command, and run it again"
+                            .formatted(directory.getRoot()));
+        }
     }
 
     public ClusterResizer createResizer() {
@@ -236,6 +252,7 @@ public final class LocalCluster {
         ClusterPlan plan = new ClusterPlan(directory, spec, previous);
         ClusterManifest manifest = plan.getManifest();
         for (LocalNode node : manifest.nodes()) {
+            directory.setTemporary(node, false);
             Settings.validateSettings(plan.createSettings(node));
             node.requireFreePorts();
         }

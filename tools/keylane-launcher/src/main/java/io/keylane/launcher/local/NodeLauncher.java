@@ -6,9 +6,12 @@ import io.keylane.admin.ExitAction;
 import io.keylane.admin.Polling;
 import io.keylane.launcher.process.DetachedProcess;
 import io.keylane.launcher.process.Installation;
+import io.keylane.launcher.process.NodeConfiguration;
 import io.keylane.launcher.process.ProcessIdentity;
+import io.keylane.launcher.process.Role;
 import io.keylane.node.PrivateFiles;
 import io.keylane.node.StartupException;
+import io.keylane.worker.WorkerConfiguration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -128,8 +131,12 @@ final class NodeLauncher {
         jvmOptions.addAll(node.jvmOptions());
 
         ClusterManifest manifest = directory.readManifest();
-        List<String> command = installation.createNodeCommand(
-                directory.describeNode(node), manifest.nodes().size(), jvmOptions, manifest.jobClassPath());
+        NodeConfiguration configuration = directory.describeNode(node);
+        List<String> classPath = node.role() == Role.WORKER
+                ? manifest.getClassPath(WorkerConfiguration.getJobName(configuration.loadConfiguration()))
+                : List.of();
+        List<String> command =
+                installation.createNodeCommand(configuration, manifest.nodes().size(), jvmOptions, classPath);
         // A deleted working directory holds no file of the job, so it need not prevent the start.
         Path workingDirectory = Path.of(manifest.workingDirectory());
         Process process = DetachedProcess.startProcess(

@@ -2,6 +2,7 @@ package io.keylane.launcher.process;
 
 import io.keylane.node.StartupException;
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,15 +18,16 @@ public record Installation(Path homeDirectory) {
         return new Installation(Path.of(home));
     }
 
-    /** Returns the command line of a node. Only a worker has jobs and {@code jobClassPath} on its class path. */
+    /** Returns the command line of a node. Only a worker has {@code jobClassPath}, and after it {@code jobs/}. */
     public List<String> createNodeCommand(
             NodeConfiguration node, int localNodeCount, List<String> jvmOptions, List<String> jobClassPath) {
         List<String> classPath = new ArrayList<>(List.of(getJars("lib")));
         if (node.role() == Role.WORKER) {
-            classPath.add(getJars("jobs"));
             classPath.addAll(jobClassPath);
+            classPath.addAll(listJobJars());
         }
         List<String> command = createJavaCommand(JvmOptions.selectOptions(node, localNodeCount, jvmOptions), classPath);
+        command.add("-Dkeylane.home=" + homeDirectory);
         command.add(NodeMain.class.getName());
         command.addAll(NodeMain.formatArguments(node));
         return command;
@@ -41,6 +43,12 @@ public record Installation(Path homeDirectory) {
 
     public Path getWorkloadFile(String workloadName) {
         return homeDirectory.resolve("checker/workloads").resolve(workloadName + ".properties");
+    }
+
+    /** Returns the jars in {@code jobs/}, in the same order on each machine. */
+    List<String> listJobJars() {
+        Path directory = homeDirectory.resolve("jobs");
+        return Files.isDirectory(directory) ? Jobs.listJars(directory) : List.of();
     }
 
     private String getJars(String directoryName) {

@@ -2,6 +2,7 @@ package io.keylane.launcher.process;
 
 import io.keylane.api.Job;
 import io.keylane.node.StartupException;
+import io.keylane.worker.JobCode;
 import java.io.IOException;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A user's jar or directory of classes. It is the first entry of {@code classPath}. */
 public record JobJar(List<String> classPath) {
-    private static final String SERVICE_FILE = "META-INF/services/" + Job.class.getName();
-
     public static JobJar openJar(Path jar, List<String> libraries) {
         if (!Files.exists(jar)) {
             throw new StartupException("The job's jar %s does not exist".formatted(jar));
@@ -30,7 +29,7 @@ public record JobJar(List<String> classPath) {
         List<String> names = listJobNames();
         if (names.isEmpty()) {
             throw new StartupException("%s has no job. It must be a jar that names the job's class in %s."
-                    .formatted(classPath.get(0), SERVICE_FILE));
+                    .formatted(classPath.get(0), JobCode.SERVICE_FILE));
         } else if (requestedName == null ? names.size() > 1 : !names.contains(requestedName)) {
             throw new StartupException("--job must be one of the jobs of %s: %s".formatted(classPath.get(0), names));
         }
@@ -41,8 +40,7 @@ public record JobJar(List<String> classPath) {
     private List<String> listJobNames() {
         try (URLClassLoader loader = Jobs.createClassLoader(classPath)) {
             return ServiceLoader.load(Job.class, loader).stream()
-                    .filter(provider ->
-                            loader.findResource(provider.type().getName().replace('.', '/') + ".class") != null)
+                    .filter(provider -> Jobs.hasClass(classPath, provider.type()))
                     .map(provider -> provider.get().getName())
                     .sorted()
                     .toList();

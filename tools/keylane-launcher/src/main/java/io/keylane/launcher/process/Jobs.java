@@ -1,7 +1,9 @@
 package io.keylane.launcher.process;
 
+import io.keylane.api.Job;
 import io.keylane.api.JobGraph;
 import io.keylane.node.StartupException;
+import io.keylane.worker.JobCode;
 import io.keylane.worker.JobFinder;
 import java.io.File;
 import java.io.IOException;
@@ -13,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Loads jobs into the command's own process, to validate their arguments and to use their serializers. */
 public final class Jobs {
@@ -34,13 +38,41 @@ public final class Jobs {
         return entries;
     }
 
-    /** Builds the graph of a job from the distribution's {@code jobs/} or from the resolved {@code classPath}. */
+    /** Builds the graph of a job from the resolved {@code classPath}, or else from the distribution's {@code jobs/}. */
     public static JobGraph buildGraph(String jobName, List<String> arguments, List<String> classPath) {
+        return applyToJob(jobName, classPath, job -> JobGraph.buildGraph(job, arguments));
+    }
+
+    /** Refuses a {@code classPath} that lacks the job, with which the version in {@code jobs/} would run. */
+    public static void requireJob(String jobName, List<String> classPath) {
+        Job job = applyToJob(jobName, classPath, Function.identity());
+        if (!hasClass(classPath, job.getClass())) {
+            throw new StartupException("--class-path=%s has no job '%s'. The job of that name is in %s"
+                    .formatted(String.join(File.pathSeparator, classPath), jobName, JobCode.findEntry(job)));
+        }
+    }
+
+    /** Returns {@code classPath} followed by {@code storedEntries}, of which it replaces those that are jars of jobs. */
+    public static List<String> overlayClassPath(List<String> classPath, List<String> storedEntries) {
+        boolean hasJobJar = classPath.stream().anyMatch(Jobs::isJobJar);
+        return Stream.concat(classPath.stream(), storedEntries.stream().filter(entry -> !hasJobJar || !isJobJar(entry)))
+                .toList();
+    }
+
+    private static boolean isJobJar(String entry) {
+        return Files.isRegularFile(Path.of(entry)) && JobCode.hasFile(Path.of(entry), JobCode.SERVICE_FILE);
+    }
+
+    static boolean hasClass(List<String> classPath, Class<?> type) {
+        return classPath.stream().anyMatch(entry -> JobCode.hasFile(Path.of(entry), JobCode.getClassFileName(type)));
+    }
+
+    private static <T> T applyToJob(String jobName, List<String> classPath, Function<Job, T> function) {
         Thread thread = Thread.currentThread();
         ClassLoader previousLoader = thread.getContextClassLoader();
         thread.setContextClassLoader(createClassLoader(classPath));
         try {
-            return JobGraph.buildGraph(JobFinder.findJob(jobName), arguments);
+            return function.apply(JobFinder.findJob(jobName));
         } catch (IllegalArgumentException exception) {
             throw new StartupException("Job '%s': %s".formatted(jobName, exception.getMessage()), exception);
         } catch (LinkageError error) {
@@ -50,12 +82,19 @@ public final class Jobs {
         }
     }
 
-    /** The loader stays open, because the graph's serializers load classes until the process ends. */
+    /**
+     * Returns a loader with the order of a worker's class path. It stays open, because the graph's serializers load
+     * classes until the process ends.
+     */
     public static URLClassLoader createClassLoader(List<String> classPath) {
-        URL[] urls = new URL[classPath.size()];
+        List<String> entries = new ArrayList<>(classPath);
+        if (System.getProperty("keylane.home") != null) {
+            entries.addAll(Installation.getCurrent().listJobJars());
+        }
+        URL[] urls = new URL[entries.size()];
         try {
             for (int index = 0; index < urls.length; index++) {
-                urls[index] = Path.of(classPath.get(index)).toUri().toURL();
+                urls[index] = Path.of(entries.get(index)).toUri().toURL();
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
@@ -63,7 +102,7 @@ public final class Jobs {
         return new URLClassLoader(urls, Jobs.class.getClassLoader());
     }
 
-    private static List<String> listJars(Path directory) {
+    static List<String> listJars(Path directory) {
         List<String> jars = new ArrayList<>();
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.{jar,JAR}")) {
             files.forEach(file -> jars.add(file.toString()));

@@ -1,0 +1,160 @@
+package io.keylane.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keylane.api.Job;
+import io.keylane.node.StartupException;
+import java.io.File;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.zip.CRC32;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+
+/**
+ * Identifies a version of a job by the contents of its class path entries. Paths, timestamps and build metadata do not
+ * count, so a copy or a repeated build is the same version.
+ */
+public final class JobCode {
+    /** The file in which a class path entry lists its jobs. */
+    public static final String SERVICE_FILE = "META-INF/services/" + Job.class.getName();
+
+    private JobCode() {}
+
+    /** Returns the real path of the jar or directory from which the class of {@code job} was loaded. */
+    public static Path findEntry(Job job) {
+        try {
+            return Path.of(job.getClass()
+                            .getProtectionDomain()
+                            .getCodeSource()
+                            .getLocation()
+                            .toURI())
+                    .toRealPath();
+        } catch (IOException | URISyntaxException exception) {
+            throw new StartupException(
+                    "Cannot locate the code of job '%s': %s".formatted(job.getName(), exception), exception);
+        }
+    }
+
+    /** Returns whether {@code entry}, a jar or directory, has a file of that {@code name}. */
+    public static boolean hasFile(Path entry, String name) {
+        try (var loader = new URLClassLoader(new URL[] {entry.toUri().toURL()}, null)) {
+            return loader.findResource(name) != null;
+        } catch (IOException exception) {
+            throw describeFailure(entry, exception);
+        }
+    }
+
+    public static String getClassFileName(Class<?> type) {
+        return type.getName().replace('.', '/') + ".class";
+    }
+
+    /** Returns the hash of {@code job} in this process. Outside a distribution, it covers only the job's own entry. */
+    static String computeHash(Job job) {
+        String home = System.getProperty("keylane.home");
+        List<Path> classPath = Arrays.stream(
+                        System.getProperty("java.class.path").split(File.pathSeparator, -1))
+                .map(Path::of)
+                .toList();
+        return computeHash(findEntry(job), home == null ? List.of() : selectEntries(classPath, Path.of(home)));
+    }
+
+    /** Omits Keylane's own jars, which change in a rolling restart, and the jars of other jobs in {@code jobs/}. */
+    static List<Path> selectEntries(List<Path> classPath, Path homeDirectory) {
+        return classPath.stream()
+                .filter(Files::exists)
+                .filter(entry -> !entry.startsWith(homeDirectory.resolve("lib")))
+                .filter(entry -> !entry.startsWith(homeDirectory.resolve("jobs")) || !hasFile(entry, SERVICE_FILE))
+                .toList();
+    }
+
+    /** The order of {@code otherEntries} does not count, since that of a wildcard differs between machines. */
+    static String computeHash(Path jobEntry, List<Path> otherEntries) {
+        String jobChecksums = readChecksums(jobEntry).toString();
+        Set<String> checksums = new TreeSet<>(Set.of(jobChecksums));
+        otherEntries.forEach(entry -> checksums.add(readChecksums(entry).toString()));
+        checksums.remove(Map.of().toString());
+        return UUID.nameUUIDFromBytes((jobChecksums + checksums).getBytes(UTF_8))
+                .toString();
+    }
+
+    /** Returns whether both entries have a class of one name, but with different contents. */
+    static boolean haveConflictingClass(Path firstEntry, Path secondEntry) {
+        Map<String, Long> secondChecksums = readChecksums(secondEntry);
+        return readChecksums(firstEntry).entrySet().stream()
+                .anyMatch(file -> file.getKey().endsWith(".class")
+                        && !secondChecksums
+                                .getOrDefault(file.getKey(), file.getValue())
+                                .equals(file.getValue()));
+    }
+
+    private static Map<String, Long> readChecksums(Path entry) {
+        try {
+            return Files.isDirectory(entry) ? readDirectoryChecksums(entry) : readJarChecksums(entry);
+        } catch (ZipException notAJar) {
+            // The JVM ignores such an entry too.
+            return Map.of();
+        } catch (IOException exception) {
+            throw describeFailure(entry, exception);
+        }
+    }
+
+    private static Map<String, Long> readJarChecksums(Path jar) throws IOException {
+        Map<String, Long> checksums = new TreeMap<>();
+        try (var zipFile = new ZipFile(jar.toFile())) {
+            zipFile.stream().filter(JobCode::isContent).forEach(file -> checksums.put(file.getName(), file.getCrc()));
+        }
+        return checksums;
+    }
+
+    private static boolean isContent(ZipEntry file) {
+        return !file.isDirectory()
+                && (!file.getName().startsWith("META-INF/")
+                        || file.getName().startsWith("META-INF/services/")
+                        || file.getName().startsWith("META-INF/versions/"));
+    }
+
+    /** Only classes count: a directory may also hold a machine's configuration, or data. */
+    private static Map<String, Long> readDirectoryChecksums(Path directory) throws IOException {
+        Map<String, Long> checksums = new TreeMap<>();
+        Files.walkFileTree(
+                directory, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<Path>() {
+                    @Override
+                    public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+                        if (attributes.isRegularFile() && file.toString().endsWith(".class")) {
+                            var checksum = new CRC32();
+                            checksum.update(Files.readAllBytes(file));
+                            checksums.put(directory.relativize(file).toString(), checksum.getValue());
+                        }
+                        return FileVisitResult.CONTINUE;
+                    }
+
+                    @Override
+                    public FileVisitResult visitFileFailed(Path file, IOException failure) {
+                        // No class loads from a deleted or unreadable file.
+                        return FileVisitResult.CONTINUE;
+                    }
+                });
+        return checksums;
+    }
+
+    private static StartupException describeFailure(Path entry, IOException failure) {
+        return new StartupException("Cannot read class path entry %s: %s".formatted(entry, failure), failure);
+    }
+}

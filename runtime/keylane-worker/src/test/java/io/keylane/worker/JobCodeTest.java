@@ -1,0 +1,70 @@
+package io.keylane.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JobCodeTest {
+    @TempDir
+    Path home;
+
+    private long timeMillis = 1_000_000_000_000L;
+
+    @Test
+    void dependsOnClassesResourcesAndLibrariesButNotOnBuild() throws IOException {
+        Path job = writeJar("a/job.jar", Map.of("Job.class", "1", "limit.txt", "1", "META-INF/MANIFEST.MF", "1"));
+        Path library = writeJar("a/library.jar", Map.of("Rule.class", "1"));
+        Path rebuilt = writeJar("b/copy.jar", Map.of("Job.class", "1", "limit.txt", "1", "META-INF/MANIFEST.MF", "2"));
+        assertThat(JobCode.computeHash(job, List.of(job, library)))
+                .isEqualTo(JobCode.computeHash(rebuilt, List.of(library, rebuilt)))
+                .isNotIn(
+                        JobCode.computeHash(
+                                writeJar("c/job.jar", Map.of("Job.class", "2", "limit.txt", "1")), List.of(library)),
+                        JobCode.computeHash(
+                                writeJar("d/job.jar", Map.of("Job.class", "1", "limit.txt", "2")), List.of(library)),
+                        JobCode.computeHash(job, List.of(writeJar("e/library.jar", Map.of("Rule.class", "2")))));
+    }
+
+    @Test
+    void coversOnlyClassesOfDirectory() throws IOException {
+        Files.writeString(home.resolve("Job.class"), "1");
+        String hash = JobCode.computeHash(home, List.of());
+        Files.writeString(home.resolve("output.jsonl"), "{}");
+        assertThat(JobCode.computeHash(home, List.of())).isEqualTo(hash);
+        Files.writeString(home.resolve("Job.class"), "2");
+        assertThat(JobCode.computeHash(home, List.of())).isNotEqualTo(hash);
+    }
+
+    @Test
+    void omitsKeylaneAndOtherJobs() throws IOException {
+        Path library = writeJar("jobs/library.jar", Map.of("Rule.class", ""));
+        List<Path> classPath = List.of(
+                writeJar("lib/keylane.jar", Map.of("Api.class", "")),
+                writeJar("jobs/other.jar", Map.of(JobCode.SERVICE_FILE, "Other")),
+                library);
+        assertThat(JobCode.selectEntries(classPath, home)).containsExactly(library);
+    }
+
+    private Path writeJar(String name, Map<String, String> files) throws IOException {
+        Path jar = home.resolve(name);
+        Files.createDirectories(jar.getParent());
+        try (var output = new ZipOutputStream(Files.newOutputStream(jar))) {
+            for (var file : files.entrySet()) {
+                var entry = new ZipEntry(file.getKey());
+                entry.setTime(timeMillis += 60_000);
+                output.putNextEntry(entry);
+                output.write(file.getValue().getBytes(UTF_8));
+            }
+        }
+        return jar;
+    }
+}

@@ -1,0 +1,112 @@
+package io.keylane.launcher.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.keylane.launcher.process.Installation;
+import io.keylane.launcher.process.LoopbackPorts;
+import io.keylane.launcher.process.ProcessIdentity;
+import io.keylane.node.admin.AdminJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs {@code sleep} instead of nodes. */
+class LocalClusterTest {
+    private static final ClusterSpec SPEC = new ClusterSpec(
+            "job",
+            List.of(),
+            List.of("first.jar"),
+            2,
+            1,
+            null,
+            LoopbackPorts.findFreeBlock(Integer.getInteger("firstPort", 11_000), 100),
+            "none",
+            Map.of(),
+            Map.of());
+
+    private final List<Process> processes = new ArrayList<>();
+    private ClusterDirectory directory;
+    private LocalCluster cluster;
+    private ClusterResizer resizer;
+
+    @BeforeEach
+    void prepareCluster(@TempDir Path root) throws IOException {
+        var installation = new Installation(root);
+        directory = new ClusterDirectory(root);
+        cluster = new LocalCluster(installation, root);
+        resizer = new ClusterResizer(cluster, directory, new NodeLauncher(installation, directory));
+        cluster.prepareCluster(SPEC);
+    }
+
+    @AfterEach
+    void killProcesses() {
+        processes.forEach(Process::destroyForcibly);
+    }
+
+    @Test
+    void endsProcessThatStartsWhileItsNodeIsRemoved() throws IOException {
+        ProcessIdentity first = startProcess("worker-1");
+        List<CompletableFuture<Void>> removals = new ArrayList<>();
+        ProcessIdentity second = directory.runLocked(() -> {
+            removals.add(CompletableFuture.runAsync(() -> resizer.removeNode("worker-1")));
+            assertThat(first.waitForExit(Duration.ofSeconds(30))).isTrue();
+            return startProcess("worker-1");
+        });
+        removals.get(0).join();
+        assertThat(second.isAlive()).isFalse();
+        assertThat(cluster.listWorkers("job")).extracting(LocalNode::name).containsExactly("worker-0");
+    }
+
+    @Test
+    void clearsTemporaryMarkersAtStart() throws IOException {
+        LocalNode node = cluster.readManifest().findNode("storage-0");
+        Files.createDirectories(directory.getTemporaryDirectory(node.name()));
+        directory.setTemporary(node, true);
+        cluster.prepareCluster(SPEC);
+        assertThat(directory.isTemporary(node)).isFalse();
+    }
+
+    @Test
+    void refusesToEndOneNodeOfSharedProcess() throws IOException {
+        ProcessIdentity process = startProcess("worker-0", "worker-1");
+        assertThatThrownBy(() -> resizer.removeNode("worker-1")).hasMessageContaining("keylane run");
+        assertThat(process.isAlive()).isTrue();
+    }
+
+    @Test
+    void readsVersionOneAndKeepsClassPathsOfFurtherJobs() throws IOException {
+        ObjectNode released = AdminJson.MAPPER.valueToTree(cluster.readManifest());
+        released.put("format_version", 1).remove("class_paths_by_job");
+        Files.writeString(directory.getRoot().resolve("cluster.json"), released.toString());
+        assertThat(cluster.readManifest().getClassPath("eu")).containsExactly("first.jar");
+
+        directory.writeManifest(cluster.readManifest()
+                .withClassPath("eu", List.of("eu.jar"))
+                .withClassPath("job", List.of("second.jar")));
+        ClusterManifest restarted = cluster.prepareCluster(SPEC);
+        assertThat(restarted.getClassPath("eu")).containsExactly("eu.jar");
+        assertThat(restarted.getClassPath("job")).containsExactly("first.jar");
+    }
+
+    private ProcessIdentity startProcess(String... nodeNames) throws IOException {
+        Process process = new ProcessBuilder("sleep", "120").start();
+        processes.add(process);
+        ProcessIdentity identity = ProcessIdentity.identifyProcess(process.pid());
+        for (String name : nodeNames) {
+            ClusterManifest manifest = directory.readManifest();
+            directory.writeManifest(manifest.withNode(manifest.findNode(name).withProcess(identity)));
+        }
+        return identity;
+    }
+}

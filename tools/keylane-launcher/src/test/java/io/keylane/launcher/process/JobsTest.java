@@ -1,0 +1,97 @@
+package io.keylane.launcher.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.worker.JobCode;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each version of the job refuses to define a graph, with a message that names the version. */
+class JobsTest {
+    private Path home;
+    private String installedJar;
+
+    @BeforeEach
+    void installFirstVersion(@TempDir Path directory) throws IOException {
+        home = directory;
+        System.setProperty("keylane.home", home.toString());
+        installedJar = buildJar("jobs/job-1.jar", "CountJob", "version-1");
+    }
+
+    @AfterEach
+    void clearHome() {
+        System.clearProperty("keylane.home");
+    }
+
+    @Test
+    void prefersClassPathToJobsDirectory() throws IOException {
+        String newJar = buildJar("build/job-2.jar", "CountJob", "version-2");
+        assertLoadResult(List.of(), "version-1");
+        assertLoadResult(List.of(newJar), "version-2");
+        assertLoadResult(List.of(buildJar("build/job-3.jar", "RenamedJob", "version-3")), "version-3");
+
+        Path file = Files.createFile(home.resolve("keylane.properties"));
+        List<String> command = new Installation(home)
+                .createNodeCommand(new NodeConfiguration(Role.WORKER, file, List.of()), 1, List.of(), List.of(newJar));
+        assertThat(command.get(command.indexOf("-cp") + 1)).endsWith(newJar + File.pathSeparator + installedJar);
+    }
+
+    @Test
+    void refusesTwoVersionsInOneDirectoryButAcceptsCopies() throws IOException {
+        Files.copy(Path.of(installedJar), home.resolve("jobs/copy.jar"));
+        assertLoadResult(List.of(), "version-1");
+        buildJar("jobs/job-2.jar", "CountJob", "version-2");
+        assertLoadResult(List.of(), "job-2.jar have different versions of job 'count'");
+    }
+
+    @Test
+    void refusesClassPathThatLacksTheJob() throws IOException {
+        List<String> classPath =
+                List.of(Files.createDirectory(home.resolve("empty")).toString());
+        assertThatThrownBy(() -> Jobs.requireJob("count", classPath))
+                .hasMessageContainingAll("has no job", "job-1.jar");
+    }
+
+    @Test
+    void replacesStoredJobJarInOverlay() throws IOException {
+        String storedJar = buildJar("build/job-2.jar", "CountJob", "version-2");
+        String newJar = buildJar("build/job-3.jar", "CountJob", "version-3");
+        assertLoadResult(Jobs.overlayClassPath(List.of(newJar), List.of(storedJar)), "version-3");
+    }
+
+    private static void assertLoadResult(List<String> classPath, String expectedMessage) {
+        assertThatThrownBy(() -> Jobs.buildGraph("count", List.of(), classPath)).hasMessageContaining(expectedMessage);
+    }
+
+    private String buildJar(String name, String className, String version) throws IOException {
+        Path classes = home.resolve(version);
+        Files.createDirectories(classes.resolve("META-INF/services"));
+        Files.writeString(classes.resolve(JobCode.SERVICE_FILE), className);
+        Path source = Files.writeString(classes.resolve(className + ".java"), """
+                public class %s implements io.keylane.api.Job {
+                    public String getName() { return "count"; }
+                    public void defineGraph(io.keylane.api.JobGraph graph, java.util.List<String> arguments) {
+                        throw new IllegalArgumentException("%s");
+                    }
+                }""".formatted(className, version));
+        Path jar = home.resolve(name);
+        Files.createDirectories(jar.getParent());
+        for (String[] command : new String[][] {
+            {"javac", "-proc:none", source.toString()}, {"jar", "cf", jar.toString(), "-C", classes.toString(), "."}
+        }) {
+            String[] arguments = List.of(command).subList(1, command.length).toArray(String[]::new);
+            assertThat(ToolProvider.findFirst(command[0]).orElseThrow().run(System.out, System.err, arguments))
+                    .isZero();
+        }
+        return jar.toString();
+    }
+}
