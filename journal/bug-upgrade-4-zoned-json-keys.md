@@ -14,6 +14,6 @@ job enabled itself, which 0.1.0 also wrote. Refusing such keys was rejected, sin
   values, and the old spelling lacks the zone. It keeps the bytes of 0.2.0; the changelog gives the export and import that joins the keys.
 - 0.1.0 converted times to UTC when it *parsed* input. A serializer cannot tell a parsed time from a computed one, so that conversion remains an upgrade step.
 
-**Test.** `StoredKeyTest`.
+**Test.** `StoredKeyTest`. Its `missesKeyOfTheFirstReleaseAfterACheckpointOnTheSecond` is the expected failure for the first open case.
 
 **Cost.** The stored key formats are longer, and the export's header has one more optional field.

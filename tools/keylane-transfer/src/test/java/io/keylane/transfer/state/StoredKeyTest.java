@@ -114,6 +114,14 @@ class StoredKeyTest {
                 .isEqualTo("{\"id\":2,\"bank\":1}");
     }
 
+    /** Expected to fail: release 0.2.0 rewrote the catalog without a trace of the keys that 0.1.0 had stored. */
+    @Test
+    void missesKeyOfTheFirstReleaseAfterACheckpointOnTheSecond() {
+        String key = writeKey(secondRelease.withSchemas(declared), FORMAT);
+
+        assertThatThrownBy(() -> assertThat(key).isEqualTo(FIRST_RELEASE_JSON)).isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void refusesAnnotationThatChangesOnlyTheBytesOfAKey() {
         @JsonInclude(JsonInclude.Include.NON_NULL)
