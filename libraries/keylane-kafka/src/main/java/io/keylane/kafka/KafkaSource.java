@@ -1,5 +1,6 @@
 package io.keylane.kafka;
 
+import io.keylane.api.connector.ConnectorException;
 import io.keylane.api.connector.KeyMovement;
 import io.keylane.api.connector.PartitionOffset;
 import io.keylane.api.connector.ReaderAlignment;
@@ -62,12 +63,18 @@ public final class KafkaSource implements Source<ConsumerRecord<byte[], byte[]>>
     @Override
     public KeyMovement discoverKeyMovement() {
         List<PartitionOffset> starts = discoverPartitions();
-        boolean mayHaveMovedKeys = getClients()
-                .runRequests(
-                        "read topic '%s'".formatted(topic),
-                        retries -> KeyPlacement.mayHaveMovedKeys(
-                                retries, topic, starts.size(), starts.get(0).offset()));
-        return mayHaveMovedKeys ? KeyMovement.POSSIBLY_MOVED : KeyMovement.ON_ADDITION;
+        try {
+            boolean mayHaveMovedKeys = getClients()
+                    .runRequests(
+                            "read topic '%s'".formatted(topic),
+                            retries -> KeyPlacement.mayHaveMovedKeys(
+                                    retries, topic, starts.size(), starts.get(0).offset()));
+            return mayHaveMovedKeys ? KeyMovement.POSSIBLY_MOVED : KeyMovement.ON_ADDITION;
+        } catch (ConnectorException exception) {
+            // A quota or a damaged batch must not keep a worker from starting: an existing job does not need these
+            // records.
+            return KeyMovement.POSSIBLY_MOVED;
+        }
     }
 
     @Override

@@ -301,7 +301,7 @@ class KafkaSourceTest extends BrokerFixture {
                 requestCount = broker.getProxy().getRequestCount() - formerCount;
             } while (requestCount > 3);
             assertThat(source.describeOutage()).isEmpty();
-            assertThat(reader.nextOffset).isZero();
+            reader.awaitEndOffset(2);
         }
     }
 
