@@ -24,6 +24,7 @@ import io.keylane.storage.latency.ResponseScheduler;
 import io.keylane.storage.repair.NodeThrottles;
 import io.keylane.storage.repair.RunSharing;
 import io.keylane.storage.replica.JobReplica;
+import io.keylane.storage.replica.NodePurges;
 import io.keylane.storage.runtime.StorageContext;
 import io.keylane.storage.scrub.Scrubber;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ final class StorageService {
 
     private final NodeThrottles throttles;
     private final Scrubber scrubber;
+    private final NodePurges nodePurges;
     private final Optional<RunSharing> sharing;
     private final Map<Integer, HostedJob> jobs = new TreeMap<>();
 
@@ -59,6 +61,7 @@ final class StorageService {
         this.scheduler = scheduler;
 
         this.throttles = new NodeThrottles(context);
+        this.nodePurges = new NodePurges(context);
         this.sharing = context.getStore().getRunExchange().map(exchange -> new RunSharing(context, exchange));
         this.scrubber = new Scrubber(context, usageSupplier, () -> jobs.values().stream()
                 .map(job -> new Scrubber.Job(job.replica, job.control))
@@ -104,16 +107,29 @@ final class StorageService {
             deletedJobs.put(deletion.jobId(), job);
             job.control.deleteJob();
             sharing.ifPresent(runs -> runs.deleteJob(deletion.jobId()));
-        } else if (message instanceof PurgeRequest request && jobs.containsKey(request.jobId())) {
+        } else if (message instanceof PurgeRequest request
+                && (request.jobId() == 0 || jobs.containsKey(request.jobId()))) {
             scrubber.closeSnapshots();
-            context.sendMessage(
-                    senderName,
-                    new PurgeResponse(
-                            request.purgeId(),
-                            jobs.values().stream().allMatch(job -> job.purges.areShardsLive())
-                                    ? getOrCreateJob(request.jobId()).purges.advancePurge(request)
-                                    : "the repair of its shards"));
+            context.sendMessage(senderName, new PurgeResponse(request.purgeId(), advancePurge(request)));
         }
+    }
+
+    /** Returns what the purge waits for, or an empty string once it is complete. */
+    private String advancePurge(PurgeRequest request) {
+        for (int jobId : request.deletedJobIds()) {
+            HostedJob deletedJob = deletedJobs.get(jobId);
+            if (jobs.containsKey(jobId)
+                    || (deletedJob != null
+                            && !deletedJob.replica.getLog().getFiles().isEmpty())) {
+                return "the deletion of jobId=" + jobId;
+            }
+        }
+        if (!jobs.values().stream().allMatch(job -> job.purges.areShardsLive())) {
+            return "the repair of its shards";
+        }
+        return request.jobId() == 0
+                ? nodePurges.advancePurge(request)
+                : getOrCreateJob(request.jobId()).purges.advancePurge(request);
     }
 
     void handleRunMessage(String senderName, RunMessage message) {

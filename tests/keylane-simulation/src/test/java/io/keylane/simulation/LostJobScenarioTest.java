@@ -166,6 +166,24 @@ final class LostJobScenarioTest {
     }
 
     @Test
+    void listsUnknownSavepointsAfterLossWithoutClusterBackup() {
+        startWorkerAndCommit();
+        cluster.loseCoordinatorEntries(ALL_ENTRIES);
+        deleteBackups("coordinator-backup-0");
+        cluster.startCoordinators();
+        runFor(10);
+        assertThat(cluster.getLeader().listSavepoints("custom")).containsExactly(SavepointLocation.UNLISTED);
+
+        cluster.getLeader().tryRegisterSavepoint(new Change.RegisterSavepoint(SavepointLocation.UNLISTED, false));
+        runFor(1);
+        cluster.loseCoordinatorEntries(ALL_ENTRIES);
+        cluster.startCoordinators();
+        runFor(10);
+
+        assertThat(cluster.getLeader().listSavepoints("custom")).isEmpty();
+    }
+
+    @Test
     void usesNoDataOfNodeFromEarlierClusterWithSameJobId() {
         cluster.hasSink = false;
         appendRecords();

@@ -10,6 +10,13 @@ import io.keylane.protocol.CheckpointId;
  * @param jobInstanceId with {@code checkpoint}, identifies the savepoint on any machine
  */
 public record SavepointLocation(String job, String host, String path, String jobInstanceId, CheckpointId checkpoint) {
+    /** Stands for the savepoints of any job that a lost log had listed, if no backup has restored its list. */
+    public static final SavepointLocation UNLISTED = new SavepointLocation("", "", "", "", CheckpointId.INITIAL);
+
+    public boolean hasSameSavepoint(SavepointLocation other) {
+        return jobInstanceId.equals(other.jobInstanceId) && checkpoint.equals(other.checkpoint);
+    }
+
     public boolean hasSameDirectory(SavepointLocation other) {
         return host.equals(other.host) && path.equals(other.path);
     }

@@ -5,6 +5,7 @@ import io.keylane.coordinator.admin.CheckpointsResponse;
 import io.keylane.coordinator.admin.ClusterResponse;
 import io.keylane.coordinator.admin.CoordinatorStatus;
 import io.keylane.coordinator.admin.DashboardResponse;
+import io.keylane.coordinator.admin.ErasureScope;
 import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.admin.StatusResponse;
 import io.keylane.coordinator.admin.StopResponse;
@@ -197,7 +198,16 @@ public final class Leader implements MessageHandler {
 
     /** Moves all shards off a storage node, or lets it hold shards again. The result completes at the commit. */
     public CompletableFuture<Boolean> decommissionNode(String nodeName, boolean isDecommissioned) {
-        return storageAdmin.addRequest(new DecommissionNode(nodeName, isDecommissioned));
+        return storageAdmin.addRequest(new DecommissionNode(nodeName, isDecommissioned, false));
+    }
+
+    /** Records that erasures need not reach a decommissioned node. The result completes at the commit. */
+    public CompletableFuture<Boolean> markNodeWiped(String nodeName) {
+        return storageAdmin.addRequest(new DecommissionNode(nodeName, true, true));
+    }
+
+    public ErasureScope describeErasureScope(String jobName) {
+        return ErasureScopes.describeScope(context.state, storage, jobName);
     }
 
     /** Returns the oldest {@code limit} checkpoints after {@code after}, or the newest ones if it is null. */
@@ -247,7 +257,8 @@ public final class Leader implements MessageHandler {
     }
 
     public List<SavepointLocation> listSavepoints(String jobName) {
-        return context.state.getSavepoints().listLocations(jobName);
+        JobRecord job = context.state.findJob(jobName);
+        return context.state.getSavepoints().listLocations(jobName, job == null ? null : job.instanceId());
     }
 
     /** Returns whether {@code change} is committed. Otherwise it proposes it, and the caller asks again. */

@@ -98,8 +98,7 @@ final class StorageAdmin {
 
     private boolean tryAnswer(Request request, StorageMembership membership) {
         DecommissionNode change = request.change();
-        if (membership.isDecommissioned(change.nodeName()) == change.isDecommissioned()
-                && isKnown(change.nodeName(), membership)) {
+        if (membership.isApplied(change) && isKnown(change.nodeName(), membership)) {
             request.result().complete(true);
         } else if (context.clock.hasElapsed(0, context.timeouts.silence())) {
             // A new leader first waits for the reports of all live nodes.
@@ -117,6 +116,7 @@ final class StorageAdmin {
 
     private boolean isKnown(String nodeName, StorageMembership membership) {
         return membership.isDecommissioned(nodeName)
+                || membership.formerHolders().contains(nodeName)
                 || listNodes().stream().anyMatch(node -> node.endpoint().name().equals(nodeName));
     }
 
@@ -127,6 +127,11 @@ final class StorageAdmin {
                     .formatted(
                             change.nodeName(),
                             nodes.stream().map(node -> node.endpoint().name()).toList());
+        }
+        if (change.isWiped()) {
+            return membership.isDecommissioned(change.nodeName()) && !storage.holdsReplica(change.nodeName())
+                    ? null
+                    : "node='%s' must be decommissioned and hold no shard".formatted(change.nodeName());
         }
         long remainingCount = nodes.stream()
                 .filter(node -> node.acceptsShards() && !node.endpoint().name().equals(change.nodeName()))

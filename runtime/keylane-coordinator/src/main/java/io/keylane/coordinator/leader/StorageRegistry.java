@@ -223,7 +223,7 @@ final class StorageRegistry {
         return node == null ? null : node.report;
     }
 
-    private boolean holdsReplica(String nodeName) {
+    boolean holdsReplica(String nodeName) {
         return context.state.getJobs().stream().map(JobRecord::placement).anyMatch(placement -> Arrays.stream(
                         placement.replicas())
                 .anyMatch(node -> placement.nodes().get(node).name().equals(nodeName)));

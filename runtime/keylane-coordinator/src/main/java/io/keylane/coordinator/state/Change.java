@@ -156,8 +156,12 @@ public sealed interface Change {
     /** Adds what {@code record} knows and the log lacks. Its command names no job, and expects no revision. */
     record MergeClusterRecord(ClusterRecord record) implements Change {}
 
-    /** Changes the {@link StorageMembership}, whose revision its command expects. That command names no job. */
-    record DecommissionNode(String nodeName, boolean isDecommissioned) implements Change {}
+    /**
+     * Changes the {@link StorageMembership}, whose revision its command expects. That command names no job.
+     *
+     * @param isWiped whether the node's disk holds no entry any more
+     */
+    record DecommissionNode(String nodeName, boolean isDecommissioned, boolean isWiped) implements Change {}
 
     /** Changes the {@link SavepointRegistry}, whose revision its command expects. That command names no job. */
     record RegisterSavepoint(SavepointLocation location, boolean isRegistered) implements Change {}

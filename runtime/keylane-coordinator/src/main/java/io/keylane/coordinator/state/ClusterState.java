@@ -5,6 +5,7 @@ import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.coordinator.state.ClusterRecord.KnownJob;
 import io.keylane.coordinator.state.ClusterRecord.LogIdentity;
 import io.keylane.protocol.Failure;
+import io.keylane.protocol.NodeEndpoint;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -142,6 +143,10 @@ public final class ClusterState {
     /** Applies {@code command} unless it is stale or invalid, and returns whether it did. */
     public boolean applyCommand(Command command) {
         boolean isApplied = applyChange(command);
+        if (isApplied && command.change() instanceof Change.RestoreJob && identity.historyId() == 0) {
+            // The log has lost entries, and the cluster's record has no backup.
+            savepoints = savepoints.markIncomplete();
+        }
         // A restoration must not make the log look newer than a backup that it has yet to merge.
         boolean isRestoration =
                 command.change() instanceof Change.MergeClusterRecord || command.change() instanceof Change.RestoreJob;
@@ -248,6 +253,10 @@ public final class ClusterState {
         if (!identity.isSameHistory(record.identity().historyId())) {
             return false;
         }
+        if (record.jobs().stream().anyMatch(job -> job.name().isEmpty() && job.jobId() > jobIds.getHighest())) {
+            // Only its id is known, so no backup of the cluster's record is as new as this job.
+            savepoints = savepoints.markIncomplete();
+        }
         jobIds.mergeRecord(record);
         if (record.identity().revision() > identity.revision()) {
             // The log may have lost the end of an import.
@@ -260,9 +269,7 @@ public final class ClusterState {
             }
             record.retiredAttempts().forEach((name, attempt) -> retiredAttempts.merge(name, attempt, Math::max));
             savepoints = savepoints.mergeRegistry(record.savepoints());
-            if (record.storageMembership().revision() > storageMembership.revision()) {
-                storageMembership = record.storageMembership();
-            }
+            storageMembership = storageMembership.mergeMembership(record.storageMembership());
         }
         identity = identity.mergeIdentity(record.identity());
         return true;
@@ -293,6 +300,10 @@ public final class ClusterState {
     private void removeJob(String jobName) {
         JobRecord job = jobs.remove(jobName);
         histories.remove(jobName);
+        if (job != null) {
+            storageMembership = storageMembership.addFormerHolders(
+                    job.placement().nodes().stream().map(NodeEndpoint::name).toList());
+        }
         if (job != null && !ImportNames.isImportName(jobName)) {
             retiredAttempts.merge(jobName, job.attempt().number(), Math::max);
         }

@@ -4,6 +4,7 @@ import io.keylane.coordinator.admin.SavepointLocation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The savepoints from which an erasure must remove its keys. They outlive a deleted or replaced job.
@@ -13,10 +14,22 @@ import java.util.stream.Stream;
 public record SavepointRegistry(long revision, List<SavepointLocation> locations) {
     static final SavepointRegistry EMPTY = new SavepointRegistry(0, List.of());
 
-    public List<SavepointLocation> listLocations(String jobName) {
+    /** Includes the savepoints of the job's {@code instanceId} that only a job which was restored from them lists. */
+    public List<SavepointLocation> listLocations(String jobName, @Nullable String instanceId) {
         return locations.stream()
-                .filter(location -> location.job().equals(jobName))
+                .filter(location -> location.job().equals(jobName)
+                        || location.jobInstanceId().equals(instanceId)
+                        || location.equals(SavepointLocation.UNLISTED))
                 .toList();
+    }
+
+    /** Keeps the revision, which later commands of an earlier release's log expect. */
+    SavepointRegistry markIncomplete() {
+        return new SavepointRegistry(
+                revision,
+                Stream.concat(locations.stream(), Stream.of(SavepointLocation.UNLISTED))
+                        .distinct()
+                        .toList());
     }
 
     public boolean isApplied(Change.RegisterSavepoint change) {
@@ -34,7 +47,11 @@ public record SavepointRegistry(long revision, List<SavepointLocation> locations
 
     SavepointRegistry applyChange(Change.RegisterSavepoint change) {
         List<SavepointLocation> newLocations = new ArrayList<>(locations);
-        newLocations.removeIf(change.location()::hasSameDirectory);
+        SavepointLocation changed = change.location();
+        // Each job has its own entry for a directory, until another savepoint is written there.
+        newLocations.removeIf(location -> location.hasSameDirectory(changed)
+                && (location.job().equals(changed.job())
+                        || (change.isRegistered() && !location.hasSameSavepoint(changed))));
         if (change.isRegistered()) {
             newLocations.add(change.location());
         }

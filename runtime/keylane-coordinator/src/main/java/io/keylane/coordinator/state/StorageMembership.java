@@ -9,21 +9,52 @@ import java.util.TreeSet;
  *
  * @param revision the number of commands applied to it
  * @param decommissionedNodes the storage nodes that must hold no shard, in name order
+ * @param wipedNodes the decommissioned nodes whose disks hold no entry any more
+ * @param formerHolders the nodes in the placement of a job that was deleted or replaced, or of a discarded import
  */
-public record StorageMembership(long revision, List<String> decommissionedNodes) {
-    static final StorageMembership INITIAL = new StorageMembership(0, List.of());
+public record StorageMembership(
+        long revision, List<String> decommissionedNodes, List<String> wipedNodes, List<String> formerHolders) {
+    static final StorageMembership INITIAL = new StorageMembership(0, List.of(), List.of(), List.of());
 
     public boolean isDecommissioned(String nodeName) {
         return decommissionedNodes.contains(nodeName);
     }
 
+    public boolean isApplied(Change.DecommissionNode change) {
+        return isDecommissioned(change.nodeName()) == change.isDecommissioned()
+                && (!change.isWiped() || wipedNodes.contains(change.nodeName()));
+    }
+
     StorageMembership applyChange(Change.DecommissionNode change) {
-        SortedSet<String> names = new TreeSet<>(decommissionedNodes);
-        if (change.isDecommissioned()) {
-            names.add(change.nodeName());
+        String name = change.nodeName();
+        boolean isWiped = change.isDecommissioned() && (change.isWiped() || wipedNodes.contains(name));
+        return new StorageMembership(
+                revision + 1,
+                updateNames(decommissionedNodes, name, change.isDecommissioned()),
+                updateNames(wipedNodes, name, isWiped),
+                formerHolders);
+    }
+
+    /** Keeps the revision, which later commands of an earlier release's log expect. */
+    StorageMembership addFormerHolders(List<String> nodeNames) {
+        SortedSet<String> names = new TreeSet<>(formerHolders);
+        names.addAll(nodeNames);
+        return new StorageMembership(revision, decommissionedNodes, wipedNodes, List.copyOf(names));
+    }
+
+    StorageMembership mergeMembership(StorageMembership other) {
+        return other.revision > revision
+                ? other.addFormerHolders(formerHolders)
+                : addFormerHolders(other.formerHolders);
+    }
+
+    private static List<String> updateNames(List<String> names, String name, boolean isIncluded) {
+        SortedSet<String> newNames = new TreeSet<>(names);
+        if (isIncluded) {
+            newNames.add(name);
         } else {
-            names.remove(change.nodeName());
+            newNames.remove(name);
         }
-        return new StorageMembership(revision + 1, List.copyOf(names));
+        return List.copyOf(newNames);
     }
 }

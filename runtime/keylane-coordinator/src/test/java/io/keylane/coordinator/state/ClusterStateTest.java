@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keylane.coordinator.admin.Incident;
+import io.keylane.coordinator.admin.SavepointLocation;
 import io.keylane.coordinator.state.Change.CompleteCheckpoint;
 import io.keylane.coordinator.state.Change.CreateJob;
 import io.keylane.coordinator.state.Change.StartAttempt;
@@ -43,6 +44,39 @@ final class ClusterStateTest {
         assertThat(List.of(command, competitor, new Command("job", 0, CREATION)))
                 .noneMatch(state::applyCommand);
         assertThat(state.toBytes()).isEqualTo(snapshot);
+    }
+
+    private void registerSavepoint(SavepointLocation location, boolean isRegistered) {
+        var change = new Change.RegisterSavepoint(location, isRegistered);
+        assertThat(state.applyCommand(new Command("", state.getSavepoints().revision(), change)))
+                .isTrue();
+    }
+
+    @Test
+    void keepsSavepointOfEachJobUntilItsDirectoryHasAnother() {
+        var original = new SavepointLocation("job", "host", "/monday", "instance", new CheckpointId(1, 5));
+        var shadow = new SavepointLocation("shadow", "host", "/monday", "instance", new CheckpointId(1, 5));
+        registerSavepoint(original, true);
+        registerSavepoint(shadow, true);
+        assertThat(state.getSavepoints().listLocations("job", null)).containsExactly(original);
+
+        registerSavepoint(original, false);
+        assertThat(state.getSavepoints().listLocations("job", "instance")).containsExactly(shadow);
+
+        var next = new SavepointLocation("job", "host", "/monday", "instance", new CheckpointId(1, 9));
+        registerSavepoint(next, true);
+        assertThat(state.getSavepoints().locations()).containsExactly(next);
+    }
+
+    @Test
+    void keepsNodesOfDeletedJobInSnapshotAndBackup() {
+        assertThat(applyChange(new Change.DeleteJob())).isTrue();
+        ClusterState restored = new ClusterState();
+        ClusterRecord backup = state.createClusterRecord().withIdentity(new ClusterRecord.LogIdentity(7, 1, 0));
+        restored.applyCommand(new Command("", 0, new Change.MergeClusterRecord(backup)));
+
+        assertThat(List.of(restored, ClusterState.fromBytes(state.toBytes())))
+                .allMatch(copy -> copy.getStorageMembership().formerHolders().equals(List.of(NODE.name())));
     }
 
     @Test

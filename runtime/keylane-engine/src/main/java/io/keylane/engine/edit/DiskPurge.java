@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Has storage nodes remove erased entries from their disks. First all of them rewrite the shards and delete their logs.
@@ -25,15 +26,30 @@ public final class DiskPurge implements MessageHandler {
 
     private final Environment environment;
     private final List<String> nodeNames;
+    private final List<String> otherNodeNames;
     private final Map<String, String> waitReasonsByNode = new ConcurrentSkipListMap<>();
     private final CompletableFuture<Boolean> purged = new CompletableFuture<>();
     private PurgeRequest request;
 
     public DiskPurge(
             Environment environment, int jobId, List<String> nodeNames, CheckpointId checkpoint, int[] shards) {
+        this(environment, jobId, nodeNames, checkpoint, shards, List.of(), new int[0]);
+    }
+
+    /** {@code otherNodeNames} are outside the job's placement, but may have held one of {@code deletedJobIds}. */
+    public DiskPurge(
+            Environment environment,
+            int jobId,
+            List<String> nodeNames,
+            CheckpointId checkpoint,
+            int[] shards,
+            List<String> otherNodeNames,
+            int[] deletedJobIds) {
         this.environment = environment;
         this.nodeNames = nodeNames;
-        this.request = new PurgeRequest(environment.createRandom().nextLong(), jobId, checkpoint, shards);
+        this.otherNodeNames = otherNodeNames;
+        this.request =
+                new PurgeRequest(environment.createRandom().nextLong(), jobId, checkpoint, shards, deletedJobIds);
     }
 
     /** Becomes the handler of the transport, which must know the nodes. */
@@ -61,20 +77,24 @@ public final class DiskPurge implements MessageHandler {
         if (waitReasonsByNode.isEmpty() && request.shards().length == 0) {
             purged.complete(true);
         } else if (waitReasonsByNode.isEmpty()) {
-            request = new PurgeRequest(request.purgeId() + 1, request.jobId(), request.checkpoint(), new int[0]);
+            request = new PurgeRequest(
+                    request.purgeId() + 1, request.jobId(), request.checkpoint(), new int[0], request.deletedJobIds());
             awaitAllNodes();
         }
     }
 
     private void awaitAllNodes() {
-        nodeNames.forEach(name -> waitReasonsByNode.put(name, "an answer"));
+        Stream.concat(nodeNames.stream(), otherNodeNames.stream())
+                .forEach(name -> waitReasonsByNode.put(name, "an answer"));
     }
 
     private void sendRequests() {
         if (!purged.isDone()) {
-            waitReasonsByNode
-                    .keySet()
-                    .forEach(name -> environment.getTransport().sendMessage(name, request));
+            var otherRequest = new PurgeRequest(
+                    request.purgeId(), 0, request.checkpoint(), request.shards(), request.deletedJobIds());
+            waitReasonsByNode.keySet().forEach(name -> environment
+                    .getTransport()
+                    .sendMessage(name, otherNodeNames.contains(name) ? otherRequest : request));
             environment.getMainLoop().schedule(REQUEST_INTERVAL_NANOS, this::sendRequests);
         }
     }

@@ -101,8 +101,12 @@ public sealed interface EditMessage extends Message {
     /**
      * Asks a storage node to drop what a job has deleted or overwritten in {@code shards} up to {@code checkpoint} from its
      * log and its runs, or, if {@code shards} is empty, to overwrite its store's free space. Repeated until the response says that it is complete.
+     *
+     * @param jobId 0 for a node outside the job's placement, which purges only what deleted jobs have left
+     * @param deletedJobIds the node first waits until it has deleted these jobs
      */
-    record PurgeRequest(long purgeId, int jobId, CheckpointId checkpoint, int[] shards) implements EditMessage {}
+    record PurgeRequest(long purgeId, int jobId, CheckpointId checkpoint, int[] shards, int[] deletedJobIds)
+            implements EditMessage {}
 
     /** {@code waitReason} is empty if the purge is complete. */
     record PurgeResponse(long purgeId, String waitReason) implements EditMessage {}

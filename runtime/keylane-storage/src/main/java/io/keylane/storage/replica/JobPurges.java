@@ -86,16 +86,20 @@ public final class JobPurges {
         CompletableFuture<Boolean> storeResult = new CompletableFuture<>();
         purges.put(request.purgeId(), new Purge(storeResult));
         // The apply loop first finishes the deletion of shards that have moved away.
-        context.runTask(context.getApplyLoop(), () -> {
-            context.getStoreProvider().deleteQuarantinedData();
-            var unused = (request.shards().length == 0
-                            ? context.getStore().overwriteFreeSpace()
-                            : context.getStore().purgeShards(storeShards))
-                    .thenAccept(storeResult::complete);
-        });
+        context.runTask(context.getApplyLoop(), () -> purgeStore(context, request, storeShards, storeResult));
         if (request.shards().length > 0) {
             trimmer.purgeFiles();
         }
         return "its store";
+    }
+
+    /** Runs on the apply loop. */
+    static void purgeStore(
+            StorageContext context, PurgeRequest request, List<Long> storeShards, CompletableFuture<Boolean> result) {
+        context.getStoreProvider().deleteQuarantinedData();
+        var unused = (request.shards().length == 0
+                        ? context.getStore().overwriteFreeSpace()
+                        : context.getStore().purgeShards(storeShards))
+                .thenAccept(result::complete);
     }
 }

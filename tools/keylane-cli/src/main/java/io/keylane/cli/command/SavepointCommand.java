@@ -100,6 +100,10 @@ public final class SavepointCommand {
         target.runOperation(client -> {
             for (SavepointLocation location :
                     client.listSavepoints(client.getStatus().job())) {
+                if (location.equals(SavepointLocation.UNLISTED)) {
+                    System.out.println("The list may lack savepoints from before the coordinators lost their log.");
+                    continue;
+                }
                 String failure = RegisteredSavepoints.findAccessFailure(location);
                 System.out.printf(
                         "%s on %s, checkpoint %s%s%n",
@@ -113,10 +117,14 @@ public final class SavepointCommand {
             @Mixin ClusterTarget target,
             @Option(names = "--missing", description = "All that this machine has written and no longer has.")
                     boolean includesMissing,
+            @Option(
+                            names = "--unlisted",
+                            description = "Those that the list has lacked since the coordinators lost their log.")
+                    boolean includesUnlisted,
             @Parameters(paramLabel = "SAVEPOINT") @Nullable List<Path> directories)
             throws IOException {
-        if (directories == null && !includesMissing) {
-            throw new StartupException("Expected a SAVEPOINT or --missing");
+        if (directories == null && !includesMissing && !includesUnlisted) {
+            throw new StartupException("Expected a SAVEPOINT, --missing or --unlisted");
         }
         target.runOperation(client -> {
             var savepoints = new RegisteredSavepoints(client, client.getStatus().job());
@@ -137,6 +145,10 @@ public final class SavepointCommand {
             for (SavepointLocation location : locations) {
                 client.registerSavepoint(location, false);
                 System.out.printf("Forgot %s on %s.%n", location.path(), location.host());
+            }
+            if (includesUnlisted) {
+                client.registerSavepoint(SavepointLocation.UNLISTED, false);
+                System.out.println("Erasures now cover only the listed savepoints, and those of --savepoint.");
             }
         });
     }
