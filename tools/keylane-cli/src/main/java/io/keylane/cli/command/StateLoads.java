@@ -4,6 +4,7 @@ import io.keylane.admin.ClusterClient;
 import io.keylane.api.JobGraph;
 import io.keylane.transfer.load.ExportFiles;
 import io.keylane.transfer.load.OutputGuard;
+import io.keylane.transfer.load.RunningVersionGuard;
 import io.keylane.transfer.load.StateImporter;
 import io.keylane.transfer.savepoint.SavepointManifest;
 import io.keylane.transfer.savepoint.SavepointRestorer;
@@ -21,6 +22,9 @@ record StateLoads(ClusterClient client, String jobName, JobGraph graph, boolean 
 
     void importFiles(List<Path> paths) throws IOException {
         try (var source = new ExportFiles(paths, graph)) {
+            if (replacesJob) {
+                RunningVersionGuard.checkWorkers(client, jobName, source.getCatalog());
+            }
             OutputGuard guard =
                     repeatsOutput ? OutputGuard.NONE : OutputGuard.forbidRewind(client, graph, source.getPositions());
             // Otherwise nothing says that output in the destination ends at the imported offsets.

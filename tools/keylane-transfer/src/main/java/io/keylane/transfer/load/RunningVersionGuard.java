@@ -1,0 +1,61 @@
+package io.keylane.transfer.load;
+
+import io.keylane.admin.ClusterClient;
+import io.keylane.coordinator.admin.JobState;
+import io.keylane.coordinator.admin.StatusResponse;
+import io.keylane.node.StartupException;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import io.keylane.transfer.state.PinnedScan;
+import java.util.List;
+
+/**
+ * Refuses an import for another version than the one whose workers would continue with it. They would run it as a
+ * rollback, which discards the imported values of the fields that they lack.
+ */
+public final class RunningVersionGuard {
+    private RunningVersionGuard() {}
+
+    public static void checkWorkers(ClusterClient client, String jobName, StateCatalog imported) {
+        if (client.describeCluster().jobs().stream().noneMatch(job -> job.name().equals(jobName))) {
+            return;
+        }
+        StatusResponse status = client.getStatus();
+        if (status.workers().stream().noneMatch(StatusResponse.WorkerStatus::isAlive)
+                || (status.lastCheckpoint() == null && status.jobState() != JobState.RUNNING)) {
+            return;
+        }
+        StateCatalog running;
+        try {
+            running = PinnedScan.readCatalog(client);
+        } catch (StartupException exception) {
+            // A job whose log entries are lost has no checkpoint to pin, and the import is its repair.
+            if (status.jobState() == JobState.FAILED) {
+                return;
+            }
+            throw exception;
+        }
+        checkCatalogs(running, imported);
+    }
+
+    /** Workers that cannot read {@code imported} are refused, and so change nothing. */
+    static void checkCatalogs(StateCatalog running, StateCatalog imported) {
+        List<StateSchema> runningSchemas =
+                running.schemas().stream().filter(schema -> !schema.isRemoved()).toList();
+        if (imported.findUpgradeConflict(runningSchemas) != null) {
+            return;
+        }
+        for (StateSchema schema : imported.schemas()) {
+            String runningFormat = running.schemas()
+                    .get(running.getStateId(schema.operator(), schema.state()))
+                    .valueFormat();
+            if (!runningFormat.equals(schema.valueFormat())) {
+                throw new StartupException(
+                        ("Nothing was imported: the running workers declare state='%s' of operator='%s' with format='%s',"
+                                        + " but the import has format='%s'. Upgrade the job first, or end its workers"
+                                        + " and start the new version after the import")
+                                .formatted(schema.state(), schema.operator(), runningFormat, schema.valueFormat()));
+            }
+        }
+    }
+}

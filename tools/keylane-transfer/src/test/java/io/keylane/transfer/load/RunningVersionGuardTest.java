@@ -1,0 +1,34 @@
+package io.keylane.transfer.load;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keylane.api.state.State;
+import io.keylane.protocol.StateCatalog;
+import io.keylane.protocol.StateSchema;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RunningVersionGuardTest {
+    private static final StateCatalog RUNNING = createCatalog("record(count:long)");
+
+    private static StateCatalog createCatalog(String valueFormat) {
+        return new StateCatalog(List.of(new StateSchema(
+                "card", "profile", StateSchema.Kind.VALUE, "string", "", valueFormat, State.NO_EXPIRY, false)));
+    }
+
+    @Test
+    void refusesFieldThatRunningWorkersWouldDiscard() {
+        assertThatThrownBy(
+                        () -> RunningVersionGuard.checkCatalogs(RUNNING, createCatalog("record(count:long,limit:int)")))
+                .hasMessageContainingAll("state='profile'", "Upgrade the job first");
+    }
+
+    @Test
+    void acceptsSameVersionAndOneThatRunningWorkersCannotRead() {
+        for (StateCatalog imported : List.of(RUNNING, createCatalog("record(count:String)"))) {
+            assertThatCode(() -> RunningVersionGuard.checkCatalogs(RUNNING, imported))
+                    .doesNotThrowAnyException();
+        }
+    }
+}
