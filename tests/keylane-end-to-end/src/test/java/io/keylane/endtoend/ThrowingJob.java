@@ -40,6 +40,7 @@ public final class ThrowingJob implements Job {
 
     /** Its setter throws within {@link JsonFormat}. */
     public static final class Card {
+        @SuppressWarnings("DoNotCallSuggester") // Jackson calls it.
         public void setNumber(String number) {
             throw new IllegalArgumentException(number);
         }
