@@ -11,4 +11,4 @@ This also bounds merges and comparisons. A scan reserves the memory for a value 
 
 **Rejected.** Skipping runs by the index alone: a separator is only a prefix of the key. Reading the head without the rest: it would be unverified.
 
-**Test.** `LargeValueTest`. **Cost.** A large value whose head is not cached is read twice; not measured. Key reads still read a large block before they refuse it as too large.
+**Test.** `LargeValueTest`. **Cost.** A large value whose head is not cached is read twice; not measured.

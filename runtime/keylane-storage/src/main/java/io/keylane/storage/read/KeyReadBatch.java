@@ -66,7 +66,7 @@ final class KeyReadBatch {
 
     /** Returns the number of keys that were read. After corruption, each task finds out whether it is affected. */
     private int tryReadCells() {
-        ReadBatch batch = new ReadBatch(keyCount, storeShards, keys.getArray(), keyOffsets, keyLengths);
+        ReadBatch batch = new ReadBatch(keyCount, storeShards, keys.getArray(), keyOffsets, keyLengths, true);
         try {
             return context.getStore()
                     .readCells(batch, 0, context.getSettings().reads().responseBytes(), cells);

@@ -4,12 +4,12 @@ import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.EntryCursor;
 import io.keylane.protocol.message.StorageMessage.ReadRequest;
-import io.keylane.protocol.message.StorageMessage.ReadResponse;
 import io.keylane.protocol.message.StorageMessage.Status;
 import io.keylane.storage.read.ReadResponder.Recipient;
 import io.keylane.storage.replica.JobReplica;
 import io.keylane.storage.replica.ShardReplica;
 import io.keylane.storage.runtime.StorageContext;
+import io.keylane.store.LargeCells;
 import io.keylane.store.ReadBatch;
 import io.keylane.store.StoreException;
 import java.util.BitSet;
@@ -98,7 +98,8 @@ final class KeyReadTask implements ReaderPool.Task {
         }
         long[] storeShards = new long[reads.count];
         copyStoreShards(storeShards, 0);
-        ReadBatch batch = new ReadBatch(reads.count, storeShards, reads.keyBytes, reads.keyOffsets, reads.keyLengths);
+        ReadBatch batch =
+                new ReadBatch(reads.count, storeShards, reads.keyBytes, reads.keyOffsets, reads.keyLengths, true);
         int stepBytes = context.getSettings().reads().responseBytes();
         try {
             while (readKeyCount < reads.count && responder.hasResultBudget()) {
@@ -136,8 +137,9 @@ final class KeyReadTask implements ReaderPool.Task {
         long responseBytes = 0;
         for (int index = 0; index < answeredCount; index++) {
             cursor.readCell(reader);
-            if (cursor.getCellLength() > ReadResponse.MAX_CELL_BYTES) {
-                responder.reportLargeCell(recipient, reads.readIds[index], cursor.getCellLength());
+            if (LargeCells.isLarge(cursor.getCellLength())) {
+                responder.reportLargeCell(
+                        recipient, reads.readIds[index], LargeCells.readCellLength(cells.getArray(), cursor));
                 continue;
             }
             long dueTick = responder.drawDueTick(arrivalNanos, nowNanos);
@@ -162,7 +164,7 @@ final class KeyReadTask implements ReaderPool.Task {
         cells.truncate(0);
         try {
             ReadBatch prefix =
-                    new ReadBatch(keyIndex + 1, storeShards, reads.keyBytes, reads.keyOffsets, reads.keyLengths);
+                    new ReadBatch(keyIndex + 1, storeShards, reads.keyBytes, reads.keyOffsets, reads.keyLengths, true);
             context.getStore().readCells(prefix, keyIndex, Integer.MAX_VALUE, cells);
             return false;
         } catch (StoreException exception) {

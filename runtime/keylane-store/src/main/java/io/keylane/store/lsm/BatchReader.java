@@ -62,6 +62,7 @@ final class BatchReader {
         int count = (remainingCount - 1) / ((remainingCount - 1) / LookupGroup.MAX_KEY_COUNT + 1) + 1;
         keys.keyCount = count;
         keys.keyBytes = batch.keyBytes();
+        keys.abbreviatesLargeCells = batch.abbreviatesLargeCells();
         System.arraycopy(batch.keyOffsets(), start, keys.keyOffsets, 0, count);
         System.arraycopy(batch.keyLengths(), start, keys.keyLengths, 0, count);
         for (int key = 0; key < count; key++) {
@@ -120,7 +121,12 @@ final class BatchReader {
             for (Memtable memtable : views[key].memtables()) {
                 reclaimedExpiries[key] = Math.max(reclaimedExpiries[key], memtable.getReclaimedExpiry());
                 if (memtable.readCell(
-                        keys.hashes[key], keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key], keys.cells)) {
+                        keys.hashes[key],
+                        keys.keyBytes,
+                        keys.keyOffsets[key],
+                        keys.keyLengths[key],
+                        keys.cells,
+                        keys.abbreviatesLargeCells)) {
                     keys.finishCell(key);
                     keys.keyCount = keys.cells.getSize() >= maxBytes ? key + 1 : keys.keyCount;
                     break;

@@ -2,6 +2,7 @@ package io.keylane.store.memtable;
 
 import io.keylane.api.serialization.ByteWriter;
 import io.keylane.protocol.format.Entries;
+import io.keylane.store.LargeCells;
 import io.keylane.store.key.Keys;
 import io.keylane.store.key.SortedCursor;
 import java.util.Arrays;
@@ -98,7 +99,7 @@ public final class Memtable {
     }
 
     /** Appends the key's cell, which may be a tombstone, and returns whether there is one. */
-    public boolean readCell(long hash, byte[] key, int offset, int length, ByteWriter cells) {
+    public boolean readCell(long hash, byte[] key, int offset, int length, ByteWriter cells, boolean abbreviates) {
         for (int address = HashIndex.findChain(buckets, hash); address != EntryArena.ABSENT; ) {
             byte[] chunk = arena.getChunk(address);
             int entryOffset = arena.getOffset(address);
@@ -106,7 +107,12 @@ public final class Memtable {
             if (EntryArena.getKeyLength(chunk, entryOffset) == length
                     && Keys.getCommonPrefixLength(chunk, keyOffset, length, key, offset, length) == length) {
                 int cellOffset = keyOffset + length;
-                cells.writeBytes(chunk, cellOffset, EntryArena.getEndOffset(chunk, entryOffset) - cellOffset);
+                LargeCells.appendCell(
+                        cells,
+                        chunk,
+                        cellOffset,
+                        EntryArena.getEndOffset(chunk, entryOffset) - cellOffset,
+                        abbreviates);
                 return true;
             }
             address = EntryArena.getLink(chunk, entryOffset);

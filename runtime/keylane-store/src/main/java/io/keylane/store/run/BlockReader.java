@@ -2,6 +2,7 @@ package io.keylane.store.run;
 
 import io.keylane.api.serialization.ByteReader;
 import io.keylane.api.serialization.ByteWriter;
+import io.keylane.store.LargeCells;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.key.Keys;
@@ -83,7 +84,7 @@ final class BlockReader {
     }
 
     /** Searches the open block without reconstructing its keys. Appends the cell and returns true if the key is there. */
-    boolean findCell(byte[] key, int offset, int length, ByteWriter cells) {
+    boolean findCell(byte[] key, int offset, int length, ByteWriter cells, boolean abbreviates) {
         // The previous key is below the search key, and has matchedLength bytes in common with it.
         int matchedLength = 0;
         while (readEntry() && sharedLength >= matchedLength) {
@@ -98,7 +99,7 @@ final class BlockReader {
                 }
                 if (matchedLength == length) {
                     if (index == suffixLength) {
-                        cells.writeBytes(buffer, suffixOffset + suffixLength, cellLength);
+                        LargeCells.appendCell(cells, buffer, suffixOffset + suffixLength, cellLength, abbreviates);
                     }
                     return index == suffixLength;
                 }

@@ -1,6 +1,7 @@
 package io.keylane.store.run;
 
 import io.keylane.api.serialization.ByteReader;
+import io.keylane.store.LargeCells;
 import io.keylane.store.disk.Checksums;
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.key.Keys;
@@ -10,7 +11,7 @@ import java.util.Map;
 import java.util.zip.CRC32C;
 
 /**
- * The heads of blocks that consist of one large entry: the entry up to the start of its value. With them, a cursor passes
+ * The heads of blocks that consist of one large entry: the entry up to the start of its value. With them, a cursor or lookup passes
  * such an entry without holding its value in memory. Thread-safe.
  */
 final class LargeBlockHeads {
@@ -74,8 +75,9 @@ final class LargeBlockHeads {
         int keyLength = reader.readVarInt();
         int cellLength = reader.readVarInt();
         int cellOffset = reader.getPosition() + keyLength;
-        boolean hasHead =
-                cellOffset + cellLength == contentEnd - start && cellOffset + CELL_PREFIX_BYTES <= firstPiece.length;
+        boolean hasHead = LargeCells.isLarge(cellLength)
+                && cellOffset + cellLength == contentEnd - start
+                && cellOffset + CELL_PREFIX_BYTES <= firstPiece.length;
         return hasHead ? Arrays.copyOf(firstPiece, cellOffset + CELL_PREFIX_BYTES) : Keys.EMPTY;
     }
 }

@@ -25,6 +25,9 @@ public final class LookupGroup {
     public byte[] keyBytes = Keys.EMPTY;
     public int keyCount;
 
+    /** See {@link io.keylane.store.LargeCells}. */
+    public boolean abbreviatesLargeCells;
+
     /** Append a cell here, and then call {@link #finishCell}. */
     public ByteWriter cells = new ByteWriter();
 

@@ -2,6 +2,7 @@ package io.keylane.store.run;
 
 import io.keylane.store.disk.DataFile;
 import io.keylane.store.disk.RangeBatch;
+import io.keylane.store.key.Keys;
 import io.keylane.store.memory.PagedBytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,13 @@ final class TableLookups {
                 int start = (int) (blockRanges[lookup] >>> Integer.SIZE);
                 int end = (int) blockRanges[lookup];
                 PagedBytes cachedTable = cachedTables[lookup];
-                if (cachedTable == null) {
+                byte[] head = keys.abbreviatesLargeCells && end - start >= LargeBlockHeads.MIN_BLOCK_BYTES
+                        ? cache.largeBlockHeads.getHead(tables[lookup], start, end)
+                        : Keys.EMPTY;
+                if (head.length > 0) {
+                    blocks.openHead(head);
+                    searchOpenBlock(keys, keyNumbers[lookup], lookup);
+                } else if (cachedTable == null) {
                     lookupsByRange[ranges.addRange(tables[lookup], start, end - start)] = lookup;
                 } else {
                     cachedTable.getBytes(start, blocks.prepareBuffer(end - start), end - start);
@@ -116,7 +123,12 @@ final class TableLookups {
     /** Requires the lookup's block at the start of the buffer. */
     private void searchBlock(LookupGroup keys, int key, Table table, int lookup) {
         blocks.openBlock(table, (int) (blockRanges[lookup] >>> Integer.SIZE), (int) blockRanges[lookup], 0);
-        if (blocks.findCell(keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key], keys.cells)) {
+        searchOpenBlock(keys, key, lookup);
+    }
+
+    private void searchOpenBlock(LookupGroup keys, int key, int lookup) {
+        if (blocks.findCell(
+                keys.keyBytes, keys.keyOffsets[key], keys.keyLengths[key], keys.cells, keys.abbreviatesLargeCells)) {
             keys.finishCell(key);
             keys.isInTableCache[key] = cachedTables[lookup] != null;
             TableCache tableCache = tableCaches[lookup];

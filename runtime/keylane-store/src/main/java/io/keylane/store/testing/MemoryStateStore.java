@@ -8,6 +8,7 @@ import io.keylane.protocol.message.RunMessage.RunFormat;
 import io.keylane.protocol.message.RunMessage.RunPage;
 import io.keylane.protocol.message.RunMessage.RunQuery;
 import io.keylane.protocol.message.RunMessage.RunSummary;
+import io.keylane.store.LargeCells;
 import io.keylane.store.ReadBatch;
 import io.keylane.store.ScanRange;
 import io.keylane.store.ShardImport;
@@ -250,7 +251,7 @@ public final class MemoryStateStore implements StateStore {
             if (cell == null) {
                 Entries.writeAbsentCell(cells);
             } else {
-                cells.writeBytes(cell);
+                LargeCells.appendCell(cells, cell, 0, cell.length, batch.abbreviatesLargeCells());
             }
         }
         return index;

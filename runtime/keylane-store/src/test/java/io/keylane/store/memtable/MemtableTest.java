@@ -101,7 +101,7 @@ final class MemtableTest {
     /** Returns an empty array if the memtable has no entry for {@code key}. */
     private byte[] readCell(byte[] key) {
         ByteWriter cells = new ByteWriter();
-        memtable.readCell(hasher.hashKey(key, 0, key.length), key, 0, key.length, cells);
+        memtable.readCell(hasher.hashKey(key, 0, key.length), key, 0, key.length, cells, false);
         return cells.toByteArray();
     }
 
